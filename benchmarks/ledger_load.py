@@ -28,8 +28,9 @@ from benchmarks.alternatives.ledger_vet_in_apply import VetInApply
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import CatalogClient, Layout
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.proving import record_of
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.disk import Entry

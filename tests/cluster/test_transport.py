@@ -11,15 +11,8 @@ import pytest
 import uvloop
 
 from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
-from rbfoundry.cluster.transport import (
-    MAX_FRAME_BYTES,
-    Address,
-    Channel,
-    Refused,
-    Server,
-    Unreachable,
-    listen,
-)
+from rbfoundry.cluster.layout import Address, listen
+from rbfoundry.cluster.transport import MAX_FRAME_BYTES, Channel, Refused, Server, Unreachable
 from rbfoundry.core.errors import InputError
 
 PATIENCE = 60

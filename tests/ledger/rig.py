@@ -14,9 +14,9 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.cluster.layout import Address
 from rbfoundry.cluster.ledger_client import LedgerClient
 from rbfoundry.cluster.replica import run_replica
-from rbfoundry.cluster.transport import Address
 from rbfoundry.ledger.application import Application, Context, Reader, Rejected, Store, Wait
 from rbfoundry.ledger.storage.folder import prepare_ledger
 

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import AsyncIterator, Collection
 from itertools import product
 
-from rbfoundry.cluster.transport import Address, listen
+from rbfoundry.cluster.layout import Address, listen
 
 LOOPBACK = "127.0.0.1"
 

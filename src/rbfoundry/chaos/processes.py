@@ -13,7 +13,7 @@ from typing import IO
 
 from rbfoundry.chaos.disks import Disk
 from rbfoundry.chaos.network import LOOPBACK, Network
-from rbfoundry.cluster.transport import Address
+from rbfoundry.cluster.layout import Address
 
 
 class Processes:

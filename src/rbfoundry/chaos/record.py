@@ -21,8 +21,9 @@ from rbfoundry.chaos import samples, writers
 from rbfoundry.chaos.engineers import Engineer
 from rbfoundry.chaos.history import Ended, Recorder, ShowCall, Stored, Stuck
 from rbfoundry.client import Client
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role
-from rbfoundry.cluster.layout import CatalogClient, Layout
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.tokens import Tokens
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS

@@ -24,7 +24,7 @@ from rbfoundry.chaos.history import (
     WriteCall,
 )
 from rbfoundry.cluster import ledger_wire as wire
-from rbfoundry.cluster.layout import CatalogClient
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.ledger.state import Outcome
 

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.transport import Address
+    from rbfoundry.cluster.layout import Address
 
 replicas_option = click.option(
     "--replicas",
@@ -25,6 +25,6 @@ credentials_option = click.option(
 
 
 def parse_addresses(text: str) -> "tuple[Address, ...]":
-    from rbfoundry.cluster.transport import Address
+    from rbfoundry.cluster.layout import Address
 
     return tuple(Address.parse(part) for part in text.split(","))

@@ -34,9 +34,8 @@ def layout_options(command: Command) -> Command:
 def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) -> "Layout":
     """Also readies this process for the role, so that a missing certificate is reported at once."""
     from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.layout import Layout
+    from rbfoundry.cluster.layout import Address, Layout
     from rbfoundry.cluster.processes import allow_many_files
-    from rbfoundry.cluster.transport import Address
     from rbfoundry.ledger.disk import REPLICAS
 
     if len(parse_addresses(replicas)) != REPLICAS:
@@ -50,7 +49,7 @@ def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) 
 
 def listen_at(address: str, offset: int = 0) -> "socket.socket":
     """Listen `offset` ports above the address, or at any free port if its own is 0."""
-    from rbfoundry.cluster.transport import Address, listen
+    from rbfoundry.cluster.layout import Address, listen
 
     host, port = Address.parse(address)
     return listen(Address.parse(str(Address(host, port and port + offset))))

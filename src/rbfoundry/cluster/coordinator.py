@@ -18,8 +18,9 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
 from rbfoundry.cluster import messages as m
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import CatalogClient, Layout
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.scheduler import PULSE_SECONDS, Scheduler, Seat
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreachable
 

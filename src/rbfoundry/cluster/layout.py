@@ -1,26 +1,30 @@
-"""Where a cluster's processes are, and how one of them reaches the others."""
+"""Where a cluster's processes are. It imports little: a command binds their ports before it forks them."""
 
-import asyncio
-from collections.abc import Awaitable
+import socket
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import NamedTuple
 
-from rbfoundry import api
-from rbfoundry.catalog.commands import ERRORS, Command, Query, result_type
-from rbfoundry.catalog.records import decode, encode
-from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.cluster.messages import Hello, ToCoordinator
-from rbfoundry.cluster.transport import Address, Channel, Unreachable
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.application import Rejected
 
-RETRY_SECONDS = 0.2
-HEDGE_SECONDS = 1.0
-"""Longer than a coordinator holds any call."""
 
-R = TypeVar("R")
+class Address(NamedTuple):
+    host: str
+    port: int
+
+    @classmethod
+    def parse(cls, text: str) -> "Address":
+        host, _, port = text.strip().rpartition(":")
+        if not host or not (port.isascii() and port.isdigit() and len(port) <= 5) or int(port) > 65535:
+            raise InputError(f"address {text!r}: expected HOST:PORT, with a port up to 65535")
+        return cls(host.strip("[]"), int(port))
+
+    @classmethod
+    def of(cls, listener: socket.socket) -> "Address":
+        return cls(*listener.getsockname()[:2])
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,67 +36,10 @@ class Layout:
     coordinators: tuple[Address, ...]
 
 
-class CatalogClient:
-    """Typed commands and queries. Without a timeout, a call waits for the ledger for as long as it takes."""
-
-    def __init__(self, layout: Layout, credentials: Credentials) -> None:
-        self.ledger = LedgerClient(layout.replicas, credentials)
-
-    async def submit(self, command: Command[R], timeout: float | None = None) -> R:
-        return await _outcome(self.ledger.submit(encode(command), timeout=timeout), command)
-
-    async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
-        return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
-
-
-async def _outcome(call: Awaitable[bytes], message: Command[R] | Query[R]) -> R:
+def listen(address: Address) -> socket.socket:
+    """Bind now and serve later, perhaps in a child process. Callers queue meanwhile. Port 0 picks a port."""
+    family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
     try:
-        result: R = decode(await call, result_type(message))
-    except Rejected as error:
-        name, _, text = str(error).partition(": ")
-        raise (ERRORS[name](text) if name in ERRORS else InputError(str(error))) from None
-    except LedgerUnavailable as error:
-        raise api.Unavailable(str(error)) from None
-    return result
-
-
-class CoordinatorClient:
-    """Calls whichever coordinator is active, and tries each in turn until one is."""
-
-    def __init__(self, layout: Layout, credentials: Credentials) -> None:
-        self._channels = [Channel(address, credentials, Role.COORDINATOR) for address in layout.coordinators]
-        self._current = 0
-
-    def connect(self) -> None:
-        self._channels[self._current].send(Hello())
-
-    async def call(self, message: ToCoordinator, reply_type: type[R] | Any, timeout: float) -> R:
-        """Asks the last that answered, and the others too once it fails or is slow. Raises Unreachable."""
-        calls = {self._start(self._current, message, reply_type, timeout): self._current}
-        patience, problem = HEDGE_SECONDS, "no answer"
-        try:
-            async with asyncio.timeout(timeout):
-                while True:
-                    done, _ = await asyncio.wait(calls, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
-                    for call in done:
-                        index = calls.pop(call)
-                        if call.exception() is None:
-                            self._current = index
-                            return cast(R, call.result())
-                        problem = str(call.exception())
-                    if done and patience == RETRY_SECONDS:
-                        await asyncio.sleep(RETRY_SECONDS)
-                    patience = RETRY_SECONDS
-                    for index in set(range(len(self._channels))) - set(calls.values()):
-                        calls[self._start(index, message, reply_type, timeout)] = index
-        except TimeoutError:
-            raise Unreachable(f"no active coordinator: {problem}") from None
-        finally:
-            for call in calls:
-                if not call.cancel():
-                    call.exception()  # It is of no interest, and asyncio need not report it.
-
-    def _start(
-        self, index: int, message: ToCoordinator, reply_type: Any, timeout: float
-    ) -> "asyncio.Task[Any]":
-        return asyncio.create_task(self._channels[index].call(message, reply_type, 2 * timeout))
+        return socket.create_server(address, family=family, backlog=4096)
+    except OSError as error:
+        raise InputError(f"cannot listen on {address}: {error.strerror}") from error

@@ -16,8 +16,9 @@ from pathlib import Path
 from rbfoundry.api import LearnerStatus
 from rbfoundry.catalog.commands import Page, ReadVerdicts
 from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, unpack_body
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import CatalogClient, CoordinatorClient, Layout
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.messages import Policy, Publish
 from rbfoundry.cluster.telemetry import Sample
 from rbfoundry.cluster.transport import Unreachable

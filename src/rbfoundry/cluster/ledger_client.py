@@ -15,7 +15,8 @@ import msgspec
 
 from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.transport import MAX_CALLS_A_CONNECTION, Address, Channel, Refused, Unreachable
+from rbfoundry.cluster.layout import Address
+from rbfoundry.cluster.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import REPLICAS

@@ -26,13 +26,12 @@ import msgspec
 from rbfoundry.access import is_loopback
 from rbfoundry.api import Engineer
 from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
-from rbfoundry.cluster.layout import Layout
+from rbfoundry.cluster.layout import Address, Layout, listen
 from rbfoundry.cluster.processes import Child, allow_many_files, fork, usable_cores
 from rbfoundry.cluster.roles import WebLoader, own_name
 from rbfoundry.cluster.supervisor import SHARD_PORTS, Plan, supervise
 from rbfoundry.cluster.telemetry import first_error
 from rbfoundry.cluster.tokens import Tokens
-from rbfoundry.cluster.transport import Address, listen
 from rbfoundry.core.errors import InputError
 
 DEFAULT_PORT = 7400

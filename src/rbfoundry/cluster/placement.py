@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.transport import Address, Channel, Peer, Refused, Unreachable
+from rbfoundry.cluster.layout import Address
+from rbfoundry.cluster.transport import Channel, Peer, Refused, Unreachable
 
 if TYPE_CHECKING:
     from rbfoundry.live import LocalHost

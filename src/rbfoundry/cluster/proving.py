@@ -11,7 +11,7 @@ from typing import Any
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body, unpack_body
 from rbfoundry.check import check
 from rbfoundry.cluster.apart import Apart
-from rbfoundry.cluster.layout import CoordinatorClient
+from rbfoundry.cluster.clients import CoordinatorClient
 from rbfoundry.cluster.messages import BorrowHosts
 from rbfoundry.cluster.shards.host import ShardHost
 from rbfoundry.cluster.transport import Unreachable

@@ -19,11 +19,12 @@ import uvloop
 
 from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
+from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.processes import allow_many_files
 from rbfoundry.cluster.replica_life import Life
 from rbfoundry.cluster.replica_vetting import Vetter
 from rbfoundry.cluster.telemetry import Sample, serve_metrics
-from rbfoundry.cluster.transport import Address, Peer, Refused, Server, listen
+from rbfoundry.cluster.transport import Peer, Refused, Server
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable

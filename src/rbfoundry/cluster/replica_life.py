@@ -14,9 +14,10 @@ from typing import Any
 
 from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
+from rbfoundry.cluster.layout import Address
 from rbfoundry.cluster.ledger_snapshots import TRANSFER_SECONDS, Lender, download
 from rbfoundry.cluster.replica_vetting import Vetter
-from rbfoundry.cluster.transport import Address, Channel, Refused, Unreachable
+from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus

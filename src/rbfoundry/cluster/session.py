@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 from rbfoundry.catalog.commands import Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord
-from rbfoundry.cluster.layout import CatalogClient
+from rbfoundry.cluster.clients import CatalogClient
 
 BATCH_VERDICTS = 256
 BATCH_BYTES = 1 << 20

@@ -16,11 +16,10 @@ import uvloop
 
 from rbfoundry.cluster import roles
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import Layout
+from rbfoundry.cluster.layout import Address, Layout, listen
 from rbfoundry.cluster.ledger_client import LedgerClient
 from rbfoundry.cluster.processes import Child, Family
 from rbfoundry.cluster.telemetry import start_logging
-from rbfoundry.cluster.transport import Address, listen
 
 SETTLE_SECONDS = 30.0
 SHARD_PORTS = 100

@@ -13,11 +13,12 @@ import logging
 import socket
 import struct
 from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 
 from rbfoundry.cluster.credentials import Credentials, Role, role_of
+from rbfoundry.cluster.layout import Address
 from rbfoundry.core.errors import InputError
 
 MAX_FRAME_BYTES = 32 << 20
@@ -50,25 +51,6 @@ class Refused(Exception):
     """The call was turned down, and sending it again will not help. A handler raises it to say why."""
 
 
-class Address(NamedTuple):
-    host: str
-    port: int
-
-    @classmethod
-    def parse(cls, text: str) -> "Address":
-        host, _, port = text.strip().rpartition(":")
-        if not host or not (port.isascii() and port.isdigit() and len(port) <= 5) or int(port) > 65535:
-            raise InputError(f"address {text!r}: expected HOST:PORT, with a port up to 65535")
-        return cls(host.strip("[]"), int(port))
-
-    @classmethod
-    def of(cls, listener: socket.socket) -> "Address":
-        return cls(*listener.getsockname()[:2])
-
-    def __str__(self) -> str:
-        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
-
-
 class Peer:
     """The authenticated other end of one incoming connection."""
 
@@ -80,15 +62,6 @@ class Peer:
 
 Handler = Callable[[Any, Peer], object]
 """Takes a decoded request and returns the reply, or an awaitable of it. A one-way message's is dropped."""
-
-
-def listen(address: Address) -> socket.socket:
-    """Bind now and serve later, perhaps in a child process. Callers queue meanwhile. Port 0 picks a port."""
-    family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
-    try:
-        return socket.create_server(address, family=family, backlog=4096)
-    except OSError as error:
-        raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
 
 class _Connection(asyncio.Protocol):

@@ -19,8 +19,9 @@ from rbfoundry.catalog.commands import Join
 from rbfoundry.catalog.records import AnyJob
 from rbfoundry.cluster import chores
 from rbfoundry.cluster.apart import Apart
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import CatalogClient, CoordinatorClient, Layout
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.messages import Orders, Policy, Poll, Polled
 from rbfoundry.cluster.placement import NodeHost
 from rbfoundry.cluster.proving import Prover

@@ -63,8 +63,9 @@ def _revoke(identity: str, folder: Path, replicas: str) -> None:
     from rbfoundry.api import Unavailable
     from rbfoundry.catalog.commands import Revoke
     from rbfoundry.cli.replicas import parse_addresses
+    from rbfoundry.cluster.clients import CatalogClient
     from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.layout import CatalogClient, Layout
+    from rbfoundry.cluster.layout import Layout
 
     async def save() -> None:
         layout = Layout(folder, tuple(parse_addresses(replicas)), ())

@@ -57,9 +57,9 @@ def command(
 
     from rbfoundry.api import require_name
     from rbfoundry.cluster import roles
+    from rbfoundry.cluster.layout import Address
     from rbfoundry.cluster.processes import Child, keep_running, usable_cores
     from rbfoundry.cluster.telemetry import start_logging
-    from rbfoundry.cluster.transport import Address
 
     layout = read_layout("worker", replicas, coordinators, credentials)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])

@@ -14,9 +14,10 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from rbfoundry.cluster.credentials import Credentials, Role
+from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.placement import LiveCall, NodeHost
 from rbfoundry.cluster.shards.speed import measure_speed
-from rbfoundry.cluster.transport import Address, Channel, Peer, Refused, Server, listen
+from rbfoundry.cluster.transport import Channel, Peer, Refused, Server
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol

@@ -25,8 +25,8 @@ import msgspec
 import uvloop
 
 from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.shards.host import ShardHost
-from rbfoundry.cluster.transport import Address, listen
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
