@@ -43,3 +43,8 @@ def listen(address: Address) -> socket.socket:
         return socket.create_server(address, family=family, backlog=4096)
     except OSError as error:
         raise InputError(f"cannot listen on {address}: {error.strerror}") from error
+
+
+def own_name(listening_on: str) -> str:
+    """What others should call a process that listens on this host."""
+    return socket.gethostname() if listening_on in ("0.0.0.0", "::") else listening_on

@@ -85,8 +85,3 @@ def run_learner(layout: Layout, folder: Path, metrics: socket.socket | None) -> 
     learner = LearnerProcess(layout, folder)
     serve_metrics(metrics, learner.samples)
     uvloop.run(learner.run())
-
-
-def own_name(listening_on: str) -> str:
-    """What others should call a process that listens on this host."""
-    return socket.gethostname() if listening_on in ("0.0.0.0", "::") else listening_on

@@ -8,49 +8,20 @@ import logging
 import os
 import socket
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
 import uvloop
 
 from rbfoundry.cluster import roles
 from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import Address, Layout, listen
+from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.ledger_client import LedgerClient
+from rbfoundry.cluster.plan import Plan
 from rbfoundry.cluster.processes import Child, Family
 from rbfoundry.cluster.telemetry import start_logging
 
 SETTLE_SECONDS = 30.0
-SHARD_PORTS = 100
-"""With fixed ports, the first worker's shard port is this far above the cluster's."""
-
 _log = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True, slots=True)
-class Plan:
-    """Everything that a local cluster is made of. `metrics` has a socket for each role that serves them.
-
-    Roles wait until `gate`, a pipe, closes: the credentials are being made meanwhile. They all hold `lock`.
-    """
-
-    data: Path
-    layout: Layout
-    workers: int
-    load_web: roles.WebLoader
-    replicas: list[socket.socket]
-    coordinators: list[socket.socket]
-    sites: list[socket.socket]
-    metrics: dict[str, socket.socket]
-    shards: Address
-    advertise: str
-    restart: bool
-    gate: int
-    lock: int
-
-    def sockets(self) -> list[socket.socket]:
-        return [*self.replicas, *self.coordinators, *self.sites, *self.metrics.values()]
 
 
 def supervise(plan: Plan, started: Callable[[], None]) -> None:
@@ -90,6 +61,7 @@ def _let_go(plan: Plan) -> None:
 
 
 def _parent(plan: Plan, make: Callable[[Plan], Iterable[Child]]) -> None:
+    os.setpgid(0, 0)
     children = list(make(plan))
     os.read(plan.gate, 1)
     family = Family(children, plan.restart, plan.data / "run")

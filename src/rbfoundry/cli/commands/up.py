@@ -50,10 +50,11 @@ def command(
     from rbfoundry.access import forget, remember
     from rbfoundry.cli.web import load_web
     from rbfoundry.cluster import local
+    from rbfoundry.cluster.plan import Lasting
     from rbfoundry.cluster.processes import usable_cores
 
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
-    access = local.start(folder, workers, load_web, local.Lasting(listen, port, advertise, restart))
+    access = local.start(folder, workers, load_web, Lasting(listen, port, advertise, restart))
 
     from rbfoundry.client import Client
 

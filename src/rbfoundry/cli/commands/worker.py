@@ -57,13 +57,13 @@ def command(
 
     from rbfoundry.api import require_name
     from rbfoundry.cluster import roles
-    from rbfoundry.cluster.layout import Address
+    from rbfoundry.cluster.layout import Address, own_name
     from rbfoundry.cluster.processes import Child, keep_running, usable_cores
     from rbfoundry.cluster.telemetry import start_logging
 
     layout = read_layout("worker", replicas, coordinators, credentials)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])
-    folder, advertise = made_folder(folder), advertise or roles.own_name(Address.parse(listen).host)
+    folder, advertise = made_folder(folder), advertise or own_name(Address.parse(listen).host)
     roles.preload_worker()
 
     def run(worker: str, shard: socket.socket, scrapes: socket.socket | None) -> None:
