@@ -1,5 +1,12 @@
 """One real run of a group of controllers, and then the judge on that history with one thing made wrong."""
 
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 from rbfoundry.chaos import history as h
@@ -42,3 +49,60 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert "out of order" in judged(5, [*(event for event in events if event is not earlier), earlier])
     assert "missed" in judged(6, [*events, h.NodeOutput(last.node, {"event": "missed", "count": 1})])
     assert judge(h.History(events[:-1])).outcome == "untested"
+
+
+def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> None:
+    names = ["a", "b", "c", "d"]
+    running: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(name: str, disk: str) -> None:
+        files = [tmp_path / f"{name}.jsonl", BRACHA, tmp_path / "now" / "group.json"]
+        options = [f"--keys={tmp_path}/now/{name}.keys", f"--data={tmp_path / name}", f"--disk={disk}"]
+        command = [sys.executable, "-m", "rbfoundry", "chaos", "member", *files, *options, "--rate=50"]
+        running[name] = subprocess.Popen(command, process_group=0)
+
+    def kill(name: str) -> None:
+        if running[name].poll() is None:
+            os.killpg(running[name].pid, signal.SIGKILL)
+            running[name].wait()
+
+    def heard(text: str, times: int = 1) -> None:
+        """Wait until each member has printed it that often since now."""
+        sizes = {path: path.stat().st_size for path in tmp_path.glob("?.jsonl")}
+        for path in (tmp_path / f"{name}.jsonl" for name in names):
+            while not path.exists() or path.read_text()[sizes.get(path, 0) :].count(text) < times:
+                assert [process.poll() for process in running.values()] == [None] * len(names)
+                time.sleep(0.1)
+
+    def all_deliver() -> None:
+        for name in names:
+            heard(f'"origin":"{name}"', 20)
+
+    with contextlib.ExitStack() as cleanup:
+        roster = []
+        for name in names:
+            holder = cleanup.enter_context(socket.socket())
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            holder.bind(("127.0.0.1", 0))
+            roster.append(f"{name}=127.0.0.1:{holder.getsockname()[1]}")
+        assert rbfoundry_command("keys", tmp_path / "now", *roster, "--fault", "byzantine:1").returncode == 0
+        for name in names:
+            start(name, "new")
+            cleanup.callback(kill, name)
+        all_deliver()
+        for name in names:
+            kill(name)
+        for name in names:
+            start(name, "kept")
+        all_deliver()
+        for process in running.values():
+            process.terminate()
+        assert [process.wait() for process in running.values()] == [0] * len(names)
+
+    events = list(h.History.read([tmp_path / f"{name}.jsonl" for name in names]).events)
+    report = judge(h.History(events))
+    assert [finding.breaches for finding in report.findings] == [[]] * 6
+    assert [finding.outcome for finding in report.findings] == [
+        *("held", "untested", "held", "untested", "untested", "held")
+    ], "no disk was lost, and the epoch never changed"
+    assert judge(h.History(events[:-1])).findings[0].outcome == "untested"

@@ -22,6 +22,7 @@ from rbfoundry.ledger.health import Health
 
 FORMAT = 1
 Action = Literal["submit", "read", "cancel"]
+DiskState = Literal["new", "kept", "old", "empty"]
 Target = Literal["replica", "coordinator", "worker", "learner", "node"]
 
 
@@ -88,7 +89,7 @@ class NodeStarted(Event):
     """With `after`, its program has saved the position of the last event that it got."""
 
     node: str
-    disk: Literal["new", "kept", "old", "empty"]
+    disk: DiskState
     after: int | None = None
 
 
@@ -208,15 +209,16 @@ C = TypeVar("C", bound=Call)
 
 
 class Recorder:
-    """Writes a new history file, from any thread."""
+    """Writes a history file, from any thread. It is a new one, unless the recorder is to `resume`."""
 
-    def __init__(self, path: Path, seed: int) -> None:
+    def __init__(self, path: Path, seed: int, *, resume: bool = False) -> None:
         try:
-            self._file = path.open("xb")
+            self._file = path.open("ab" if resume else "xb")
         except OSError as error:
             raise InputError(f"{path}: expected a new file to write ({error.strerror})") from error
         self._lock = threading.Lock()
-        self.add(Began(FORMAT, seed))
+        if not resume:
+            self.add(Began(FORMAT, seed))
 
     def add(self, event: Event) -> None:
         with self._lock:

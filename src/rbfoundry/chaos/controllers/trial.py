@@ -13,6 +13,7 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry.chaos.controllers.group import Group
+from rbfoundry.chaos.controllers.program import QUIET_SECONDS
 from rbfoundry.chaos.faults import NotRecovering
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.record import Load
@@ -20,8 +21,6 @@ from rbfoundry.core.model import Model
 
 FAULTS = ("kill", "kill all", "stop", "pause", "cut off", "empty disk", "old disk", "new epoch", "storm")
 STORM_FAULTS = 6
-QUIET_SECONDS = 1.0
-"""The last wait, in which a stray delivery would still be seen."""
 
 
 async def run_group(folder: Path, protocol: Path, model: Model, load: Load, rounds: int) -> Path:
@@ -99,10 +98,10 @@ class _Striker:
             for name in victims:
                 if fault == "old disk":
                     group.disks[name].put_copy_back()
-                    group.programs[name].disk = "old"
+                    group.next_disks[name] = "old"
                 elif fault == "empty disk":
                     group.disks[name].empty()
-                    group.programs[name].disk = "empty"
+                    group.next_disks[name] = "empty"
             await asyncio.sleep(seconds)
             group.start(victims)
 

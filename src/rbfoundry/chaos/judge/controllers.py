@@ -3,7 +3,16 @@
 from collections import Counter, defaultdict
 from typing import Any, NamedTuple
 
-from rbfoundry.chaos.history import GroupSettled, History, NodeInput, NodeOutput, NodeStarted, Struck, Stuck
+from rbfoundry.chaos.history import (
+    Began,
+    GroupSettled,
+    History,
+    NodeInput,
+    NodeOutput,
+    NodeStarted,
+    Struck,
+    Stuck,
+)
 from rbfoundry.chaos.judge.findings import Finding
 
 
@@ -19,8 +28,9 @@ class Got(NamedTuple):
 class GroupFacts:
     def __init__(self, history: History) -> None:
         self.history = history
-        self.settled = bool(history.of(GroupSettled))
-        self.faults = Counter(strike.fault for strike in history.of(Struck))
+        self.settled = len(history.of(GroupSettled)) >= len(history.of(Began))
+        """Whether every file is whole."""
+        self.faults = Counter(strike.fault for strike in history.of(Struck)) or _noticed(history)
         self.sent: dict[str, tuple[str, int]] = {}
         """Each line's origin, and the disk that it then had."""
         self.accepted: dict[str, str] = {}
@@ -49,6 +59,25 @@ class GroupFacts:
         """Whether the origin later lost the disk on which it took this line."""
         origin, disk = self.sent.get(text, ("", 0))
         return disk < self.lost_disks[origin]
+
+
+def _noticed(history: History) -> Counter[str]:
+    """With no list of faults, those that the programs saw. Each member counts a partition for itself."""
+    starts = history.of(NodeStarted)
+    disks = Counter(start.disk for start in starts)
+    healths = [one.printed for one in history.of(NodeOutput) if one.printed["event"] == "health"]
+    well = [set(health["members"].values()) == {"up"} for health in healths]
+    cut = ["unreachable" in health["members"].values() for health in healths]
+    return Counter(
+        {
+            "kill": disks["kept"],
+            "kill all": min(Counter(start.node for start in starts).values()) - 1,
+            "old disk": disks["old"],
+            "empty disk": disks["empty"],
+            "cut off": sum(before and after for before, after in zip(well, cut[1:], strict=False)),
+            "new epoch": len({health["epoch"] for health in healths}) - 1,
+        }
+    )
 
 
 def accepted_lines_arrive(facts: GroupFacts, finding: Finding) -> None:

@@ -15,10 +15,12 @@ from rbfoundry.cli.terminal import paragraph, print_json
 from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
+    from rbfoundry.chaos.history import DiskState
     from rbfoundry.chaos.judge.findings import Report
 
 EXIT_CODES = {"broken": 10, "untested": 20}
 SHOWN_BREACHES = 5
+_FILE = click.Path(path_type=Path, dir_okay=False)
 
 Command = TypeVar("Command", bound=Callable[..., object])
 
@@ -98,7 +100,7 @@ def command(
 
 
 @command.command()
-@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@click.argument("file", type=_FILE)
 @n_option
 @fault_option
 @_load_options
@@ -135,7 +137,7 @@ def controllers(
 
 
 @command.command()
-@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@click.argument("file", type=_FILE)
 @replicas_option
 @credentials_option
 @click.option("--cluster", metavar="URL,...", required=True, help="Where the coordinators serve engineers.")
@@ -166,7 +168,51 @@ def record(
 
 
 @command.command()
-@click.argument("files", nargs=-1, required=True, type=click.Path(path_type=Path, dir_okay=False))
+@click.argument("file", type=_FILE)
+@click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=_FILE)
+@click.argument("group", metavar="GROUP.json", type=_FILE)
+@click.option("--keys", metavar="FILE", required=True, type=_FILE, help="This member's key file.")
+@click.option("--data", metavar="DIR", required=True, help="This member's own folder.")
+@click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file.")
+@click.option(
+    "--disk",
+    type=click.Choice(["new", "kept", "old", "empty"]),
+    default="kept",
+    show_default=True,
+    help="What that folder is at this start: never used, as it was left, an earlier copy, or lost.",
+)
+@_load_options
+def member(
+    file: Path,
+    protocol: Path,
+    group: Path,
+    keys: Path,
+    data: str,
+    listen: str | None,
+    disk: "DiskState",
+    seed: int,
+    rate: int,
+    patience: int,
+) -> None:
+    """Run one controller under load, and add its history to FILE. Strike the faults yourself.
+
+    Run one on each machine of a group, with FILE on a disk that is not struck. SIGHUP is passed on. When all
+    are up, send each a SIGTERM: they stop the load, wait for each other's lines, and exit.
+    """
+    import uvloop
+
+    from rbfoundry.chaos.controllers.member import record_member
+    from rbfoundry.chaos.record import Load
+    from rbfoundry.live import Group, Keys
+
+    name, members = Keys.load(keys).member, len(Group.load(group).members)
+    arguments = [str(protocol), str(group), f"--keys={keys}", f"--data={data}"]
+    arguments += [f"--listen={listen}"] if listen else []
+    uvloop.run(record_member(file, name, members, arguments, disk, Load(seed, None, rate, patience)))
+
+
+@command.command()
+@click.argument("files", nargs=-1, required=True, type=_FILE)
 @json_option
 def check(files: tuple[Path, ...], as_json: bool) -> None:
     """Check one run's history, with its list of faults if there is one, against each promise."""

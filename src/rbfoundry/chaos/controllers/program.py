@@ -1,0 +1,71 @@
+"""What the program beside one controller remembers: the lines that it gave, and the events that it got.
+
+It does no I/O. All that it knows comes from the history's events, so a later start can work it out again.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from rbfoundry.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted
+
+TICK_SECONDS = 0.02
+QUIET_SECONDS = 1.0
+"""The last wait, in which a stray delivery would still be seen."""
+MAX_UNACCEPTED = 500
+MAX_BURST = 100
+"""Lines in one write. A pipe takes a small write whole."""
+
+
+@dataclass(slots=True)
+class Program:
+    """One that `keeps_position` asks for each event exactly once."""
+
+    name: str
+    keeps_position: bool
+    position: int | None = None
+    given: int = 0
+    sent: list[str] = field(default_factory=list)
+    """In this start of the controller."""
+    accepted: list[str] = field(default_factory=list)
+    got: set[str] = field(default_factory=set)
+    """From this disk."""
+    health: dict[str, Any] = field(default_factory=dict)
+
+    def next_start(self, disk: DiskState) -> NodeStarted:
+        return NodeStarted(self.name, disk, self.position if self.keeps_position and disk == "kept" else None)
+
+    def next_input(self, rate: float) -> NodeInput | None:
+        """One tick's lines, unless too many wait to be accepted."""
+        if len(self.sent) - len(self.accepted) >= MAX_UNACCEPTED:
+            return None
+        count = min(max(round(rate * TICK_SECONDS), 1), MAX_BURST)
+        return NodeInput(self.name, [f"{self.name}/{self.given + offset}" for offset in range(count)])
+
+    def note(self, event: Event) -> None:
+        if isinstance(event, NodeStarted):
+            self.sent, self.accepted, self.health = [], [], {}
+            if event.disk != "kept":
+                self.position, self.got = None, set()
+        elif isinstance(event, NodeInput):
+            self.sent += event.lines
+            self.given += len(event.lines)
+        elif isinstance(event, NodeOutput):
+            printed = event.printed
+            self.position = printed.get("position", self.position)
+            if printed["event"] == "accepted":
+                self.accepted.append(self.sent[printed["line"] - 1])
+            elif printed["event"] == "health":
+                self.health = printed
+            elif "text" in printed:
+                self.got.add(printed["text"])
+
+
+def start_options(start: NodeStarted) -> list[str]:
+    """What `rbfoundry node` is told about this start."""
+    if start.disk == "new":
+        return ["--first-start"]
+    return [] if start.after is None else [f"--after={start.after}"]
+
+
+def as_bytes(given: NodeInput) -> bytes:
+    return "".join(f"{line}\n" for line in given.lines).encode()
