@@ -1,6 +1,7 @@
 """How one process of a cluster calls the ledger and the active coordinator."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable
 from typing import Any, TypeVar, cast
 
@@ -10,8 +11,8 @@ from rbfoundry.catalog.records import decode, encode
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.cluster.messages import Hello, ToCoordinator
-from rbfoundry.cluster.transport import Channel, Unreachable
+from rbfoundry.cluster.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, ToCoordinator
+from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
 
@@ -55,6 +56,24 @@ class CoordinatorClient:
 
     def connect(self) -> None:
         self._channels[self._current].send(Hello())
+
+    async def await_takeover(self) -> None:
+        """Returns once a standby says that it leads, and calls that one from then on."""
+        watches = [asyncio.create_task(self._watch(index)) for index in range(len(self._channels))]
+        try:
+            self._current = await next(asyncio.as_completed(watches))
+        finally:
+            for watch in watches:
+                watch.cancel()
+
+    async def _watch(self, index: int) -> int:
+        while True:
+            await asyncio.sleep(RETRY_SECONDS)
+            with contextlib.suppress(Unreachable, Refused):
+                if index != self._current:
+                    leads: bool = await self._channels[index].call(AwaitLead(), bool, 2 * AWAIT_LEAD_SECONDS)
+                    if leads and index != self._current:
+                        return index
 
     async def call(self, message: ToCoordinator, reply_type: type[R] | Any, timeout: float) -> R:
         """Asks the last that answered, and the others too once it fails or is slow. Raises Unreachable."""

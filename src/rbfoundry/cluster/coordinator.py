@@ -21,22 +21,23 @@ from rbfoundry.cluster import messages as m
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.scheduler import PULSE_SECONDS, Scheduler, Seat
+from rbfoundry.cluster.scheduler import Scheduler, Seat
+from rbfoundry.cluster.succession import LOOK_SECONDS, Succession
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreachable
 
-TAKEOVER_SECONDS = 1.5
-STRANDED_SECONDS = 10.0
-"""How long workers may find only the standby, and none the active coordinator, before the standby leads."""
-HOLD_SECONDS = 0.5
-TICK_SECONDS = 0.1
-TICKS_A_PLAN = 3
-POLLS_A_SECOND = 500
+HOLD_SECONDS, SHORTEST_HOLD_SECONDS = 0.5, 0.05
+TICK_SECONDS = 0.05
+TICKS_A_PLAN = 2
+PLANNING_SHARE = 0.2
+"""The most of its time that a coordinator spends on plans."""
+POLLS_A_SECOND = 2000
 """Searching workers swap keys as often as this allows."""
 WEIGHTS_A_SECOND = 100
 """How many workers a second get new weights, at most."""
 
 _SENDERS = {
     m.Poll: Role.WORKER,
+    m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.Publish: Role.LEARNER,
     m.GetOverview: Role.COORDINATOR,
@@ -54,14 +55,13 @@ class Coordinator:
         self.revoked: frozenset[str] = frozenset()
         self.withdrawn: tuple[str, ...] = ()
         self.scheduler: Scheduler | None = None
-        self._informed = asyncio.Event()
+        self._succession = Succession(number, time.monotonic())
+        self._informed, self._leading = asyncio.Event(), asyncio.Event()
         self._followers: dict[str, set[asyncio.Future[Any]]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
-        self._planning = False
+        self._planning, self._rested_at = False, 0.0
         self._overview = m.Overview()
-        self._stranded_since: float | None = None
-        self._polled_at = 0.0
         self._policy, self._policy_at = m.Policy(), 0.0
         self._learner: tuple[api.LearnerStatus, float] | None = None
 
@@ -107,27 +107,21 @@ class Coordinator:
 
     async def _follow(self) -> None:
         version: int | None = None
-        quiet_since = time.monotonic()
         while True:
             asked = time.monotonic()
-            changes = await self.catalog.query(GetChanges(version), wait=PULSE_SECONDS)
+            changes = await self.catalog.query(GetChanges(version), wait=LOOK_SECONDS)
             now, version = time.monotonic(), changes.version
-            # While the ledger is slow to answer us, the leader may be unable to write too.
-            if changes.leader != self.leader or now - asked > 2 * PULSE_SECONDS:
-                quiet_since = now
+            self._succession.saw(changes.leader, asked, now)
             self._learn(changes, now)
-            if self.scheduler is None and self._should_lead(now - quiet_since, now):
+            if self.scheduler is None and self._succession.is_due(now):
                 leader = await self.catalog.submit(TakeLead(self.number, self.leader))
                 if leader.number == self.number:
                     _log.info("leading", extra={"epoch": leader.epoch})
                     changes = await self.catalog.query(GetChanges(None))
                     self.scheduler, version = Scheduler(leader.epoch, time.monotonic()), changes.version
+                    self._leading.set()
                     self._learn(changes, time.monotonic())
             self._informed.set()
-
-    def _should_lead(self, quiet: float, now: float) -> bool:
-        stranded = self._stranded_since is not None and now - self._stranded_since > STRANDED_SECONDS
-        return (self.leader.number or 1) == self.number or quiet > TAKEOVER_SECONDS or stranded
 
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
@@ -135,6 +129,7 @@ class Coordinator:
         if self.scheduler is not None and self.scheduler.epoch != self.leader.epoch:
             _log.warning("another coordinator leads", extra={"epoch": self.leader.epoch})
             self.scheduler = None
+            self._leading.clear()
             for worker in list(self._polls):
                 self._release(worker)
         if self.scheduler is not None:
@@ -165,15 +160,9 @@ class Coordinator:
             if self.scheduler is None and self.leader.number:
                 overview = await self.ask(self.leader.number)
                 self._overview = overview or m.Overview(warnings=("the active coordinator does not answer",))
-            now = time.monotonic()
-            if (
-                self.scheduler
-                or (overview and overview.workers)
-                or now - self._polled_at > STRANDED_SECONDS / 2
-            ):
-                self._stranded_since = None
-            elif self._stranded_since is None:
-                self._stranded_since = now
+            self._succession.observed(
+                bool(self.scheduler or (overview and overview.workers)), time.monotonic()
+            )
 
     async def ask(self, number: int) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
@@ -192,12 +181,13 @@ class Coordinator:
     def _plan_soon(self) -> None:
         if not self._planning:
             self._planning = True
-            asyncio.get_running_loop().call_soon(self._plan)
+            asyncio.get_running_loop().call_later(self._rested_at - time.monotonic(), self._plan)
 
     def _plan(self) -> None:
-        self._planning = False
-        for seat in self.scheduler.plan(time.monotonic()) if self.scheduler else ():
+        self._planning, now, used = False, time.monotonic(), time.thread_time()
+        for seat in self.scheduler.plan(now) if self.scheduler else ():
             self._release(seat.stamp.worker)
+        self._rested_at = now + (time.thread_time() - used) / PLANNING_SHARE
 
     def _release(self, worker: str) -> None:
         if (held := self._polls.pop(worker, None)) and not held.done():
@@ -210,9 +200,13 @@ class Coordinator:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
         if isinstance(message, m.GetOverview):
             return self.overview()
+        if isinstance(message, m.AwaitLead):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._leading.wait(), m.AWAIT_LEAD_SECONDS)
+            return self._leading.is_set()
         await self._informed.wait()
         if isinstance(message, m.Poll):
-            self._polled_at = time.monotonic()
+            self._succession.polled(time.monotonic())
         scheduler = self._active()
         match message:
             case m.Poll():
@@ -239,13 +233,16 @@ class Coordinator:
         if replan:
             self._plan_soon()
         if not _has_news(seat, poll):
-            busy = min(HOLD_SECONDS, max(TICK_SECONDS, len(scheduler.seats) / POLLS_A_SECOND))
+            busy = min(HOLD_SECONDS, max(SHORTEST_HOLD_SECONDS, len(scheduler.seats) / POLLS_A_SECOND))
             held = self._polls[worker] = asyncio.get_running_loop().create_future()
             await asyncio.wait([held], timeout=HOLD_SECONDS if seat.search is None else busy)
             self._active()
+            if self._polls.get(worker, held) is not held:
+                return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
+        seat.answered = time.monotonic()
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
-        return m.Polled(seat.number, orders, policy, scheduler.keys_for(seat))
+        return m.Polled(seat.number, orders, policy, scheduler.keys_for(seat), workers=len(scheduler.seats))
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest

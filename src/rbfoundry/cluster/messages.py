@@ -9,6 +9,8 @@ from rbfoundry.catalog.commands import Known
 from rbfoundry.catalog.records import AnyJob, Stamp
 from rbfoundry.core.model import Model
 
+AWAIT_LEAD_SECONDS = 10.0
+
 
 class Message(Struct, array_like=True, frozen=True, tag=True):
     pass
@@ -52,7 +54,8 @@ class Poll(Message, frozen=True):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
-    `job` is the id of its job, and `policy` the digest of its weights.
+    `job` is the id of its job, and `policy` the digest of its weights. It is `stalled` while the ledger keeps
+    it from searching.
     """
 
     stamp: Stamp
@@ -67,6 +70,7 @@ class Poll(Message, frozen=True):
     has_shard: bool = False
     proving: tuple[int, ...] = ()
     progress: dict[str, Any] = {}
+    stalled: bool = False
 
 
 class Policy(Struct, array_like=True, frozen=True):
@@ -77,7 +81,7 @@ class Policy(Struct, array_like=True, frozen=True):
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
-    `keys` are those that others have checked for the search in its orders.
+    `keys` are those that others have checked for the search in its orders. `workers` is how many there are.
     """
 
     number: int
@@ -85,6 +89,7 @@ class Polled(Struct, array_like=True, frozen=True):
     policy: Policy | None = None
     keys: bytes = b""
     fenced: bool = False
+    workers: int = 0
 
 
 class BorrowHosts(Message, frozen=True):
@@ -133,4 +138,8 @@ class Hello(Message, frozen=True):
     """Opens a connection before it is needed."""
 
 
-ToCoordinator = Hello | Poll | BorrowHosts | Publish | GetOverview
+class AwaitLead(Message, frozen=True):
+    """From a worker to a standby, which answers True as soon as it leads, and False after a while."""
+
+
+ToCoordinator = Hello | AwaitLead | Poll | BorrowHosts | Publish | GetOverview

@@ -26,6 +26,8 @@ LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 """A check that passes either limit moves to shards."""
 RECHECK_SECONDS = 600.0
+QUICK_STATES, QUICK_SECONDS = 50_000, 0.1
+"""A find is first tried within these limits in the worker itself: a fork takes longer than most proofs."""
 SHARDED_ATTEMPTS = 3
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
@@ -47,15 +49,25 @@ def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> Reche
     )
 
 
-def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
+def evidence_of(
+    source: str, verdict: Verdict, note: bytes | None, seconds: float = RECHECK_SECONDS
+) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record))
+        return Evidence(record, recheck_of(record, seconds))
     form = canonical(parse(source, verdict.model))
     if verdict.trace is not None:
         verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
     return Evidence(record_of(form.text, verdict, note), None)
+
+
+def _quick_evidence(source: str, model: Model) -> Evidence | None:
+    verdict = check(parse(source, model), model, max_states=QUICK_STATES, seconds=QUICK_SECONDS)
+    if verdict.outcome is Outcome.INCONCLUSIVE:
+        return None
+    evidence = evidence_of(source, verdict, b"", QUICK_SECONDS)
+    return None if evidence.recheck and evidence.recheck.outcome == "inconclusive" else evidence
 
 
 class Prover:
@@ -66,6 +78,11 @@ class Prover:
         self.progress: dict[str, Any] = {}
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
+
+    async def evidence_on_find(self, source: str, model: Model) -> Evidence:
+        """For a text of the search's. An engineer's file may be anything, and is always checked apart."""
+        quick = await self.apart.on_thread(lambda: _quick_evidence(source, model))
+        return quick or await self.evidence(source, model, note=b"")
 
     async def evidence(
         self,

@@ -17,20 +17,21 @@ from rbfoundry.cluster.gossip import Cursor, Gossip
 from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder
 from rbfoundry.cluster.searches import Search, Searches, added
 from rbfoundry.cluster.shares import divide
+from rbfoundry.cluster.succession import PULSE_SECONDS
 
+LATE_SECONDS = 0.25
+"""A worker polls again as soon as it is answered. After this, its search is given another as well."""
 SILENT_SECONDS = 4.0
 """After this, a worker's work goes to others."""
 LEASE_SECONDS = 10.0
 """After this, its lease is ended, and what it then sends does not count."""
 LOAN_SECONDS = 2.5
-PULSE_SECONDS = 0.5
 CHECKPOINT_SECONDS = 5.0
 STALL_SECONDS = 1.0
 """A longer gap between two calls means that this process stood still, which is no fault of the workers."""
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
-KEYS_A_ROUND = 200_000
-"""How many keys are passed on in one heartbeat of all the workers together."""
+KEYS_A_POLL = 2048
 _SERIAL_BITS = 32
 
 
@@ -40,7 +41,9 @@ class Seat:
 
     stamp: Stamp
     heard: float
+    answered: float = math.inf
     present: bool = False
+    stalled: bool = False
     builds: tuple[str, ...] = ()
     shard_address: str = ""
     has_shard: bool = False
@@ -97,7 +100,8 @@ class Scheduler:
         if seat is None or seat.stamp != stamp:
             self.lose(stamp.worker)
             seat = self.seats[stamp.worker] = Seat(stamp, now)
-        arrived = not seat.present
+        arrived, was_ready = not seat.present, self._is_ready(seat)
+        seat.answered, seat.stalled = math.inf, poll.stalled
         seat.heard, seat.present, seat.holding, seat.proving = now, True, poll.holding, poll.proving
         seat.builds, seat.shard_address, seat.has_shard = poll.builds, poll.shard_address, poll.has_shard
         for search_id, work in poll.work.items():
@@ -119,14 +123,14 @@ class Scheduler:
             finished = poll.job_done and poll.job not in self.backlog.jobs
             if finished:
                 seat.job = None
-        return seat, arrived or finished
+        return seat, finished or was_ready != self._is_ready(seat)
 
     def keys_for(self, seat: Seat) -> bytes:
         """The keys to send with a worker's orders."""
         search = self.searches.open.get(seat.orders.search.id) if seat.orders.search else None
         if search is None:
             return b""
-        return self._gossip.tell(search.scope, seat.cursor, KEYS_A_ROUND // max(len(self.seats), 64))
+        return self._gossip.tell(search.scope, seat.cursor, KEYS_A_POLL)
 
     def lose(self, worker: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
@@ -162,6 +166,8 @@ class Scheduler:
         for seat in list(self.seats.values()):
             if seat.present and now - seat.heard > SILENT_SECONDS:
                 self.lose(seat.stamp.worker)
+            if seat.search not in self.searches.open:
+                seat.search = None
             if now - seat.lent_at > LOAN_SECONDS:
                 seat.lent_to = None
             if now - seat.heard > LEASE_SECONDS:
@@ -172,7 +178,7 @@ class Scheduler:
                 self._take_job(seat)
         usable = self._usable()
         self._place_jobs(usable)
-        self._place_searches(usable)
+        self._place_searches([seat for seat in usable if self._is_ready(seat)])
         return [seat for seat in self.seats.values() if self._reorder(seat)]
 
     def news(self, now: float) -> Supervise | None:
@@ -181,11 +187,10 @@ class Scheduler:
         time_up = self.searches.time_up({search for seat in self._usable() for search in seat.proving})
         if not (time_up or self._expired or now >= self._pulsed + PULSE_SECONDS):
             return None
-        efforts = self.searches.efforts()
+        efforts = {request_id: self.searches.effort(request_id) for request_id in time_up}
         if now >= self._checkpointed + CHECKPOINT_SECONDS:
             self._checkpointed = now
-        else:
-            efforts = {request_id: efforts[request_id] for request_id in time_up}
+            efforts |= self.searches.efforts()
         self._pulsed = self._unsaved_since = now
         return Supervise(self.epoch, efforts | self.searches.ended, tuple(time_up), tuple(self._expired))
 
@@ -237,6 +242,7 @@ class Scheduler:
         if elapsed > STALL_SECONDS:
             for seat in self.seats.values():
                 seat.heard += elapsed
+                seat.answered += elapsed
         else:
             self._unspent += elapsed
 
@@ -258,6 +264,10 @@ class Scheduler:
             seat for seat in self.seats.values() if seat.present and self._withdrawn.isdisjoint(seat.builds)
         ]
 
+    def _is_ready(self, seat: Seat) -> bool:
+        """One that is not keeps its orders, but nothing counts on it."""
+        return seat.present and not seat.stalled and self._now - seat.answered < LATE_SECONDS
+
     def _take_job(self, seat: Seat) -> None:
         if seat.job is not None:
             self.backlog.give_back(seat.job)
@@ -275,7 +285,7 @@ class Scheduler:
         running = [seat.job for seat in usable if seat.job]
         winners = [request.front[0] for request in self.searches.confirming.values() if request.front]
         awaited = {proof.key for winner in winners for proof in winner.proofs}
-        free = [seat for seat in usable if seat.job is None]
+        free = [seat for seat in usable if seat.job is None and self._is_ready(seat)]
         free.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
         if self._now < self._began + SILENT_SECONDS and not all(seat.present for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.

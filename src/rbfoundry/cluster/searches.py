@@ -91,7 +91,7 @@ class Searches:
     def _leave(self, request_id: str) -> None:
         self.confirming.pop(request_id, None)
         if request_id in self._joined:
-            self.ended[request_id] = self._effort(request_id)
+            self.ended[request_id] = self.effort(request_id)
             search, _ = self._joined.pop(request_id)
             del search.requests[request_id]
             if not search.requests:
@@ -104,18 +104,20 @@ class Searches:
             if search.streams or search.satisfied:
                 search.effort = added(search.effort, Effort(seconds, seconds * search.workers))
 
-    def _effort(self, request_id: str) -> Effort:
+    def effort(self, request_id: str) -> Effort:
         search, offset = self._joined[request_id]
         return added(search.effort, offset)
 
     def progress(self, request_id: str) -> Progress | None:
         if request_id in self._joined:
             search = self._joined[request_id][0]
-            return Progress(self._effort(request_id), search.workers, tuple(search.failures))
+            return Progress(self.effort(request_id), search.workers, tuple(search.failures))
         return Progress(self.ended[request_id], 0, ()) if request_id in self.ended else None
 
     def efforts(self) -> dict[str, Effort]:
-        return {request_id: self._effort(request_id) for request_id in self._joined}
+        """Of the requests whose search has begun."""
+        begun = (search for search in self.open.values() if search.streams or search.satisfied)
+        return {request_id: self.effort(request_id) for search in begun for request_id in search.requests}
 
     def time_up(self, proving: Container[int]) -> list[str]:
         """`proving` are the searches with a winner whose proof is under way."""
@@ -123,7 +125,7 @@ class Searches:
             request.id
             for search in self.open.values()
             for request in search.requests.values()
-            if _is_spent(request, self._effort(request.id), search.used, search.id in proving)
+            if _is_spent(request, self.effort(request.id), search.used, search.id in proving)
         ]
 
 

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from functools import partial
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.commands import Known, Offer
+from rbfoundry.catalog.commands import Known
 from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.cluster.apart import ChildFailed
 from rbfoundry.cluster.gossip import pack_key, unpack_keys
@@ -168,15 +168,15 @@ class Search:
         _log.info("proving a protocol", extra=about)
         try:
             for model in self._goal.models:
-                evidence.append(piece := await self._prover.evidence(found.source, model, note=b""))
+                evidence.append(piece := await self._prover.evidence_on_find(found.source, model))
                 if piece.recheck is None or piece.recheck.outcome != "verified":
                     break
         except ChildFailed as error:
             _log.error("a proof failed", extra={"why": str(error), "key": found.keys[0]})
         if evidence:
             # Shielded, because the news that this very offer is saved ends the search.
-            receipt = await asyncio.shield(self._session.write(Offer(self._session.stamp, tuple(evidence))))
-            confirmed = receipt.proven and len(evidence) == len(self._goal.models)
+            proven = await asyncio.shield(self._session.offer(evidence))
+            confirmed = proven and len(evidence) == len(self._goal.models)
         _log.info("saved a proof" if confirmed else "a protocol was not confirmed", extra=about)
         if not confirmed:
             self._advice.append(partial(self._searcher.reject, found.source))

@@ -6,16 +6,22 @@ so is the session: what it had not saved would not count, and is dropped.
 
 import asyncio
 import logging
+import time
 from collections import Counter
 from collections.abc import Sequence
 
-from rbfoundry.catalog.commands import Receipt, SaveVerdicts, Write
-from rbfoundry.catalog.records import Stamp, VerdictRecord
+from rbfoundry.catalog.commands import Offer, Receipt, SaveVerdicts, Write
+from rbfoundry.catalog.records import Evidence, Stamp, VerdictRecord
 from rbfoundry.cluster.clients import CatalogClient
 
 BATCH_VERDICTS = 256
 BATCH_BYTES = 1 << 20
-BATCH_SECONDS = 1.0
+SHORTEST_BATCH_SECONDS, BATCHES_A_SECOND = 0.2, 500
+"""A verdict waits for others this long, or longer if all the workers together would send more batches."""
+SLOW_SAVE_SECONDS, BACKING_OFF, RECOVERY, LEAST_AUDITS = 0.2, 0.8, 0.04, 0.05
+"""A slow save means a queue at the ledger, in which requests wait too. The search then checks less."""
+STALL_SECONDS = 0.25
+"""With a proof unsaved for this long, the worker may be cut off from the ledger."""
 MAX_UNSAVED = 8 * BATCH_VERDICTS
 """With this many verdicts waiting for the ledger, the search waits too."""
 
@@ -27,13 +33,31 @@ class LeaseOver(Exception):
 
 
 class Session:
+    """`writers` is how many share the ledger, and `audits` the part of optional checks it can take."""
+
     def __init__(self, stamp: Stamp, catalog: CatalogClient, tally: Counter[str]) -> None:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
+        self.writers = 1
+        self.audits = 1.0
         self.has_room = asyncio.Event()
         self.has_room.set()
         self._unsaved: list[VerdictRecord] = []
+        self._offered_at: list[float] = []
         self._waiting = asyncio.Event()
         self._full = asyncio.Event()
+
+    @property
+    def is_stalled(self) -> bool:
+        overdue = any(time.monotonic() - since > STALL_SECONDS for since in self._offered_at)
+        return overdue or not self.has_room.is_set()
+
+    async def offer(self, evidence: Sequence[Evidence]) -> bool:
+        """Save the evidence on a discovered text. Returns whether it is proven."""
+        self._offered_at.append(since := time.monotonic())
+        try:
+            return (await self.write(Offer(self.stamp, tuple(evidence)))).proven
+        finally:
+            self._offered_at.remove(since)
 
     async def write(self, command: Write) -> Receipt:
         receipt = await self.catalog.submit(command)
@@ -54,11 +78,16 @@ class Session:
 
     async def save_batches(self) -> None:
         while await self._waiting.wait():
-            timer = asyncio.get_running_loop().call_later(BATCH_SECONDS, self._full.set)
+            seconds = max(SHORTEST_BATCH_SECONDS, self.writers / BATCHES_A_SECOND)
+            timer = asyncio.get_running_loop().call_later(seconds, self._full.set)
             await self._full.wait()
             timer.cancel()
-            batch = self._take_batch()
+            batch, sent = self._take_batch(), time.monotonic()
             receipt = await self.write(SaveVerdicts(self.stamp, batch))
+            if time.monotonic() - sent > SLOW_SAVE_SECONDS:
+                self.audits = max(self.audits * BACKING_OFF, LEAST_AUDITS)
+            else:
+                self.audits = min(self.audits + RECOVERY, 1.0)
             self.tally["repeated"] += len(receipt.repeated)
             self.tally["saved"] += len(batch) - len(receipt.repeated) - len(receipt.refusals)
 

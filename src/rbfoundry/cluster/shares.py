@@ -6,17 +6,23 @@ open, and engineers of equal weight get equal shares over time.
 """
 
 import heapq
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-AGES = (2.0, 8.0, 32.0, 128.0)
+YOUNG_SECONDS = 0.25
+"""Most searches end within this many worker-seconds, so until then a search keeps its first worker."""
+FIRST_WORKERS, WORKERS_A_SECOND = 16, 8
+"""A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
+all find an easy answer at once, and their proofs would queue in front of the reply."""
+AGES = (YOUNG_SECONDS, 2.0, 8.0, 32.0, 128.0)
 """The worker-seconds at which a search's weight drops by `AGE_FACTOR`."""
 AGE_FACTOR = 3
 SATISFIED_FACTOR = 9
 """How much less a search weighs once it only improves on an answer that it has."""
 SLICE_SECONDS = 2.0
-"""The worker-seconds by which one search may lead another of the same engineer before they swap."""
+"""The most worker-seconds by which one search may lead another of the same engineer before they swap."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,20 +51,32 @@ def divide(
     given: Counter[int] = Counter()
     charged: Counter[str] = Counter()
 
-    def need(claim: Claim) -> tuple[float, int]:
+    def need(claim: Claim) -> tuple[float, int, int]:
         # Keeping a worker where it is counts for half a slice, since a move leaves its progress behind.
         staying = given[claim.search] < claim.workers
-        service = claim.used + SLICE_SECONDS * (given[claim.search] + 1 - staying / 2)
-        return service * SATISFIED_FACTOR**claim.satisfied, claim.search
+        length = min(max(claim.used, YOUNG_SECONDS), SLICE_SECONDS)
+        service = claim.used + length * (given[claim.search] + 1 - staying / 2)
+        return service * SATISFIED_FACTOR**claim.satisfied, -len(claim.engineers), claim.search
+
+    young = [claim for claim in claims if claim.used < YOUNG_SECONDS and not claim.satisfied]
+    for claim in [claim for claim in young if claim.workers][:workers]:
+        given[claim.search] += 1
+        charged[min(claim.engineers, key=lambda name: (charged[name], name))] += 1
+    # Two workers do not halve a short search's time, so the young are served side by side.
+    most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
+    most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
 
     price = {engineer: _price(own) for engineer, own in owned.items()}
-    turns = [((recent.get(engineer, 0.0) + 1) * price[engineer], engineer) for engineer in owned]
+    turns = [((recent.get(name, 0.0) + charged[name] + 1) * price[name], name) for name in owned]
     heapq.heapify(turns)
-    for _ in range(workers if turns else 0):
-        turn, engineer = turns[0]
-        given[min(owned[engineer], key=need).search] += 1
-        charged[engineer] += 1
-        heapq.heapreplace(turns, (turn + price[engineer], engineer))
+    free = workers - given.total()
+    while free and turns:
+        turn, engineer = heapq.heappop(turns)
+        if hungry := [claim for claim in owned[engineer] if given[claim.search] < most[claim.search]]:
+            given[min(hungry, key=need).search] += 1
+            charged[engineer] += 1
+            free -= 1
+            heapq.heappush(turns, (turn + price[engineer], engineer))
     return given, charged
 
 

@@ -100,12 +100,18 @@ class _Shift:
     async def run(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._session.save_batches())
+            self._tasks.create_task(self._follow_takeovers())
             while True:
                 with contextlib.suppress(Unreachable):
                     await self._poll()
 
+    async def _follow_takeovers(self) -> None:
+        while True:
+            await self._coordinator.await_takeover()
+            self._news.set()
+
     async def _poll(self) -> None:
-        """A finished job or a winner cuts the wait short, so that the coordinator hears of it at once."""
+        """A finished job, a winner or a new coordinator cuts the wait short."""
         self._news.clear()
         call: asyncio.Future[Polled] = asyncio.ensure_future(
             self._coordinator.call(self._heartbeat(), Polled, POLL_SECONDS)
@@ -121,7 +127,7 @@ class _Shift:
             polled = call.result()
             if polled.fenced:
                 raise LeaseOver
-            self.policy = polled.policy or self.policy
+            self.policy, self._session.writers = polled.policy or self.policy, polled.workers
             self._orders, self._number = polled.orders or self._orders, polled.number
             self._direct_searches(polled.keys)
             self._direct_job()
@@ -140,6 +146,7 @@ class _Shift:
             proving=tuple(number for number, search in self._searches.items() if search.has_winner),
             has_shard=self._host.busy,
             progress=self._prover.progress,
+            stalled=self._session.is_stalled,
         )
 
     def _direct_searches(self, keys: bytes) -> None:

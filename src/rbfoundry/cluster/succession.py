@@ -1,0 +1,53 @@
+"""When a standby coordinator should take the lead. Pure: it is told the time.
+
+A takeover costs little, since workers keep their searches, so it comes early. The ledger refuses it if the
+active coordinator has written meanwhile.
+"""
+
+import math
+
+from rbfoundry.catalog.records import Leader
+
+PULSE_SECONDS = 0.15
+"""How often the active coordinator writes to the ledger."""
+LOOK_SECONDS = 0.1
+"""How often a standby reads it."""
+TAKEOVER_SECONDS = 0.5
+WARY_TAKEOVER_SECONDS, WARY_SECONDS = 2.0, 30.0
+"""One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
+STRANDED_SECONDS = 10.0
+"""How long workers may find only the standby, and none the active coordinator, before the standby leads."""
+
+
+class Succession:
+    def __init__(self, number: int, now: float) -> None:
+        self.leader = Leader()
+        self._number, self._quiet_since = number, now
+        self._deposed_at = self._polled_at = -math.inf
+        self._stranded_since = math.inf
+
+    def saw(self, leader: Leader, asked: float, now: float) -> None:
+        """While the ledger is slow to answer us, the leader may be unable to write too."""
+        if leader != self.leader or now - asked > 3 * LOOK_SECONDS:
+            self._quiet_since = now
+        if self.leader.number == self._number != leader.number:
+            self._deposed_at = now
+        self.leader = leader
+
+    def polled(self, now: float) -> None:
+        self._polled_at = now
+
+    def observed(self, active_has_workers: bool, now: float) -> None:
+        if active_has_workers or now - self._polled_at > STRANDED_SECONDS / 2:
+            self._stranded_since = math.inf
+        else:
+            self._stranded_since = min(self._stranded_since, now)
+
+    def is_due(self, now: float) -> bool:
+        """The first coordinator leads a new ledger, and one that has restarted resumes its own lead."""
+        wary = now - self._deposed_at < WARY_SECONDS or not self.leader.pulse
+        return (
+            (self.leader.number or 1) == self._number
+            or now - self._quiet_since > (WARY_TAKEOVER_SECONDS if wary else TAKEOVER_SECONDS)
+            or now - self._stranded_since > STRANDED_SECONDS
+        )
