@@ -171,8 +171,7 @@ class Family:
         """Every role is built to be killed, so none is asked to tidy up."""
         for pid, (child, _) in list(self._running.items()):
             if names is None or child.name in names:
-                # A parent that leads a group dies together with its children, not before them.
-                os.kill(-pid if os.getpgid(pid) == pid else pid, signal.SIGKILL)
+                os.kill(pid, signal.SIGKILL)
                 del self._running[pid]
 
     def end(self) -> None:

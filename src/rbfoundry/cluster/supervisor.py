@@ -61,7 +61,6 @@ def _let_go(plan: Plan) -> None:
 
 
 def _parent(plan: Plan, make: Callable[[Plan], Iterable[Child]]) -> None:
-    os.setpgid(0, 0)
     children = list(make(plan))
     os.read(plan.gate, 1)
     family = Family(children, plan.restart, plan.data / "run")
