@@ -22,6 +22,10 @@ def test_a_repeat_gets_the_first_answer_until_the_client_moves_on():
     assert apply(state, 1, 0).rejection is not None
     assert table.get(b"count") == b"3"
     assert len(list(table.scan(b"\x00session"))) == 2
+    assert [apply(state, number, 2).answer for number in (500, 2**63)] == [b"4", b"5"]
+    assert apply(state, 2**63 + 1, 2**63).answer == b"6"
+    assert apply(state, 2**63, 2**63).answer == b"5"
+    assert len(list(table.scan(b"\x00session"))) == 3
 
 
 class Failing(Tickets):

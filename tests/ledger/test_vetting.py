@@ -22,10 +22,14 @@ class Measuring:
         return b"%d %d" % (len(command), os.getpid())
 
     def split(self, command: bytes) -> list[bytes]:
-        return [command[:5000], command[5000:]]
+        return [command[:5000], command[5000:]] if len(command) > 5000 else []
 
     def join(self, findings: list[bytes]) -> bytes:
         return b"%d %s" % (sum(int(part.split()[0]) for part in findings), findings[0].split()[1])
+
+
+async def echo(findings: bytes) -> bytes:
+    return findings
 
 
 def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
@@ -34,23 +38,51 @@ def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
     monkeypatch.setattr(replica_vetting, "BUSY_SHARE", -1)
     sizes = range(10_000, 10_020)
 
-    async def vetted_by(vetter) -> set[int]:
-        outcomes = await asyncio.gather(*(vetter.vet(bytes(size)) for size in sizes))
-        findings = [tuple(map(int, outcome.unwrap().split())) for outcome in outcomes]
+    async def vetted_by(intake) -> set[int]:
+        saved = await asyncio.gather(*(intake.admit(bytes(size), echo) for size in sizes))
+        findings = [tuple(map(int, one.split())) for one in saved]
         assert [size for size, _ in findings] == list(sizes)
         return {pid for _, pid in findings}
 
     async def main():
-        vetter = replica_vetting.Vetter(Measuring())
-        while not (assistants := await vetted_by(vetter) - {os.getpid()}):
+        intake = replica_vetting.Intake(Measuring())
+        while not (assistants := await vetted_by(intake) - {os.getpid()}):
             await asyncio.sleep(0.05)
-        assert (await vetter.vet(b"bad" * 10_000)).rejection == "it is bad"
+        assert (await intake.admit(b"bad" * 10_000, echo)).rejection == "it is bad"
         while len(assistants) < 2:
-            assistants |= await vetted_by(vetter)
+            assistants |= await vetted_by(intake)
         for pid in assistants:
             os.kill(pid, signal.SIGKILL)
-        assert os.getpid() in await vetted_by(vetter)
-        vetter.close()
+        assert os.getpid() in await vetted_by(intake)
+        while not await vetted_by(intake) - assistants - {os.getpid()}:
+            await asyncio.sleep(0.05)
+        intake.vetter.close()
+
+    uvloop.run(main())
+
+
+def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_pass_it():
+    size = replica_vetting.WINDOW_BYTES // 2
+    logged = []
+
+    async def main():
+        intake, applied = replica_vetting.Intake(Measuring()), asyncio.Semaphore(0)
+
+        async def save(findings: bytes) -> None:
+            logged.append(int(findings.split()[0]))
+            await applied.acquire()
+
+        calls = [asyncio.create_task(intake.admit(bytes(size + more), save)) for more in range(6)]
+        for _ in range(100):
+            await asyncio.sleep(0)
+        calls.pop(3).cancel()
+        calls.append(asyncio.create_task(intake.admit(b"urgent", save)))
+        await asyncio.sleep(0)
+        assert logged == [size, size + 1, len(b"urgent")]
+        for _ in calls:
+            applied.release()
+        await asyncio.gather(*calls)
+        assert logged[3:] == [size + 2, size + 4, size + 5]
 
     uvloop.run(main())
 
@@ -63,4 +95,4 @@ def test_the_catalog_says_the_same_of_a_batch_whole_or_in_parts():
     parts = catalog.split(command)
     assert len(parts) > 1
     assert catalog.join([catalog.vet(part) for part in parts]) == catalog.vet(command)
-    assert catalog.split(b"malformed") == [b"malformed"]
+    assert catalog.split(b"malformed") == []

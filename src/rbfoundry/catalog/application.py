@@ -18,7 +18,10 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
-_VETTED_TOGETHER = 40
+_COMMANDS = c.WorkerCommand | c.CoordinatorCommand
+_PROBLEMS = list[str | None]
+_BATCH = tuple[str, Raw, list[Raw]]
+_VETTED_TOGETHER = 32
 
 
 class Catalog:
@@ -27,7 +30,7 @@ class Catalog:
     def vet(self, command: bytes) -> bytes:
         """Runs before the log. Refuses bad evidence, and returns the problem with each verdict of a batch."""
         with _rejecting():
-            message = decode(command, c.WorkerCommand | c.CoordinatorCommand)
+            message = decode(command, _COMMANDS)
             if isinstance(message, c.Offer):
                 admission.require_fit_to_offer(message.evidence)
             elif isinstance(message, c.SaveCheck) and message.evidence is not None:
@@ -37,24 +40,24 @@ class Catalog:
 
     def split(self, command: bytes) -> list[bytes]:
         try:
-            name, stamp, batch = decode(command, tuple[str, Raw, list[Raw]])
+            name, stamp, batch = decode(command, _BATCH)
         except InputError:
-            return [command]
-        if name != c.SaveVerdicts.__name__ or not batch:
-            return [command]
+            return []
+        if name != c.SaveVerdicts.__name__:
+            return []
         return [
             encode((name, stamp, batch[at : at + _VETTED_TOGETHER]))
             for at in range(0, len(batch), _VETTED_TOGETHER)
         ]
 
     def join(self, findings: list[bytes]) -> bytes:
-        return encode([problem for part in findings for problem in decode(part, list[str | None])])
+        return encode([problem for part in findings for problem in decode(part, _PROBLEMS)])
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with _rejecting():
             tables = Tables(store, context.time)
             generation = tables.meta.generation
-            message = decode(command, c.WorkerCommand | c.CoordinatorCommand)
+            message = decode(command, _COMMANDS)
             result: object
             if context.role == "worker" and isinstance(message, c.WorkerCommand):
                 result = _from_worker(tables, message, context.findings)
@@ -95,9 +98,7 @@ def _from_worker(tables: Tables, command: c.WorkerCommand, findings: bytes) -> o
         return c.Receipt(stale=True)
     match command:
         case c.SaveVerdicts():
-            return verdicts.save(
-                tables, command.stamp.worker, command.verdicts, decode(findings, list[str | None])
-            )
+            return verdicts.save(tables, command.stamp.worker, command.verdicts, decode(findings, _PROBLEMS))
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command))
         case c.SaveLive():

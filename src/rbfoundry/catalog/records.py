@@ -207,6 +207,7 @@ class Meta(Struct):
         return f"{self.born!r}/{self.generation}"
 
 
+_FORMAT_BYTE = bytes([FORMAT])
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -217,7 +218,7 @@ def _decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
 
 def encode(value: object) -> bytes:
     """The format version, then the value."""
-    return bytes([FORMAT]) + _encoder.encode(value)
+    return _FORMAT_BYTE + _encoder.encode(value)
 
 
 def decode(data: bytes, kind: Any) -> Any:

@@ -3,8 +3,8 @@
 Knows where each record lives, and nothing of when it may be written.
 """
 
-from collections.abc import Iterator, Sequence
-from typing import Any, Generic, Literal, TypeVar, cast
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Generic, Literal, TypeVar, cast, get_args
 
 from rbfoundry import api
 from rbfoundry.catalog.records import (
@@ -39,9 +39,9 @@ def place(number: int) -> str:
 class Table(Generic[T]):
     """Values of one type under text keys. Writing needs a Store, which only commands are given."""
 
-    def __init__(self, reader: Reader, name: str, kind: Any) -> None:
+    def __init__(self, reader: Reader, prefix: bytes, kind: Any) -> None:
         self._reader = reader
-        self._prefix = f"{name}/".encode()
+        self._prefix = prefix
         self._kind = kind
 
     def get(self, key: str) -> T | None:
@@ -71,44 +71,65 @@ class Table(Generic[T]):
     def put(self, key: str, value: T) -> None:
         cast(Store, self._reader).put(self._prefix + key.encode(), encode(value))
 
+    def put_many(self, values: Mapping[str, T]) -> None:
+        prefix = self._prefix
+        cast(Store, self._reader).put_many([(prefix + key.encode(), encode(v)) for key, v in values.items()])
+
     def delete(self, key: str) -> None:
         cast(Store, self._reader).delete(self._prefix + key.encode())
+
+
+class _Declared(Generic[T]):
+    """A table of `Tables`. It is made on first use, since a command uses few of them."""
+
+    __orig_class__: Any
+
+    def __init__(self, name: str) -> None:
+        self._prefix = f"{name}/".encode()
+
+    def __set_name__(self, owner: type, attribute: str) -> None:
+        self._attribute, (self._kind,) = attribute, get_args(self.__orig_class__)
+
+    def __get__(self, tables: "Tables", owner: type) -> Table[T]:
+        table: Table[T] = Table(tables.reader, self._prefix, self._kind)
+        setattr(tables, self._attribute, table)
+        return table
 
 
 class Tables:
     """The catalog as one command or query sees it. `now` is the time that the log gave the command."""
 
+    # Only ever added to.
+    verdicts = _Declared[Saved]("v")  # by position
+    keys = _Declared[list[KeyEntry]]("k")
+    rechecks = _Declared[list[RecheckRecord]]("recheck")  # by key
+    live = _Declared[list[api.LiveRun]]("live")  # by key
+    disputes = _Declared[list[int]]("dispute")  # key: its alarms' numbers
+    alarms = _Declared[api.Alarm]("alarm")  # by number
+    texts = _Declared[Text]("text")  # by digest
+    fronts = _Declared[str]("front")  # scope/messages/steps/digest: digest
+    handed = _Declared[str]("handed")  # key/id: a request or check that got the key
+    numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
+    searched = _Declared[bool]("searched")  # shapes that had the default effort
+
+    requests = _Declared[RequestRecord]("request")
+    open = _Declared[str]("open")  # scope/id: an open request
+    load = _Declared[int]("load")  # engineer: their open requests and checks
+    jobs = _Declared[AnyJob]("job")
+    checks = _Declared[CheckRecord]("check")
+    audits = _Declared[api.Audit]("audit")
+    audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
+    leases = _Declared[Lease]("lease")  # by worker
+    builds = _Declared[api.Build]("build")
+    changes = _Declared[list[tuple[Subject, str]]]("change")
+
     def __init__(self, reader: Reader, now: float = 0.0) -> None:
-        self._reader = reader
+        self.reader = reader
         self.now = now
         stored = reader.get(META_KEY)
         self.meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)
         self.counts = self.meta.counts
         self._touched: dict[tuple[Subject, str], None] = {}
-
-        # Only ever added to.
-        self.verdicts: Table[Saved] = Table(reader, "v", Saved)  # by position
-        self.keys: Table[list[KeyEntry]] = Table(reader, "k", list[KeyEntry])
-        self.rechecks: Table[list[RecheckRecord]] = Table(reader, "recheck", list[RecheckRecord])  # by key
-        self.live: Table[list[api.LiveRun]] = Table(reader, "live", list[api.LiveRun])  # by key
-        self.disputes: Table[list[int]] = Table(reader, "dispute", list[int])  # key: its alarms' numbers
-        self.alarms: Table[api.Alarm] = Table(reader, "alarm", api.Alarm)  # by number
-        self.texts: Table[Text] = Table(reader, "text", Text)  # by digest
-        self.fronts: Table[str] = Table(reader, "front", str)  # scope/messages/steps/digest: digest
-        self.handed: Table[str] = Table(reader, "handed", str)  # key/id: a request or check that got the key
-        self.numbered: Table[str] = Table(reader, "numbered", str)  # engineer or "*"/number: a request
-        self.searched: Table[bool] = Table(reader, "searched", bool)  # shapes that had the default effort
-
-        self.requests: Table[RequestRecord] = Table(reader, "request", RequestRecord)
-        self.open: Table[str] = Table(reader, "open", str)  # scope/id: an open request
-        self.load: Table[int] = Table(reader, "load", int)  # engineer: their open requests and checks
-        self.jobs: Table[AnyJob] = Table(reader, "job", AnyJob)
-        self.checks: Table[CheckRecord] = Table(reader, "check", CheckRecord)
-        self.audits: Table[api.Audit] = Table(reader, "audit", api.Audit)
-        self.audited: Table[int] = Table(reader, "audited", int)  # audit/start: end, for ranges done early
-        self.leases: Table[Lease] = Table(reader, "lease", Lease)  # by worker
-        self.builds: Table[api.Build] = Table(reader, "build", api.Build)
-        self.changes: Table[list[tuple[Subject, str]]] = Table(reader, "change", list[tuple[Subject, str]])
 
     def touch(self, subject: Subject, name: str = "") -> None:
         """Tell the coordinators that something changed."""
@@ -116,7 +137,7 @@ class Tables:
 
     def finish(self) -> None:
         """End a command."""
-        store = cast(Store, self._reader)
+        store = cast(Store, self.reader)
         if self._touched:
             self.meta.version += 1
             self.changes.put(place(self.meta.version), list(self._touched))

@@ -27,24 +27,33 @@ def save(
 ) -> Receipt:
     """`problems` holds what `admission.problem_with` said of each verdict."""
     counts, withdrawn = tables.counts, tables.meta.withdrawn
-    keys = [verdict.key for verdict in verdicts]
-    known = {key: entries or [] for key, entries in zip(keys, tables.keys.get_many(keys), strict=True)}
     repeated, refusals = [], []
-    saved_by: Counter[str] = Counter()
-    for verdict, problem in zip(verdicts, problems, strict=True):
-        entries = known[verdict.key]
+    saved: dict[str, Saved] = {}
+    indexed: dict[str, list[KeyEntry]] = {}
+    stored = tables.keys.get_many([verdict.key for verdict in verdicts])
+    for verdict, problem, stored_entries in zip(verdicts, problems, stored, strict=True):
+        entries = indexed.get(verdict.key, stored_entries) or []
         if verdict.build in withdrawn:
             counts.withdrawn_build += 1
-        elif any(_repeats(verdict, entry) for entry in entries):
+        elif entries and any(_repeats(verdict, entry) for entry in entries):
             counts.repeated += 1
             repeated.append(verdict.key)
         elif problem:
             counts.refused += 1
             refusals.append(f"{verdict.key[:64]}: {problem}")
         else:
-            _append(tables, worker, verdict, entries)
-            saved_by[verdict.build] += 1
-    for build, count in saved_by.items():
+            for entry in entries:
+                _dispute_if_contradicted(tables, entry, verdict)
+            saved[place(counts.verdicts)] = Saved(verdict, worker, later=bool(entries))
+            entry = KeyEntry(counts.verdicts, verdict.outcome, verdict.build, verdict.note is not None)
+            indexed[verdict.key] = [*entries, entry]
+            counts.verdicts += 1
+    tables.verdicts.put_many(saved)
+    tables.keys.put_many(indexed)
+    for (build, outcome), count in Counter(
+        (s.verdict.build, s.verdict.outcome) for s in saved.values()
+    ).items():
+        setattr(counts, outcome, getattr(counts, outcome) + count)
         _credit(tables, build, verdicts=count)
     return Receipt(tuple(repeated), tuple(refusals))
 
@@ -53,22 +62,16 @@ def _repeats(verdict: VerdictRecord, entry: KeyEntry) -> bool:
     return verdict.build == entry.build and verdict.outcome in (entry.outcome, "inconclusive")
 
 
-def _append(tables: Tables, worker: str, verdict: VerdictRecord, entries: list[KeyEntry]) -> None:
-    counts = tables.counts
-    for entry in entries:
-        contradicts = {entry.outcome, verdict.outcome} == {"verified", "failed"}
-        if contradicts and entry.build not in tables.meta.withdrawn:
-            message = (
-                f"build {entry.build} said {entry.outcome}, and build {verdict.build} says {verdict.outcome}"
-            )
-            dispute(
-                tables, verdict.key, "conflict", message, {"positions": [entry.position, counts.verdicts]}
-            )
-    tables.verdicts.put(place(counts.verdicts), Saved(verdict, worker, later=bool(entries)))
-    entries.append(KeyEntry(counts.verdicts, verdict.outcome, verdict.build, verdict.note is not None))
-    tables.keys.put(verdict.key, entries)
-    counts.verdicts += 1
-    setattr(counts, verdict.outcome, getattr(counts, verdict.outcome) + 1)
+def _dispute_if_contradicted(tables: Tables, entry: KeyEntry, verdict: VerdictRecord) -> None:
+    if {entry.outcome, verdict.outcome} == {
+        "verified",
+        "failed",
+    } and entry.build not in tables.meta.withdrawn:
+        message = (
+            f"build {entry.build} said {entry.outcome}, and build {verdict.build} says {verdict.outcome}"
+        )
+        positions = [entry.position, tables.counts.verdicts]
+        dispute(tables, verdict.key, "conflict", message, {"positions": positions})
 
 
 def save_recheck(tables: Tables, verdict: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind) -> bool:
@@ -186,6 +189,8 @@ def _standing(
 def _find(tables: Tables, prefix: str) -> tuple[str, list[KeyEntry]]:
     if not admission.is_hex(prefix.lower(), SHORTEST_PREFIX):
         raise InputError(f"the key is {prefix[:80]!r}: expected {SHORTEST_PREFIX} to 64 hexadecimal digits")
+    if entries := tables.keys.get(prefix.lower()):  # A whole key needs no scan, and so one block of one file.
+        return prefix.lower(), entries
     matches = list(islice(tables.keys.items(prefix.lower()), 2))
     if not matches:
         raise api.NotFound(f"the ledger has no key that starts with {prefix}")

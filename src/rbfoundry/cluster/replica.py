@@ -12,6 +12,7 @@ import os
 import shutil
 import signal
 import socket
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -22,7 +23,7 @@ from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.processes import allow_many_files
 from rbfoundry.cluster.replica_life import Life
-from rbfoundry.cluster.replica_vetting import Vetter
+from rbfoundry.cluster.replica_vetting import Intake
 from rbfoundry.cluster.telemetry import Sample, serve_metrics
 from rbfoundry.cluster.transport import Peer, Refused, Server
 from rbfoundry.core.errors import InputError
@@ -48,8 +49,8 @@ class _Replica:
     ) -> None:
         self._number = number
         self._folder = folder
-        self.vetter = Vetter(application)
-        self._surroundings = addresses, credentials, application, self.vetter
+        self.intake = Intake(application)
+        self._surroundings = addresses, credentials, application, self.intake
         self._life: Life | None = None
         self._problem: str | None = None
         self._senders: dict[Peer, int] = {}
@@ -182,7 +183,7 @@ async def serve_replica(
     finally:
         server.close()
         stopping.cancel()
-        replica.vetter.close()
+        replica.intake.vetter.close()
         living.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await living
@@ -209,4 +210,6 @@ def run_replica(
     # Batches make many short-lived objects and no cycles, so the collector's usual pace is wasted time.
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
+    # The thread that syncs the log would otherwise wait 5 ms for the interpreter, before and after.
+    sys.setswitchinterval(0.0005)
     uvloop.run(main())

@@ -16,7 +16,7 @@ from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address
 from rbfoundry.cluster.ledger_snapshots import TRANSFER_SECONDS, Lender, download
-from rbfoundry.cluster.replica_vetting import Vetter
+from rbfoundry.cluster.replica_vetting import Intake
 from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import DiskUnusable
@@ -45,13 +45,13 @@ class Life:
         addresses: Sequence[Address],
         credentials: Credentials,
         application: Application,
-        vetter: Vetter,
+        intake: Intake,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
         self._application = application
-        self._vetter = vetter
+        self._intake = intake
         self._channels = [
             Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
         ]
@@ -80,17 +80,18 @@ class Life:
             self.machine.suspect(index)
 
     async def submit(self, submit: wire.Submit, role: Role) -> Outcome | wire.Redirect:
-        if not self.machine.has_room or self._service.backlog >= MAX_BACKLOG:
+        if not self.machine.has_room or self._service.backlog >= MAX_BACKLOG or self._intake.overloaded:
             await asyncio.sleep(HOLD_SECONDS)
             return self._redirect()
-        if (redirect := await self.locate()).leader != self.machine.index:
+        if self.machine.leadership is None and (redirect := await self.locate()).leader != self.machine.index:
             return redirect
-        vetted = await self._vetter.vet(submit.payload)
-        if vetted.rejection is not None:
-            return vetted
-        sender = submit.client, submit.number, submit.oldest_open
-        command = Command(*sender, time.time(), role, submit.payload, vetted.answer)
-        return await self._serve(lambda respond: self._service.submit(command, respond))
+
+        async def save(findings: bytes) -> Outcome | wire.Redirect:
+            sender = submit.client, submit.number, submit.oldest_open
+            command = Command(*sender, time.time(), role, submit.payload, findings)
+            return await self._serve(lambda respond: self._service.submit(command, respond))
+
+        return await self._intake.admit(submit.payload, save)
 
     async def query(self, query: wire.Query, role: Role) -> Outcome | wire.Redirect:
         await self.locate()

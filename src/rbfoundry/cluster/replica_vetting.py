@@ -1,141 +1,221 @@
-"""Runs the application's stateless tests on commands before they enter the log.
+"""The way of a command from the network to the log: the application's stateless tests, and who goes first.
 
-Owns where they run. A quiet leader runs them itself. A busy one starts assistant processes, since the log can
-apply only one command at a time, while any number can be vetted at once. An assistant reads commands from its
-standard input, so it ends when its replica does, however that happens.
+A quiet leader runs the tests itself. A busy one starts assistant processes, since the log can apply only one
+command at a time, while any number can be vetted at once. Bulk waits its turn, both here and for a place in
+the log. Every other command passes it, because somebody is waiting for that one.
 """
 
 import asyncio
 import contextlib
-import importlib
 import logging
 import socket
-import struct
 import subprocess
 import sys
+import threading
 import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
 from rbfoundry.cluster.processes import usable_cores
+from rbfoundry.ledger import assistant
 from rbfoundry.ledger.application import Vetting
 from rbfoundry.ledger.state import Outcome, vet
 
-SMALL_BYTES = 8 << 10
-"""A command this small is vetted at once, so that a request does not queue behind batches of verdicts."""
+SMALL_BYTES = 512
+"""Vetting a command this small takes less time than handing it over would."""
+WINDOW_BYTES = 512 << 10
+"""How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
+MAX_WAITING_BYTES = 256 << 20
 BUSY_SHARE = 0.25
 BUSY_SECONDS = 0.4
 MAX_ASSISTANTS = 12
 ANSWER_SECONDS = 10.0
 IDLE_SECONDS = 300.0
 
-_LENGTH = struct.Struct("!I")
+_decode_outcome = msgspec.msgpack.Decoder(Outcome).decode
 _log = logging.getLogger(__name__)
 
+T = TypeVar("T")
 _Job = tuple[bytes, asyncio.Future[Outcome]]
 
 
-class Vetter:
+class Intake:
     def __init__(self, application: object) -> None:
         self._vetting = application if isinstance(application, Vetting) else None
-        self._jobs: asyncio.Queue[_Job] = asyncio.Queue()
-        self._assistants: set[asyncio.Task[None]] = set()
-        self._ready = 0
-        self._own_turn = asyncio.Lock()
-        self._window_start = self._window_used = 0.0
+        self.vetter = Vetter(self._vetting)
+        self._window = _Window()
+        self._waiting_bytes = 0
 
-    async def vet(self, command: bytes) -> Outcome:
-        if self._vetting is None or len(command) <= SMALL_BYTES:
-            return vet(self._vetting, command)
-        if self._ready < 2 or len(parts := self._vetting.split(command)) == 1:
-            return await self._vet_part(command)
-        outcomes = await asyncio.gather(*map(self._vet_part, parts))
-        rejected = next((outcome for outcome in outcomes if outcome.rejection is not None), None)
-        return rejected or Outcome(self._vetting.join([outcome.answer for outcome in outcomes]))
+    @property
+    def overloaded(self) -> bool:
+        return self._waiting_bytes > MAX_WAITING_BYTES
 
-    async def _vet_part(self, command: bytes) -> Outcome:
-        async with self._own_turn:
-            if not self._ready:
-                await asyncio.sleep(0)  # Heartbeats get a turn between two commands.
-                return self._vet_here(command)
-        answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        self._jobs.put_nowait((command, answer))
-        with contextlib.suppress(TimeoutError):
-            return await answer
-        async with self._own_turn:
-            await asyncio.sleep(0)
-            return self._vet_here(command)
+    async def admit(self, command: bytes, save: Callable[[bytes], Awaitable[T]]) -> T | Outcome:
+        """Call `save` with the findings on a command when its turn has come, or return its rejection."""
+        self._waiting_bytes += len(command)
+        try:
+            if self._vetting is None or not (parts := self._vetting.split(command)):
+                vetted = await self.vetter.vet(command, urgent=True)
+                return vetted if vetted.rejection is not None else await save(vetted.answer)
+            findings = []
+            for answer in [self.vetter.vet(part) for part in parts]:
+                if (vetted := await answer).rejection is not None:
+                    return vetted
+                findings.append(vetted.answer)
+            try:
+                await self._window.enter(len(command))
+                return await save(self._vetting.join(findings))
+            finally:
+                self._window.leave(len(command))
+        finally:
+            self._waiting_bytes -= len(command)
+
+
+class _Window:
+    """Lets commands in, in order, whenever fewer than WINDOW_BYTES of those before them are still inside."""
+
+    def __init__(self) -> None:
+        self._entered = self._left = 0
+        self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
+
+    async def enter(self, size: int) -> None:
+        ahead, self._entered = self._entered, self._entered + size
+        if ahead - self._left >= WINDOW_BYTES:
+            self._queue.append((ahead, turn := asyncio.get_running_loop().create_future()))
+            await turn
+
+    def leave(self, size: int) -> None:
+        self._left += size
+        while self._queue and self._queue[0][0] - self._left < WINDOW_BYTES:
+            if not (turn := self._queue.popleft()[1]).done():
+                turn.set_result(None)
+
+
+class Vetter:
+    def __init__(self, vetting: Vetting | None) -> None:
+        self._vetting = vetting
+        self._loop = asyncio.get_running_loop()
+        self._jobs: deque[_Job] = deque()
+        self._assistants: asyncio.Task[None] | None = None
+        self._idle: list[_Assistant] = []
+        self._busy: dict[_Assistant, tuple[_Job, float]] = {}
+        self._own_turn_due = False
+        self._last_job_at = self._period_start = self._period_used = 0.0
+
+    def vet(self, command: bytes, *, urgent: bool = False) -> asyncio.Future[Outcome]:
+        job: _Job = command, self._loop.create_future()
+        if urgent and (len(command) <= SMALL_BYTES or not (self._idle or self._busy)):
+            self._vet_here(job)
+        else:
+            (self._jobs.appendleft if urgent else self._jobs.append)(job)
+            self._dispatch()
+        return job[1]
 
     def close(self) -> None:
-        for task in self._assistants:
-            task.cancel()
+        self._jobs.clear()
+        if self._assistants is not None:
+            self._assistants.cancel()
 
-    def _vet_here(self, command: bytes) -> Outcome:
+    def _dispatch(self) -> None:
+        while self._jobs and self._idle:
+            helper, job = self._idle.pop(), self._jobs.popleft()
+            self._last_job_at = time.monotonic()
+            self._busy[helper] = job, self._last_job_at
+            helper.transport.write(assistant.framed(job[0]))
+        if self._jobs and not self._busy and not self._own_turn_due:
+            self._own_turn_due = True
+            self._loop.call_soon(self._own_turn)
+
+    def _own_turn(self) -> None:
+        """One job at a time, so that heartbeats and urgent commands get in between."""
+        self._own_turn_due = False
+        if self._jobs:
+            self._vet_here(self._jobs.popleft())
+        self._dispatch()
+
+    def _vet_here(self, job: _Job) -> None:
         started, used_before = time.monotonic(), time.thread_time()
-        outcome = vet(self._vetting, command)
-        if started - self._window_start > BUSY_SECONDS:
-            self._window_start, self._window_used = started, 0.0
-        self._window_used += time.thread_time() - used_before
-        if self._window_used > BUSY_SHARE * BUSY_SECONDS and not self._assistants:
-            for _ in range(min(usable_cores() * 3 // 8, MAX_ASSISTANTS)):
-                task = asyncio.create_task(self._run_assistant())
-                self._assistants.add(task)
-                task.add_done_callback(self._assistants.discard)
-        return outcome
+        _answer(job, vet(self._vetting, job[0]))
+        if started - self._period_start > BUSY_SECONDS:
+            self._period_start, self._period_used = started, 0.0
+        self._period_used += time.thread_time() - used_before
+        busy = self._vetting is not None and self._period_used > BUSY_SHARE * BUSY_SECONDS
+        if busy and self._assistants is None and (count := min(usable_cores() - 1, MAX_ASSISTANTS)):
+            self._last_job_at = started
+            self._assistants = self._loop.create_task(self._employ(count))
 
-    async def _run_assistant(self) -> None:
-        kind = type(self._vetting)
+    def _heard(self, helper: "_Assistant", message: bytes) -> None:
+        """An assistant's first message is empty, and says that it is ready."""
+        if message:
+            _answer(self._busy[helper][0], _decode_outcome(message))
+            del self._busy[helper]
+        self._idle.append(helper)
+        self._dispatch()
+
+    async def _employ(self, count: int) -> None:
+        """Keep assistants until there is no work. If one fails they all go, until the next rush."""
+        lost = asyncio.Event()
         try:
             with contextlib.ExitStack() as cleanup:
-                ours, theirs = map(cleanup.enter_context, socket.socketpair())
-                arguments = [sys.executable, "-P", "-m", __name__, kind.__module__, kind.__name__]
-                process = cleanup.enter_context(subprocess.Popen(arguments, stdin=theirs.fileno()))
-                cleanup.callback(process.kill)
-                theirs.close()
-                reader, writer = await asyncio.open_connection(sock=ours)
-                cleanup.callback(writer.close)
-                await reader.readexactly(1)
-                await self._feed(reader, writer)
-        except TimeoutError:
-            pass
-        except (OSError, EOFError) as error:
-            _log.warning("a vetting assistant ended, and the replica takes over its work: %r", error)
-
-    async def _feed(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._ready += 1
-        try:
-            while True:
-                async with asyncio.timeout(IDLE_SECONDS):
-                    command, answer = await self._jobs.get()
-                try:
-                    async with asyncio.timeout(ANSWER_SECONDS):
-                        writer.write(_LENGTH.pack(len(command)) + command)
-                        (size,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
-                        outcome = msgspec.msgpack.decode(await reader.readexactly(size), type=Outcome)
-                    if not answer.done():
-                        answer.set_result(outcome)
-                finally:
-                    _hand_back(answer)
-        finally:
-            self._ready -= 1
-            while not self._ready and not self._jobs.empty():
-                _hand_back(self._jobs.get_nowait()[1])
+                for connection in _start_assistants(type(self._vetting), count, cleanup):
+                    transport, _ = await self._loop.create_connection(
+                        lambda: _Assistant(self._heard, lost), sock=connection
+                    )
+                    cleanup.callback(transport.abort)
+                while time.monotonic() - self._last_job_at < IDLE_SECONDS:
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(lost.wait(), ANSWER_SECONDS / 2)
+                    late = time.monotonic() - ANSWER_SECONDS
+                    if lost.is_set() or any(since < late for _, since in self._busy.values()):
+                        raise OSError("one has ended, or does not answer")
+        except OSError as error:
+            _log.warning("the replica takes over from its vetting assistants: %s", error)
+        self._jobs.extendleft(job for job, _ in self._busy.values())
+        self._idle, self._busy = [], {}
+        self._dispatch()
+        await asyncio.sleep(BUSY_SECONDS)
+        self._assistants = None
 
 
-def _hand_back(answer: asyncio.Future[Outcome]) -> None:
-    if not answer.done():
-        answer.set_exception(TimeoutError())
+def _answer(job: _Job, outcome: Outcome) -> None:
+    if not job[1].done():
+        job[1].set_result(outcome)
 
 
-def _assist(module: str, name: str) -> None:
-    application = getattr(importlib.import_module(module), name)()
-    with contextlib.suppress(OSError, KeyboardInterrupt), socket.socket(fileno=0) as replica:
-        incoming = replica.makefile("rb")
-        replica.sendall(b"!")
-        while len(header := incoming.read(_LENGTH.size)) == _LENGTH.size:
-            outcome = msgspec.msgpack.encode(vet(application, incoming.read(_LENGTH.unpack(header)[0])))
-            replica.sendall(_LENGTH.pack(len(outcome)) + outcome)
+def _start_assistants(kind: type, count: int, cleanup: contextlib.ExitStack) -> list[socket.socket]:
+    """A new interpreter, and no fork, because a replica has RocksDB's threads."""
+    with contextlib.ExitStack() as handed_over:
+        ours, theirs = [], []
+        for _ in range(count):
+            near, far = socket.socketpair()
+            ours.append(cleanup.enter_context(near))
+            theirs.append(handed_over.enter_context(far).fileno())
+        command = [sys.executable, "-P", "-m", assistant.__name__, kind.__module__, kind.__name__]
+        process = subprocess.Popen([*command, *map(str, theirs)], stdin=subprocess.DEVNULL, pass_fds=theirs)
+    threading.Thread(target=process.wait, daemon=True).start()
+    return ours
 
 
-if __name__ == "__main__":
-    _assist(*sys.argv[1:])
+class _Assistant(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self, heard: Callable[["_Assistant", bytes], None], lost: asyncio.Event) -> None:
+        self._heard, self._lost = heard, lost
+        self._received = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = transport  # type: ignore[assignment]
+
+    def data_received(self, data: bytes) -> None:
+        """It never has more than one message under way."""
+        self._received += data
+        message = self._received[assistant.LENGTH.size :]
+        if self._received.startswith(assistant.LENGTH.pack(len(message))):
+            self._received = b""
+            self._heard(self, message)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._lost.set()

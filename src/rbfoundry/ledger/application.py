@@ -3,7 +3,7 @@
 Owns the contract only. The log never looks inside a command, a query or an answer.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, Protocol, runtime_checkable
 
 MAX_COMMAND_BYTES = 8 << 20
@@ -56,6 +56,8 @@ class Store(Reader, Protocol):
 
     def put(self, key: bytes, value: bytes) -> None: ...
 
+    def put_many(self, pairs: Iterable[tuple[bytes, bytes]]) -> None: ...
+
     def delete(self, key: bytes) -> None: ...
 
 
@@ -77,7 +79,10 @@ class Vetting(Protocol):
         """Runs once, at the leader and perhaps in a process of its own, before the command enters the log."""
 
     def split(self, command: bytes) -> list[bytes]:
-        """Smaller commands that can be vetted side by side in its place, or just itself. Never raises."""
+        """For bulk, which nobody waits for, the commands to vet side by side in its place. Never raises.
+
+        Any other command has no parts, and goes ahead of bulk.
+        """
 
     def join(self, findings: list[bytes]) -> bytes:
         """What `vet` would say of a command, given what it said of each part."""

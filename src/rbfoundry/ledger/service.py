@@ -29,7 +29,6 @@ class Read:
     respond: Respond
     may_wait: bool
     beat: int = 0
-    after_op: int = 0
     waiting: Wait | None = None
 
 
@@ -53,7 +52,6 @@ class Service:
             read.respond(None)
             return
         read.beat = leadership.call_roll()
-        read.after_op = max(self.machine.commit, leadership.opening)
         self._reads.append(read)
 
     def stop_waiting(self, read: Read) -> None:
@@ -76,9 +74,10 @@ class Service:
                 self._wake(changed, woken)
         for read in woken:
             self._run(read)
-        if self._reads and leadership is not None:
+        # Whatever a client has been told, a leader had applied: this one, or one before its opening.
+        if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat = leadership.confirmed_beat()
-            while self._reads and self._reads[0].beat <= beat and self._reads[0].after_op <= state.applied.op:
+            while self._reads and self._reads[0].beat <= beat:
                 self._run(self._reads[0])
                 self._reads.popleft()
         return state.applied.op < machine.commit

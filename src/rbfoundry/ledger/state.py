@@ -4,9 +4,10 @@ Owns "all or nothing" and "exactly once" for commands. Knows nothing of replicat
 """
 
 import heapq
+import itertools
 import logging
 import struct
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -25,6 +26,7 @@ from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
 _POSITION_KEY = RESERVED_PREFIX + b"position"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
+_FEW_SLOTS = 64
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger(__name__)
 
@@ -99,6 +101,9 @@ class Transaction:
     def put(self, key: bytes, value: bytes) -> None:
         self.changes[key] = value
 
+    def put_many(self, pairs: Iterable[tuple[bytes, bytes]]) -> None:
+        self.changes.update(pairs)
+
     def delete(self, key: bytes) -> None:
         self.changes[key] = None
 
@@ -147,10 +152,7 @@ class State:
             return Outcome(rejection="the client had already stopped waiting for this command")
         if command.oldest_open > oldest:
             changes[session] = _NUMBER.pack(command.oldest_open)
-            for key, _ in self._table.scan(session, start=session + _NUMBER.pack(oldest)):
-                if key >= session + _NUMBER.pack(command.oldest_open):
-                    break
-                changes[key] = None
+            changes.update(dict.fromkeys(self._slots(session, range(oldest, command.oldest_open))))
 
         transaction = Transaction(self._table)
         try:
@@ -164,6 +166,13 @@ class State:
             outcome = _rejection(error)
         changes[slot] = _encode(outcome)
         return outcome
+
+    def _slots(self, session: bytes, numbers: range) -> Iterable[bytes]:
+        """The keys under which these commands' outcomes may be. A scan seeks in every level of a table."""
+        if numbers.stop - numbers.start <= _FEW_SLOTS:
+            return [session + _NUMBER.pack(number) for number in numbers]
+        stored = self._table.scan(session, start=session + _NUMBER.pack(numbers.start))
+        return itertools.takewhile((session + _NUMBER.pack(numbers.stop)).__gt__, (key for key, _ in stored))
 
 
 def vet(application: Vetting | None, command: bytes) -> Outcome:
