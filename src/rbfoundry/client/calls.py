@@ -10,7 +10,8 @@ from rbfoundry import api
 from rbfoundry.client.session import Session
 from rbfoundry.core.errors import InputError
 
-POLL_SECONDS = 0.5  # a frozen coordinator is noticed only after this and a grace have passed
+# A frozen coordinator is noticed only after one of these and a grace have passed.
+FIRST_POLL_SECONDS, POLL_SECONDS = 0.2, 0.5
 
 T = TypeVar("T")
 
@@ -44,7 +45,7 @@ class Client(Session):
 
     def search(self, question: api.Question, request_id: str | None = None) -> api.Request:
         """Submit, and wait until the request is closed."""
-        request = self.submit(question, request_id, wait=POLL_SECONDS)
+        request = self.submit(question, request_id, wait=FIRST_POLL_SECONDS)
         while not request.closed:
             request = self.request(request.id, wait=POLL_SECONDS)
         return request

@@ -15,7 +15,8 @@ from rbfoundry.core.errors import InputError
 
 # How long a reply may take beyond the wait that was asked for. It doubles after each round of silence.
 _FIRST_GRACE_SECONDS = 3.0
-_FIRST_POLL_GRACE_SECONDS = 1.0  # a call that waits has little else to do, so its silence says more
+# A call that waits has little else to do, so its silence says more. The next coordinator serves it as well.
+_HASTY_GRACE_SECONDS = 0.3
 _LONGEST_GRACE_SECONDS = 30.0
 # An address that has never answered and refuses connections is more likely a slip than a restart.
 _STRANGER_PATIENCE_SECONDS = 1.0
@@ -85,14 +86,15 @@ class Session:
 
     def _send(self, method: str, target: str, body: bytes | None, wait: float) -> bytes:
         started = time.monotonic()
-        grace, pause = _FIRST_POLL_GRACE_SECONDS if wait else _FIRST_GRACE_SECONDS, 0.01
+        grace, pause, hasty = _FIRST_GRACE_SECONDS, 0.01, bool(wait) and len(self.endpoints) > 1
         while True:
             only_refused = True
             causes = []
             first = self._preferred
             for index in (*range(first, len(self.endpoints)), *range(first)):
+                timeout, hasty = wait + (_HASTY_GRACE_SECONDS if hasty else grace), False
                 try:
-                    status, data = self._exchange(index, method, target, body, wait + grace)
+                    status, data = self._exchange(index, method, target, body, timeout)
                 except OSError as error:
                     only_refused &= not isinstance(error, TimeoutError | ConnectionResetError)
                     causes.append(f"{self.endpoints[index]}: {error.strerror or error}")
@@ -119,7 +121,7 @@ class Session:
         try:
             connection = self._idle[index].pop()
         except IndexError:
-            connection = Connection(self.endpoints[index], self._tls, _FIRST_GRACE_SECONDS)
+            connection = Connection(self.endpoints[index], self._tls, min(timeout, _FIRST_GRACE_SECONDS))
         try:
             reply = connection.call(method, target, self.token, body or b"", timeout)
         except BaseException:
