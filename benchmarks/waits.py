@@ -56,7 +56,7 @@ UNTUNED_BUDGETS: dict[tuple[str, ...], dict[int, int]] = {
     ("crash:3", "byzantine:2"): {9: 106, 12: 116, 16: 155},
 }
 REQUESTS, ENGINEERS, HOPELESS = 200, 50, 20
-HITS = 500
+HITS, FRONTS = 500, 10
 
 
 @dataclass
@@ -89,7 +89,7 @@ class Bench:
     results: dict[str, Any] = field(default_factory=dict)
 
     def command(self, *words: object) -> subprocess.CompletedProcess[str]:
-        sized = ["--workers", self.workers] if self.workers and words[0] != "down" else []
+        sized = ["--workers", self.workers] if self.workers is not None and words[0] != "down" else []
         line = [sys.executable, "-m", "rbfoundry", *map(str, [*words, *sized])]
         return subprocess.run(line, capture_output=True, text=True, check=False)
 
@@ -306,16 +306,21 @@ class Meter:
         }
 
 
-def rate(bench: Bench) -> None:
-    """Verdicts saved while ten requests with tight budgets search for their fronts."""
+def rate(bench: Bench, probe: bool = False) -> None:
+    """Verdicts saved while ten tight requests search for their fronts. `probe` times others meanwhile."""
+    shapes = bench.tight(len(TIGHT_BUDGETS) * len(SIZES), "rate")
     with bench.cluster() as cluster, cluster.client() as client:
-        meter, workers = Meter(client), len(client.status().workers)
+        meter, end = Meter(client), time.perf_counter() + bench.rate_seconds
         questions = [
             msgspec.structs.replace(question, first=False, seconds=bench.rate_seconds)
-            for question in bench.tight(2 * len(TIGHT_BUDGETS), "rate")
+            for question in shapes[:FRONTS]
         ]
         ids = [client.submit(question).id for question in questions]
-        time.sleep(bench.rate_seconds)
+        probes, waits = shapes[FRONTS:] if probe else [], []
+        for turn, question in enumerate(probes):
+            time.sleep(max(0, end - bench.rate_seconds * (1 - turn / len(probes)) - time.perf_counter()))
+            waits.append(bench.timed_call(client, question))
+        time.sleep(max(0, end - time.perf_counter()))
         figures = meter.rates()
         requests = [client.request(request_id) for request_id in ids]
         figures["candidates_a_second"] = (
@@ -324,10 +329,16 @@ def rate(bench: Bench) -> None:
         for request in requests:
             bench.answers += [(request.question, protocol) for protocol in request.front]
             client.cancel(request.id)
-    bench.results["rate"] = figures | {"workers": workers}
-    click.echo(
-        f"rate: {' '.join(f'{name}={value:.1f}' for name, value in figures.items())} ({workers} workers)"
-    )
+        status = client.status()
+    figures |= {
+        "workers": len(status.workers),
+        "learner_behind": status.learner.behind if status.learner else 0,
+    }
+    if probe:
+        bench.report("busy", waits, probes, **figures)
+    else:
+        bench.results["rate"] = figures
+        click.echo(f"rate: {' '.join(f'{name}={value:.1f}' for name, value in figures.items())}")
 
 
 def check_answers(answers: Sequence[tuple[api.Question, api.Found]]) -> int:
@@ -364,6 +375,7 @@ SCENARIOS: dict[str, Callable[[Bench], None]] = {
     "load": load,
     "faults": lambda bench: load(bench, faults=True),
     "rate": rate,
+    "busy": lambda bench: rate(bench, probe=True),
 }
 LOCAL_ONLY = ("main", "cold", "untuned", "faults")
 

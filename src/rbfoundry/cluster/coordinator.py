@@ -134,7 +134,8 @@ class Coordinator:
                 self._release(worker)
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
-            self._plan_soon()
+            if changes.requests or changes.jobs or changes.whole:
+                self._plan_soon()
         news: dict[str, Any] = dict.fromkeys(self._followers if changes.whole else ())
         news |= {f"job/{job_id}": None for job_id in changes.jobs}
         news |= {f"audit/{audit.id}": audit for audit in changes.audits}
