@@ -63,3 +63,14 @@ def connected(cluster: str | None, data: Path | None, workers: int | None = None
             yield stack.enter_context(Client(cluster, token, ca_file))
         except Unavailable as error:
             raise click.ClickException(str(error)) from error
+
+
+@contextmanager
+def consulted(cluster: str | None, data: Path | None, workers: int | None = None) -> Iterator["Client"]:
+    """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
+    if cluster is None and data is not None:
+        from rbfoundry.cluster.local import require_ledger
+
+        require_ledger(data)
+    with connected(cluster, data, workers) as client:
+        yield client

@@ -25,12 +25,13 @@ def print_json(value: object) -> None:
 
 
 @contextmanager
-def status_line() -> Iterator[Callable[[str], None]]:
+def status_line() -> Iterator[Callable[[object], None]]:
     """A line on standard error that each call overwrites. It shows only on a terminal."""
 
-    def show(text: str) -> None:
+    def show(status: object) -> None:
         if sys.stderr.isatty():
-            click.echo(f"\r\x1b[K{text[: shutil.get_terminal_size().columns - 1]}", nl=False, err=True)
+            text = printable(str(status))[: shutil.get_terminal_size().columns - 1]
+            click.echo(f"\r\x1b[K{text}", nl=False, err=True)
 
     try:
         yield show

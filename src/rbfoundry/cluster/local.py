@@ -132,8 +132,26 @@ def stop(data: Path | None) -> Running | None:
     return running
 
 
+def require_ledger(data: Path) -> None:
+    _refuse_replica(data)
+    if not (find(data) or any(data.glob("replica-*"))):
+        raise InputError(
+            f"{data} holds no ledger: expected a folder that `search` or `up` has used as --data"
+        )
+
+
+def _refuse_replica(data: Path) -> None:
+    """A new ledger inside a backup would make the backup look empty."""
+    if os.path.isfile(data / "meta") and not any(data.glob("replica-*")):
+        raise InputError(
+            f"{data} is a backup or one replica's folder: expected the folder that holds replica-1 to "
+            "replica-5, which `rbfoundry ledger restore` makes from a backup"
+        )
+
+
 def _prepared(data: Path | None) -> Path:
     data = data_folder(data)
+    _refuse_replica(data)
     if str(data) != str(data).encode(errors="replace").decode():
         raise InputError(f"the data folder is {str(data)!r}: expected a path that is valid UTF-8")
     try:

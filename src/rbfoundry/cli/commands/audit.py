@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.connect import cluster_options, connected, workers_option
+from rbfoundry.cli.connect import cluster_options, consulted, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, status_line
 
@@ -21,7 +21,7 @@ def command(cluster: str | None, data: Path | None, workers: int | None, as_json
     A verdict that does not hold is disputed. Exits with 0 if all hold, 10 if any was disputed, and 20 if the
     re-checker ran out of time on some.
     """
-    with connected(cluster, data, workers) as client, status_line() as show:
+    with consulted(cluster, data, workers) as client, status_line() as show:
         audit = client.start_audit()
         while not audit.done:
             show(f"{audit.audited:,} of {audit.total:,} verdicts audited")

@@ -3,8 +3,8 @@
 import json
 import math
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -13,7 +13,7 @@ import click
 
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.options import fault_option, json_option, n_option
-from rbfoundry.cli.terminal import bullets, paragraph, printable
+from rbfoundry.cli.terminal import bullets, paragraph, printable, status_line
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -87,7 +87,7 @@ def command(
             notes = slips(protocol, model)
             for note in notes:
                 click.echo(printable(f"note: {path}: {note}"), err=True)
-            with _progress_line() as show:
+            with status_line() as show:
                 verdict = decide(text, protocol, model, options, show)
             if as_json:
                 click.echo(json.dumps(verdict.to_json() | {"file": str(path), "notes": notes}))
@@ -166,18 +166,6 @@ def _decide_on_cluster(
     if verdict.trace and (flaw := verdict.flaw(protocol)):
         return verdict.doubted(Reason.ERROR, flaw)
     return verdict
-
-
-@contextmanager
-def _progress_line() -> Iterator[Show]:
-    def show(progress: object) -> None:
-        if sys.stderr.isatty():
-            click.echo(f"\r\x1b[K{printable(str(progress))}", nl=False, err=True)
-
-    try:
-        yield show
-    finally:
-        show("")
 
 
 def _print_verdict(path: Path, protocol: Protocol, verdict: "Verdict") -> None:

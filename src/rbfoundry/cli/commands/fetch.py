@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.asking import finish
-from rbfoundry.cli.connect import cluster_options, connected
+from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.core.errors import InputError
 
@@ -27,7 +27,7 @@ def command(request_id: str, out: Path | None, cluster: str | None, data: Path |
     """
     from rbfoundry.explain.answers import final_answer
 
-    with connected(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, None if cluster else 1) as client:
         request = client.request(request_id)
     if out and (answer := final_answer(request)) and answer.protocols:
         try:

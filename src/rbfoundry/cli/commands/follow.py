@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.asking import finish, wait_for
-from rbfoundry.cli.connect import cluster_options, connected, workers_option
+from rbfoundry.cli.connect import cluster_options, consulted, workers_option
 from rbfoundry.cli.options import json_option
 
 
@@ -21,5 +21,5 @@ def command(
 
     Prints and exits as `search` does. Interrupting this leaves the request open.
     """
-    with connected(cluster, data, workers) as client:
+    with consulted(cluster, data, workers) as client:
         finish(wait_for(client, lambda: client.request(request_id)), as_json)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from rbfoundry.cli.connect import cluster_options, connected
+from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, listing, print_json
 from rbfoundry.core.errors import InputError
@@ -102,7 +102,7 @@ def _from_ledger(key: str, cluster: str | None, data: Path | None) -> tuple[str,
     from rbfoundry.explain.saved import saved_counterexample
     from rbfoundry.language.parse import parse
 
-    with connected(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, None if cluster else 1) as client:
         report = client.show(key)
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)

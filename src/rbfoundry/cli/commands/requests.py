@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.connect import cluster_options, connected
+from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, table
 
@@ -30,7 +30,7 @@ def command(
     """List requests, newest first."""
     from rbfoundry.explain.answers import moment, question_in_words, state_in_words
 
-    with connected(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, None if cluster else 1) as client:
         found = client.requests(engineer, open_only=open_only, limit=limit, before=before)
     if as_json:
         print_json(found)

@@ -2,13 +2,16 @@
 
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from rbfoundry.cli.asking import finish, question_options, read_question, wait_for
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
+
+if TYPE_CHECKING:
+    from rbfoundry.api import Request
 
 
 @click.command()
@@ -39,6 +42,14 @@ def command(
         except KeyboardInterrupt:
             client.patience = 0
             with suppress(api.NotFound, api.Unavailable):
-                client.cancel(request_id)
+                _say_what_is_kept(client.cancel(request_id))
             raise
         finish(request, as_json)
+
+
+def _say_what_is_kept(cancelled: "Request") -> None:
+    from rbfoundry.explain.answers import cost_in_words
+
+    if front := cancelled.answer.protocols if cancelled.answer else cancelled.front:
+        best = cost_in_words(front[0])
+        click.echo(f"Interrupted. The best so far is saved ({best}): ask again with --time 0.", err=True)

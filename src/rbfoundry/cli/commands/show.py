@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.connect import cluster_options, connected
+from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, heading, listing, print_json
 
@@ -18,7 +18,7 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
 
     KEY may be shortened to its first 8 digits or more.
     """
-    with connected(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, None if cluster else 1) as client:
         report = client.show(key.lower())
 
     from rbfoundry.core.model import Model

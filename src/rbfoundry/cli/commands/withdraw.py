@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.connect import cluster_options, connected
+from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
 
@@ -20,7 +20,7 @@ def command(build: str, dry_run: bool, cluster: str | None, data: Path | None, a
     The protocols and checks that relied on it are queued again for another build, and it can write no more.
     `rbfoundry status` lists the builds.
     """
-    with connected(cluster, data) as client:
+    with consulted(cluster, data) as client:
         result = client.withdraw(build, dry_run)
     if as_json:
         print_json(result)

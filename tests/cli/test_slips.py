@@ -1,0 +1,39 @@
+"""Ordinary mistakes at the command line."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.cli import commands
+from rbfoundry.ledger.storage.folder import format_ledger
+
+EASY = "--n", 5, "--fault", "crash:1", "--budget", 12, "--first"
+
+
+def run(*words):
+    line = [sys.executable, "-m", "rbfoundry", *map(str, words)]
+    return subprocess.run(line, capture_output=True, text=True, check=False)
+
+
+def test_help_lists_every_command():
+    files = Path(commands.__file__).parent.glob("[a-z]*.py")
+    listed = {line.split()[0] for line in run("--help").stdout.splitlines() if line.startswith("  ")}
+    assert {file.stem.replace("_", "-") for file in files} <= listed
+
+
+@pytest.mark.parametrize("words", [["requests"], ["show", "0" * 8], ["fetch", "a"], ["audit"]])
+def test_a_mistyped_folder_is_not_taken_for_an_empty_ledger(tmp_path, words):
+    result = run(*words, "--data", tmp_path / "typo")
+    assert result.returncode == 2 and "holds no ledger" in result.stderr
+    assert not (tmp_path / "typo").exists()
+
+
+@pytest.mark.parametrize("words", [["requests"], ["search", *EASY]])
+def test_no_ledger_is_made_inside_a_replicas_folder(tmp_path, words):
+    replica = format_ledger(tmp_path)[0]
+    before = sorted(replica.iterdir())
+    result = run(*words, "--data", replica)
+    assert result.returncode == 2 and "ledger restore" in result.stderr
+    assert sorted(replica.iterdir()) == before
