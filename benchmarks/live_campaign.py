@@ -3,6 +3,7 @@
     python -m benchmarks.live_campaign discovered --runs 1000   protocols from the search must be confirmed
     python -m benchmarks.live_campaign traces                   failed protocols must be caught by traces
     python -m benchmarks.live_campaign unaided --runs 200       how often a plain run catches one
+    python -m benchmarks.live_campaign wrong --each 50          plain runs must catch the wrong example files
 
 With --host the nodes run on those `rbfoundry live-host`s, and the machines given as --faulty may lose power.
 """
@@ -10,6 +11,7 @@ With --host the nodes run on those `rbfoundry live-host`s, and the machines give
 import argparse
 import asyncio
 import json
+import os
 import random
 import shutil
 import statistics
@@ -29,7 +31,21 @@ from rbfoundry.prove import prove
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
 
-ANSWERS = Path(__file__).parent.parent / "tests/data/known-answers.jsonl"
+DATA = Path(__file__).parent.parent / "tests/data"
+ANSWERS = DATA / "known-answers.jsonl"
+WRONG = (
+    ("wrong-echo-quorum", 5, "byzantine:1"),
+    ("wrong-echo-quorum", 16, "byzantine:2"),
+    ("wrong-init-from-anyone", 4, "byzantine:1"),
+    ("wrong-init-from-anyone", 7, "byzantine:2"),
+    ("wrong-one-witness", 6, "byzantine:1"),
+    ("wrong-one-witness", 11, "byzantine:2"),
+    ("wrong-single-value", 4, "byzantine:1"),
+    ("wrong-single-value", 7, "byzantine:2"),
+    ("eager", 4, "crash:1,uniform"),
+    ("majority-ack", 4, "crash:2"),
+    ("bracha", 4, "byzantine:1,crash:1"),
+)
 FAULTS = (
     "byzantine:1",
     "byzantine:2",
@@ -80,6 +96,15 @@ def failed(options):
         yield case["source"], model, arguments
 
 
+def wrong(options):
+    for seed in range(options.seed, options.seed + options.each):
+        for name, n, fault in WRONG:
+            yield (DATA / f"protocols/{name}.rbp").read_text(), Model.parse(n, fault), {"seed": seed}
+
+
+CAMPAIGNS = {"discovered": discovered, "traces": failed, "unaided": failed, "wrong": wrong}
+
+
 async def campaign(options, runs, root):
     hosts = [RemoteHost(address, read_host_key(options.host_key)) for address in options.host]
     results, waiting = [], iter(enumerate(runs))
@@ -97,7 +122,8 @@ async def campaign(options, runs, root):
             if result.outcome == expected and arguments.get("violation") in (None, result.violation):
                 shutil.rmtree(folder)
             else:
-                print(f"{folder}: {result.summary().splitlines()[0]}: {result.reason}", flush=True)
+                name, headline = parse(source, model).name, result.summary().splitlines()[0]
+                print(f"{folder}: {name}: {headline}: {result.reason}", flush=True)
 
     deadline = time.monotonic() + options.seconds
     await asyncio.gather(*(work() for _ in range(options.jobs)))
@@ -108,7 +134,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("campaign", choices=("discovered", "traces", "unaided"))
+    parser.add_argument("campaign", choices=CAMPAIGNS)
     parser.add_argument("--runs", type=int, default=1000)
     parser.add_argument("--seconds", type=float, default=float("inf"), help="start no run after this long")
     parser.add_argument("--seed", type=int, default=0)
@@ -120,7 +146,8 @@ def main():
     parser.add_argument("--host-key", type=Path)
     parser.add_argument("--faulty", type=int, nargs="+", help="the same faulty nodes in every run")
     options = parser.parse_args()
-    runs = list(discovered(options) if options.campaign == "discovered" else failed(options))
+    runs = list(CAMPAIGNS[options.campaign](options))
+    cpu = sum(os.times()[:4])
     results = asyncio.run(campaign(options, runs, Path(tempfile.mkdtemp(prefix="live-campaign-"))))
     outcomes = Counter(result.outcome for _, result in results)
     summary = {
@@ -131,10 +158,11 @@ def main():
         "deliveries": sum(result.deliveries for _, result in results),
         "runs_that_lost_a_machine": sum("lost machine" in result.faults for _, result in results),
         "median_seconds": round(statistics.median(result.seconds for _, result in results), 2),
+        "cpu_seconds_a_run": round((sum(os.times()[:4]) - cpu) / len(results), 2),
         "longest_seconds": max(result.seconds for _, result in results),
     }
     print(json.dumps(summary))
-    must_be = {"discovered": "confirmed", "traces": "violated"}.get(options.campaign)
+    must_be = {"discovered": "confirmed", "traces": "violated", "wrong": "violated"}.get(options.campaign)
     sys.exit(must_be is not None and outcomes[must_be] != len(results))
 
 
