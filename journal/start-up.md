@@ -55,6 +55,21 @@ For those runs the baseline's `up`, which failed on its own readiness call, had 
 One command from before the ramp, in ms from its start: supervisor 142, ledger ready 300, request saved 303, first lease 391, first winner 497,
 saved 592, exit 648.
 
+## A second look, for nothing
+
+`benchmarks/start_up.py` reads this time line from the logs. At 0.1.0, on a quiet 32-core machine, the medians of 20 commands in each of three
+runs were: supervisor 146 to 157 ms, workers and coordinators started 273 to 317, first lease 363 to 388, first winner 467 to 515, exit 563 to 637.
+So half of the wait is imports. I tried two things, alternating with that commit:
+
+| Guess | Result | Kept |
+|---|---|---|
+| The credentials hold the replicas back, so fork before importing asyncio and TLS, and make them meanwhile | The ledger had its leader at 314 to 335 ms, against 327 to 368. The exit came at 597 to 618: no gain | Yes, for a side effect: a command that joins a running cluster by `--data` loads less, and takes 114 to 138 ms against 153 to 180 |
+| Roles die one generation after another, so kill their process groups | Stopping took 24 to 33 ms, against 23 to 26 | No |
+
+The first guess was wrong because the replicas are one of three chains, and the other two are as long. Python, click, asyncio and numpy
+must load in turn in a worker, and the same with aiohttp in a coordinator. Forking earlier moves the cut in a chain and leaves its length alone.
+Only a process that is already warm avoids that, which is what `up` is for.
+
 ## Not done
 
 Workers could be given the question when they are forked, and search while they connect. That would save perhaps 80 ms, at the price of
