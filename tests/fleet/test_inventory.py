@@ -52,6 +52,10 @@ def body(text):
     return text.partition("\n")[2]
 
 
+def reverse_columns(text):
+    return "\n".join(",".join(line.split(",")[::-1]) for line in text.splitlines())
+
+
 SAME = {
     "clean": lambda text: text,
     "windows": lambda text: "\ufeff" + text.replace("\n", "\r\n"),
@@ -67,8 +71,12 @@ SAME = {
     ),
     "pasted twice": lambda text: text + body(text),
     "pasted twice with the header": lambda text: text + text,
-    "columns reversed": lambda text: "\n".join(",".join(line.split(",")[::-1]) for line in text.splitlines()),
+    "columns reversed": reverse_columns,
     "plant words": lambda text: text.replace("crash", "Power loss").replace("byzantine,2", "Compromised,N-2"),
+    "a second table in another order": lambda text: (
+        text[: text.index("South")] + reverse_columns(text.partition("\n")[0] + text[text.index("\nSouth") :])
+    ),
+    "a region for each group": lambda text: "Region," + text.replace("\n", "\nCoast,").removesuffix("Coast,"),
     "workbook": lambda text: workbook(Notes="read me", Fleet=f"Title\n\n{text}"),
 }
 
@@ -113,6 +121,11 @@ def test_merged_cells_in_a_workbook_and_saved_as_csv(read):
         ("South,C08", "-South-,C08", "n", "row 9 may be the same group"),
         ("South,C08", "Suoth,C08", "n", "row 9 has one controller"),
         ("South,C08", "<b>South</b>,C08", "n", "row 9 has one controller"),
+        ("South,C08", "TBD,C08", "n", "row 9 names no group"),
+        ("South,C08", "#N/A,C08", "n", "row 9 names no group"),
+        ("South,C08,byzantine,2,90", "C08,South,byzantine,2,90", "n", "row 9 has one controller"),
+        ("South,C08", "South,C08 (x2)", "n", "range"),
+        ("South,C08", "South,C07/C08", "n", 'row 9 shares "c07" with row 8'),
         ("byzantine", "not byzantine", "fault", '"not"'),
         ("byzantine", "3 liars", "fault", "disagrees"),
         ("byzantine,2", "byzantine,", "fault", "row 6: the number of failures"),
@@ -141,6 +154,8 @@ def test_what_is_not_settled_is_not_guessed_and_stops_no_other_group(read, old, 
         ("1 hacked and 2 dead at the same time", ("byzantine:1,crash:2",)),
         ("3 crashes or 2 liars", ("byzantine:2", "crash:3")),
         ("crash:3 or byzantine:2", ("byzantine:2", "crash:3")),
+        ("crash:3,uniform or byzantine:2", ("byzantine:2", "crash:3,uniform")),
+        ("byzantine:1+crash:2", ("byzantine:1,crash:2",)),
     ],
 )
 def test_failure_kinds(words, models):
@@ -157,6 +172,9 @@ def test_failure_kinds(words, models):
         "-1 crashes",
         "crash:-1",
         "crash?",
+        "10% crash",
+        "2+ crashes",
+        "\u22652 crashes",
         "both",
         "3",
     ],
@@ -191,6 +209,73 @@ def test_a_subtotal_is_not_a_controller(read, subtotal):
 def test_a_stated_size_must_match_the_listed_controllers(read):
     group = read("Group,Controller,Size,Fault,Budget\nA,x,3,crash:1,9\nA,y,3,crash:1,9\n").groups[0]
     assert (group.n, group.problem) == (None, "row 2: the size is given as 3, but 2 are listed")
+
+
+@pytest.mark.parametrize(
+    ("cell", "controllers"),
+    [("C08/C20", 2), ("C08 and C20 & C21", 3), ('"east, west"', 2), ('"Relay 8, bay 2"', 1), ("rack/8", 1)],
+)
+def test_a_cell_may_name_several_controllers(read, cell, controllers):
+    assert read(CONTROLLERS.replace("C08", cell)).groups[1].n == 6 + controllers
+
+
+def test_ditto_marks_and_headings(read):
+    assert values(read(CONTROLLERS.replace("South,C08,byzantine", '"""",C08,ditto'))) == CLEAN
+    headed = "Group,Controller,Fault,Budget\nA,,crash:1,9\n,x,,\n,y,,\nB,,crash:2,20\n,u,,\n,v,,\n,w,,\n"
+    assert values(read(headed)) == [("A", 2, "crash:1", 9), ("B", 3, "crash:2", 20)]
+
+
+def test_a_row_that_names_two_groups_leaves_both_in_doubt(read):
+    north, south, harbour, _ = read(CONTROLLERS + "North/South,C17,crash,1,1200\n").groups
+    assert (north.n, south.n, harbour.n) == (None, None, 5)
+    assert "row 18 names several groups" in north.problem
+
+
+def by_place(column, *parts):
+    rows = [f"{place},{group},{name},crash:1,30\n" for place, group, names in parts for name in names]
+    return f"{column},Group,Controller,Fault,Budget\n{''.join(rows)}"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        by_place("Region", ("N", "G1", "abc"), ("S", "G1", "defg")),
+        by_place("Substation", ("N", "G1", "abc"), ("S", "G1", "abcd")),
+        by_place("Substation", ("N", "G1", "abc"), ("N", "G2", "xy"), ("S", "G1", "defg")),
+    ],
+)
+def test_one_name_in_two_places_is_not_taken_for_one_group(read, text):
+    column, group = text.partition(",")[0], read(text).groups[0]
+    assert (group.n, f'--column region="{column}"' in group.problem) == (None, True)
+    sizes = {group.name: group.n for group in read(text, columns={"region": column}).groups}
+    assert (sizes["N / G1"], sizes["S / G1"]) == (3, 4)
+    assert read(text, columns={"region": "none"}).groups[0].problem is None
+
+
+def test_a_group_may_span_substations(read):
+    for parts in (("abc", "def"), "abcdef"):
+        text = by_place("Substation", *((f"S{names}", "G", names) for names in parts))
+        assert values(read(text)) == [("G", 6, "crash:1", 30)]
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "unread", "words"),
+    [
+        ("Model,Qty,Fault", ["RTU,4,crash:1", "Relay,4,crash:1"], "n", "each gives a size of 4"),
+        ("Size (MW),Fault", ["9,crash:1"], "n", "no column gives the size"),
+        ("Size,Kind,Max crashes,Max liars", ["9,crash,3,2"], "fault", "disagree"),
+        ("Size,Max crashes,Max hacked", ["9,3,2"], "fault", "--both"),
+        ("Size,Outages,Compromised", ["9,3,2"], "fault", "--both"),
+    ],
+)
+def test_columns_that_could_hide_a_larger_group_or_a_harder_fault(read, header, rows, unread, words):
+    [group] = read("\n".join([f"Group,Budget,{header}", *(f"A,99,{row}" for row in rows)])).groups
+    assert (getattr(group, unread), words in group.problem) == (None, True)
+
+
+def test_a_bound_on_steps_is_read_and_a_history_of_outages_is_not(read):
+    [group] = read("Group,Size,Fault,Budget,Max steps,Outages\nA,9,byzantine:2,99,3,7\n").groups
+    assert (group.fault, group.max_steps, group.problem) == ("byzantine:2", 3, None)
 
 
 def test_a_last_group_with_only_a_name_is_reported(read):
@@ -242,6 +327,7 @@ def test_two_sheets_are_joined_only_on_request(read):
         (b"\xd0\xcf\x11\xe0junk", "old .xls"),
         (GROUPS.replace("South", '"South'), "row 3 has a quotation mark"),
         (GROUPS.replace("Count", "Budget"), "could each hold the budget"),
+        (GROUPS.replace("Count", "Failure kind 2"), "could each hold the kind"),
         (GROUPS.partition("\n")[0], "has no groups"),
     ],
 )

@@ -2,26 +2,63 @@
 
 from unittest.mock import Mock
 
+from msgspec.structs import replace
+
 from rbfoundry import api
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import solve
 from tests.known import source
 from tests.web.staged import found
 
+RING, FLOODING = (found(source(name), 7, "crash:1") for name in ("ring", "eager"))
 
-def test_groups_share_the_best_confirmed_protocol_that_fits_their_own_budget():
-    ring, flooding = (found(source(name), 7, "crash:1") for name in ("ring", "eager"))
-    offers = {11: None, 12: None, 20: ring, 40: flooding}
+
+def group(budget, problem=None, max_steps=None):
+    return Group(f"{budget} {problem} {max_steps}", "row", 7, ("crash:1",), budget, problem, max_steps)
+
+
+def solved(groups, offer, later=lambda request: request):
+    """The results, and each request's question. `offer` gives the protocol that a question finds."""
     saved = {}
 
     def submit(question, request_id):
-        protocol = offers[question.budget]
+        protocol = offer(question)
         answer = api.Answer("found", (protocol,)) if protocol else api.Answer("none-found")
         return saved.setdefault(request_id, api.Request(request_id, "e", question, "done", 0, answer=answer))
 
-    groups = [Group(f"g{i}", "row", 7, ("crash:1",), budget, None) for i, budget in enumerate([*offers, 40])]
-    groups.append(Group("unreadable", "row", 7, ("crash:1",), 40, "a problem"))
-    results = solve(Mock(submit=submit, request=saved.get), groups)
-    assert ring.messages == 12
-    assert [result.winner for result in results] == [None, ring, ring, ring, ring, None]
-    assert len(saved) == 4
+    results = solve(Mock(submit=submit, request=lambda request_id: later(saved[request_id])), groups)
+    return results, [request.question for request in saved.values()]
+
+
+def test_groups_share_the_best_protocol_that_fits_their_own_budget():
+    groups = [group(budget) for budget in (11, 12, 20, 40, 50)] + [group(40, "a problem")]
+    results, asked = solved(groups, lambda question: {50: FLOODING, 20: RING}[question.budget])
+    assert (RING.messages, FLOODING.messages) == (12, 36)
+    assert [result.winner for result in results] == [None, RING, RING, RING, RING, None]
+    assert [results[0].outcome, results[-1].outcome] == ["impossible", "unreadable"]
+    assert [question.budget for question in asked] == [50, 20]
+
+
+def test_budgets_below_a_fruitless_search_are_not_searched_again():
+    groups = [group(budget) for budget in (12, 13, 20, 40)]
+    results, asked = solved(groups, lambda question: FLOODING if question.budget == 40 else None)
+    assert [result.outcome for result in results] == ["none-found"] * 3 + ["found"]
+    assert "does not prove that none exists" in results[0].why_not
+    assert [question.budget for question in asked] == [40, 20]
+
+
+def test_a_bound_on_steps_is_asked_for_and_not_shared():
+    results, asked = solved(
+        [group(40), group(40, max_steps=1)], lambda question: FLOODING if question.max_steps else RING
+    )
+    assert [result.winner for result in results] == [RING, FLOODING]
+    assert {question.max_steps for question in asked} == {None, 1}
+
+
+def test_a_protocol_that_is_retracted_meanwhile_is_not_reported():
+    def retract(request):
+        return replace(request, answer=api.Answer("found", (FLOODING,), retracted=(RING.key,)))
+
+    (tight, loose), _ = solved([group(12), group(40)], lambda question: RING, retract)
+    assert (tight.outcome, tight.winner, loose.winner) == ("none-found", None, FLOODING)
+    assert "disputed or withdrawn" in tight.why_not

@@ -82,6 +82,7 @@ _WORDS = {
     r"|faults?|faulty|failures?|controllers?|nodes?|devices?|units?|messages?|contingency|delivery",
 }
 _WORD = re.compile("|".join(f"(?P<{name}>(?:{pattern})(?= |$))" for name, pattern in _WORDS.items()))
+_INDEFINITE = re.compile(r"\d[.,]\d|(?<![a-z ]) ?-\d|[?>≥%~≈±¬!]|<(?!=)|\d\+ ?\D*$")
 _MODEL_SYNTAX = re.compile(
     r"(?:(?:byzantine|crash) ?: ?\d+ ?[,;] ?)+(?:byzantine|crash) ?: ?\d+(?: ?, ?uniform)?"
 )
@@ -104,7 +105,7 @@ def failure_kind(cell: str) -> Kind:
 
 
 def _classify(text: str) -> list[tuple[str, str]]:
-    if re.search(r"\d[.,]\d|(?<![a-z ]) ?-\d|[?<>](?!=)", text):
+    if _INDEFINITE.search(text):
         raise Unreadable("does not give a definite, whole number of failures")
     rest = " ".join(re.findall(r"\d+|[^\W\d_]+|[+&]", text[:200]))
     words = []
@@ -147,4 +148,6 @@ def fault_models(kind: Kind, default: Both | None) -> tuple[str, ...]:
             "or pass --both separately or --both together"
         )
     models = parts if both == "separately" else [",".join(parts)]
-    return tuple(f"{model},uniform" if kind.uniform else model for model in models)
+    if kind.uniform:
+        models[-1] += ",uniform"  # the one with the crashes, if there are any
+    return tuple(models)

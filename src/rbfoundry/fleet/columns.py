@@ -3,18 +3,22 @@
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import islice
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.sheets import Row, Sheet, fold
 
 HEADER_SEARCH_ROWS = 60
 
+REGION = r"(region|area|district|division)"
 _UNIT = r"(controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
 _PLACE = r"(substation|station|site|cluster|zone|feeder|bay|ring|segment)"
 _LABEL = r"( (id|name|no|number|code|tag|ref))?"
 _FAULT = r"(failure|fault|faulty|failed|threat)"
 _CRASH = r"(crash|crashes|crashed|crashers|fail stop)"
-_LIAR = r"(byzantine|liars|lying|malicious|compromised)"
+_OUTAGE = r"(outages?|dead|offline|down|power (loss|losses|cuts|failures))"
+_LIAR = r"(byzantine|liars|lying|malicious|compromised|hacked|hijacked|rogue)"
 _HOW_MANY = r"((max|maximum|number|no|num|n|count|total|tolerated|tolerate|required) (of |to )?)*"
 _SUFFIX = rf"( ({_FAULT}s?|{_UNIT}s))*( (count|number|tolerance|tolerated|allowed|to (tolerate|survive)))?"
 _MESSAGE = r"(message|msg)s?"
@@ -41,8 +45,8 @@ _NAMES = {
         r"|max f|f max|contingency",
         "count|how many|number",
     ),
-    "crashes": (rf"{_HOW_MANY}{_CRASH}{_SUFFIX}",),
-    "liars": (rf"{_HOW_MANY}{_LIAR}{_SUFFIX}",),
+    "crashes": (rf"{_HOW_MANY}{_CRASH}{_SUFFIX}", rf"{_HOW_MANY}{_OUTAGE}{_SUFFIX}"),
+    "liars": (rf"{_HOW_MANY}{_LIAR}{_SUFFIX}", rf"{_HOW_MANY}(cyber )?attack(s|ers){_SUFFIX}"),
     "uniform": ("uniform( (delivery|agreement|required))?",),
     "budget": (
         rf"(max )?({_MESSAGE} |traffic |comms )?budget( {_MESSAGE})?( per \w+)?",
@@ -50,9 +54,17 @@ _NAMES = {
         r"|allowance)( per \w+)?",
         rf"{_MESSAGE}( per (broadcast|alarm))?",
     ),
+    "steps": (r"(max|maximum|most|allowed) (steps|rounds)|(steps?|rounds?) (limit|budget|cap|max|allowed)",),
     "status": ("(controller |service )?status",),
+    "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
 }
 ROLES = tuple(_NAMES)
+_ADVISORY = ("status", "region")  # they give no value, so a second such column is harmless
+# A rate, a share, money, another unit or a part: not a plain count.
+_NOT_A_COUNT = re.compile(
+    r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£%]"
+    r"|[(\[].*\b([km] ?(w|v|va|b)|km|bytes|thousands?|k|x? ?1,?000s?|excl|excluding|without)\b"
+)
 
 
 @dataclass(frozen=True)
@@ -62,10 +74,21 @@ class Layout:
     sheet: Sheet
     header: Row
     candidates: Mapping[str, list[int]]
+    overrides: Mapping[str, str]
 
     def column(self, role: str) -> int | None:
         found = self.candidates.get(role)
         return found[0] if found else None
+
+    def restarted_at(self, row: Row) -> "Layout | None":
+        """The layout from `row` on, if that is a header again. Its columns may be in another order."""
+        if len(self._titles.intersection(map(fold, row.cells))) < 2:
+            return None
+        return _layout(self.sheet, row, self.overrides)
+
+    @cached_property
+    def _titles(self) -> set[str]:
+        return {fold(cell) for cell in self.header.cells if cell}
 
     def chosen(self) -> dict[str, str]:
         return {role: self.header.cell(self.column(role)) for role in ROLES if role in self.candidates}
@@ -83,7 +106,7 @@ class Layout:
 
     def require_unambiguous(self) -> None:
         for role, found in self.candidates.items():
-            if len(found) > 1 and role != "status":
+            if len(found) > 1 and role not in _ADVISORY:
                 names = " and ".join(f'"{self.header.cell(index)}" ({letter(index)})' for index in found)
                 raise InputError(
                     f"row {self.header.number}: columns {names} could each hold the {role}; "
@@ -98,16 +121,12 @@ def letter(index: int) -> str:
 
 def find_layout(sheet: Sheet, overrides: Mapping[str, str]) -> Layout | None:
     """The row near the top that names the most columns, a group column among them."""
-    best = None
-    for row in [row for row in sheet.rows if any(row.cells)][:HEADER_SEARCH_ROWS]:
-        candidates = _match(row, overrides)
-        named = candidates is not None and "group" in candidates and len(candidates) > 1
-        if named and candidates and (best is None or len(candidates) > len(best.candidates)):
-            best = Layout(sheet, row, candidates)
-    return best
+    top = islice((row for row in sheet.rows if any(row.cells)), HEADER_SEARCH_ROWS)
+    layouts = (layout for row in top if (layout := _layout(sheet, row, overrides)))
+    return max(layouts, key=lambda layout: len(layout.candidates), default=None)
 
 
-def _match(row: Row, overrides: Mapping[str, str]) -> dict[str, list[int]] | None:
+def _layout(sheet: Sheet, row: Row, overrides: Mapping[str, str]) -> Layout | None:
     found: dict[str, list[int]] = {}
     for role, wanted in overrides.items():
         if wanted.lower() == "none":
@@ -123,18 +142,21 @@ def _match(row: Row, overrides: Mapping[str, str]) -> dict[str, list[int]] | Non
         if role in overrides:
             continue
         taken = {index for indexes in found.values() for index in indexes}
-        for pattern in patterns:
+        # Beside a failure kind, "Outages" or "Attacks" is a history and not a requirement.
+        for pattern in patterns[:1] if role in ("crashes", "liars") and "kind" in found else patterns:
             if fits := [i for i, name in enumerate(names) if i not in taken and re.fullmatch(pattern, name)]:
                 found[role] = fits
                 break
-    return found
+    return Layout(sheet, row, found, overrides) if "group" in found and len(found) > 1 else None
 
 
 def _plain_name(cell: str) -> str:
     """Lower-case words, without punctuation or a remark in brackets: "MsgBudget (max)" is "msg budget"."""
     name = fold(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", cell[:100]))
-    if re.search(r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£]", name):
-        return ""  # a rate, a share or money: not the messages of one broadcast
+    if _NOT_A_COUNT.search(name):
+        return ""
     name = re.sub(r"\(.*?\)|\[.*?\]", " ", name).replace("#", " number ")
     name = re.sub(r"/ ?(?=broadcast|alarm)", " per ", name)
-    return " ".join(re.findall(r"[^\W_]+", name))
+    name = " ".join(re.findall(r"[^\W_]+", name))
+    # "Failure kind 2" must compete with "Failure kind", or a second requirement would go unread.
+    return re.sub(r"^(second|secondary|other|2nd) (?=fa|threat)|^((?:fa|threat).*) \d$", r"\2", name)

@@ -1,9 +1,8 @@
-"""Sorts the rows under a header into groups, and sets aside titles, totals and repeated headers."""
+"""Sorts the rows under a header into groups, and sets aside totals, remarks and repeated headers."""
 
 import re
 from collections import Counter
 from dataclasses import dataclass, field
-from difflib import SequenceMatcher
 from functools import cached_property
 from itertools import pairwise
 
@@ -11,8 +10,8 @@ from rbfoundry.fleet.columns import ROLES, Layout
 from rbfoundry.fleet.sheets import Row, fold
 
 _BLANK = dict.fromkeys(ROLES, "")
-_ALIKE = 0.8  # the share of two names that must match
-_MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
+NO_NAME = re.compile(r"|n/a|tb[dc]|unknown|unassigned|none|null|nan|[-?\u2013\u2014]+|#.*[!?]|#n/a")
+_DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as above", "Same as above"))
 _TOTAL_WORD = r"(?:(?:grand|sub|group|fleet)[ -]?)?totals?|sum|summe|gesamt"
 _ONLY_TOTAL = re.compile(rf"(?:{_TOTAL_WORD}):?")
 # A spreadsheet program's own subtotals are called "North Count" and "Grand Count".
@@ -20,16 +19,21 @@ _MENTIONS_TOTAL = re.compile(rf"\b(?:{_TOTAL_WORD})\b|\scount$|^count\b")
 _TALLY = re.compile(r"\d+ (?:controller|node|device|unit|relay|ied|rtu)s?")
 
 
+class Unsettled(Exception):
+    """A group's rows do not settle one of its values."""
+
+
 class Entry(dict[str, str]):
     """A data row: its cells by role. A role that has no column is blank."""
 
-    __slots__ = ("layout", "place", "row")
+    __slots__ = ("is_heading", "layout", "place", "row")
 
     def __init__(self, layout: Layout, row: Row, place: str) -> None:
         super().__init__(_BLANK)
         for role, columns in layout.candidates.items():
             self[role] = row.cell(columns[0])
         self.layout, self.row, self.place = layout, row, place
+        self.is_heading = False  # it names a group whose controllers are all on the rows below
 
     def has_column(self, role: str) -> bool:
         return role in self.layout.candidates
@@ -54,12 +58,30 @@ def sort_rows(layouts: list[Layout], notes: list[str]) -> list[Listing]:
     listings: dict[str, Listing] = {}
     for layout in layouts:
         prefix = f'sheet "{layout.sheet.name}", ' if len(layouts) > 1 else ""
-        rows = [row for row in layout.sheet.rows if row.number > layout.header.number and any(row.cells)]
-        entries = _data_entries([Entry(layout, row, f"{prefix}row {row.number}") for row in rows], notes)
+        entries = _data_entries(_entries(layout, prefix, notes), notes)
+        _fill_from_above(entries)
         _assign(entries, listings, notes)
-    _doubt_lookalikes(listings)
-    _doubt_misspellings(list(listings.values()))
     return list(listings.values())
+
+
+def _entries(layout: Layout, prefix: str, notes: list[str]) -> list[Entry]:
+    entries = []
+    for row in layout.sheet.rows[layout.header.number :]:
+        if again := layout.restarted_at(row):
+            again.require_unambiguous()
+            layout = again
+            notes.append(f"{prefix}row {row.number} is a header again, for the rows below it")
+        elif any(row.cells):
+            entries.append(Entry(layout, row, f"{prefix}row {row.number}"))
+    return entries
+
+
+def _fill_from_above(entries: list[Entry]) -> None:
+    """Ditto marks, and the blanks that a region's merged cell leaves in a CSV file."""
+    for above, entry in pairwise(entries):
+        if not _DITTO.isdisjoint(entry.row.cells):
+            entry.update({role: above[role] for role, cell in entry.items() if cell in _DITTO})
+        entry["region"] = entry["region"] or above["region"]
 
 
 def _data_entries(entries: list[Entry], notes: list[str]) -> list[Entry]:
@@ -87,11 +109,6 @@ def _filled(entry: Entry) -> int:
 
 def _not_data(entry: Entry, is_first: bool, is_below_table: bool) -> str | None:
     group, controller = fold(entry["group"]), fold(entry["controller"])
-    header = entry.layout.header
-    if group == fold(header.cell(entry.layout.column("group"))) and all(
-        fold(entry[role]) == fold(name) for role, name in entry.layout.chosen().items()
-    ):
-        return "a repeated header"
     if _ONLY_TOTAL.fullmatch(group) or _ONLY_TOTAL.fullmatch(controller) or _TALLY.fullmatch(controller):
         return "a total"
     if not entry["kind"]:
@@ -114,18 +131,19 @@ def _assign(entries: list[Entry], listings: dict[str, Listing], notes: list[str]
         notes.append(
             "each group is named on its first row only, so rows with no group belong to the one above"
         )
+    has_headings = fills_down and not any(entry["group"] and entry["controller"] for entry in entries)
     lengths = Counter(len(entry.row.cells) for entry in entries)
     usual_length = lengths.most_common(1)[0][0] if entries else 0
     above: Listing | None = None
     strays: list[Entry] = []
     for entry in entries:
-        if entry["group"]:
-            key = fold(entry["group"])
+        if name := _group_name(entry):
+            key = fold(name)
             listing = above = listings[key] = listings.get(key) or Listing()
-            listing.spellings[entry["group"]] += 1
+            listing.spellings[name] += 1
             _doubt(listing, strays)
             strays = []
-        elif fills_down and above is not None:
+        elif fills_down and above is not None and not entry["group"]:
             listing = above
         else:
             listing = listings[f"\0{entry.place}"] = Listing(Counter([f"({entry.place})"]))
@@ -133,6 +151,7 @@ def _assign(entries: list[Entry], listings: dict[str, Listing], notes: list[str]
             if entry.has_column("controller"):
                 strays.append(entry)
                 _doubt(above, [entry])
+        entry.is_heading = has_headings and bool(name)
         listing.entries.append(entry)
         width = len(entry.layout.header.cells)
         if any(entry.row.cells[width:]) or len(entry.row.cells) > max(width, usual_length):
@@ -140,6 +159,14 @@ def _assign(entries: list[Entry], listings: dict[str, Listing], notes: list[str]
                 f"{entry.place} has more cells than the header; "
                 "put quotes around a value that holds the separator"
             )
+
+
+def _group_name(entry: Entry) -> str | None:
+    """A region is part of the name only if the engineer chose its column."""
+    if NO_NAME.fullmatch(fold(entry["group"])):
+        return None
+    qualifies = entry["region"] and "region" in entry.layout.overrides
+    return f"{entry['region']} / {entry['group']}" if qualifies else entry["group"]
 
 
 def _doubt(listing: Listing | None, strays: list[Entry]) -> None:
@@ -160,39 +187,3 @@ def _names_each_group_once(entries: list[Entry]) -> bool:
         for this, following in pairwise(entries)
     )
     return named[0] and not repeats and named.count(False) >= named.count(True)
-
-
-def _doubt_lookalikes(listings: dict[str, Listing]) -> None:
-    """Names such as "SUB-01" and "Sub 1" may be one group, whose controllers would then be counted short."""
-    by_words: dict[tuple[str, ...], list[Listing]] = {}
-    for key, listing in listings.items():
-        words = tuple(word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", key))
-        if words and any(entry["controller"] and not entry["size"] for entry in listing.entries):
-            by_words.setdefault(words, []).append(listing)
-    for alike in by_words.values():
-        for listing, other in zip(alike, alike[1:] + alike[:1], strict=True):
-            if other is not listing:
-                listing.doubts.append(
-                    f'"{other.name}" in {other.entries[0].place} may be the same group; '
-                    "spell them alike or apart"
-                )
-
-
-def _doubt_misspellings(listings: list[Listing]) -> None:
-    """A group of one controller is most likely a slip in the name of a group with like words and numbers."""
-    lone: list[Listing] = []
-    by_numbers: dict[tuple[str, ...], list[Listing]] = {}
-    for listing in listings:
-        first = listing.entries[0]
-        if len(listing.entries) > 1:
-            by_numbers.setdefault(tuple(re.findall(r"\d+", listing.name)), []).append(listing)
-        elif first["group"] and first["controller"] and not first["size"]:
-            lone.append(listing)
-    for slip in lone[:_MOST_SLIPS]:
-        for listing in by_numbers.get(tuple(re.findall(r"\d+", slip.name)), ()):
-            name, other = fold(slip.name)[:80], fold(listing.name)[:80]
-            if (len(other) > 3 and other in name) or SequenceMatcher(None, name, other).ratio() >= _ALIKE:
-                listing.doubts.append(
-                    f'"{slip.name}" in {slip.entries[0].place} has one controller, '
-                    "and may be a misspelling of this group"
-                )

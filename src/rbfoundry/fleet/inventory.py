@@ -3,7 +3,6 @@
 A value that the file does not settle is None, with a problem that names the row. Nothing is guessed.
 """
 
-import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -11,17 +10,16 @@ from typing import TypeVar
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
-from rbfoundry.fleet import cells
+from rbfoundry.fleet import cells, members
 from rbfoundry.fleet.cells import Both, Kind, Unreadable
 from rbfoundry.fleet.columns import ROLES, Layout, find_layout
-from rbfoundry.fleet.entries import Entry, Listing, sort_rows
+from rbfoundry.fleet.doubts import cast_doubts
+from rbfoundry.fleet.entries import Entry, Listing, Unsettled, sort_rows
 from rbfoundry.fleet.sheets import fold, read_sheets
 
 T = TypeVar("T")
 
-_NOT_IN_SERVICE = re.compile(r"decommission|retired|removed|spare|planned|out of service|inactive")
-_RANGE = re.compile(r"\.\.|…|\d (to|through) |^(?P<stem>\D+)\d+ ?[-\u2013] ?(?P=stem)\d+$")
-_NO_NAME = re.compile(r"|n/?a|tb[dc]|unknown|none|nan|[-?]+|#.*[!?]|#n/a")
+_VALUE_ROLES = [role for role in ROLES if role not in ("group", "region")]
 
 
 @dataclass(frozen=True)
@@ -44,13 +42,14 @@ class Group:
     faults: tuple[str, ...]
     budget: int | None
     problem: str | None
+    max_steps: int | None = None
 
     @property
     def fault(self) -> str | None:
         return " or ".join(self.faults) or None
 
     def to_json(self) -> dict[str, object]:
-        names = ("name", "n", "fault", "budget", "problem", "faults", "place")
+        names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place")
         return {name: getattr(self, name) for name in names}
 
 
@@ -60,10 +59,6 @@ class Inventory:
     columns: dict[str, str]
     sheets: list[str]
     notes: list[str]
-
-
-class _Unsettled(Exception):
-    """A group's rows do not settle one of its values."""
 
 
 def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
@@ -76,9 +71,10 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     listings = sort_rows(layouts, notes)
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
+    cast_doubts(listings, notes)
     reader = _GroupReader(options, notes)
     groups = [reader.read(listing) for listing in listings]
-    notes += _shared_controllers(listings)
+    notes += members.shared_controllers(listings)
     columns = {role: name for layout in layouts for role, name in layout.chosen().items()}
     return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
 
@@ -122,18 +118,19 @@ class _GroupReader:
     def read(self, listing: Listing) -> Group:
         problems = listing.shifted[:1]
         # A row that holds only the group's name is a heading.
-        entries = [e for e in listing.entries if any(e[role] for role in ROLES[1:])] or listing.entries
+        entries = [e for e in listing.entries if any(e[role] for role in _VALUE_ROLES)] or listing.entries
 
         def settled(find: Callable[[], T]) -> T | None:
             try:
                 return None if listing.shifted else find()
-            except _Unsettled as problem:
+            except Unsettled as problem:
                 problems.append(str(problem))
                 return None
 
         n = settled(lambda: self._size(listing, entries))
         faults = settled(lambda: self._faults(entries, n)) or ()
         budget = settled(lambda: _required(entries, "budget", _agreed(entries, "budget", cells.whole_number)))
+        max_steps = settled(lambda: _agreed(entries, "steps", cells.whole_number))
         if n is not None:
             try:
                 if not 2 <= n <= MAX_NODES:
@@ -142,45 +139,23 @@ class _GroupReader:
                     Model.parse(n, fault)
             except InputError as error:
                 problems.append(f"{entries[0].place}: {error}")
-        return Group(listing.name, entries[0].place, n, faults, budget, "; ".join(problems) or None)
+        problem = "; ".join(problems) or None
+        return Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps)
 
     def _size(self, listing: Listing, entries: list[Entry]) -> int:
         if listing.doubts:
-            raise _Unsettled(listing.doubts[0])
-        stated = _agreed(entries, "size", _size_cell)
+            raise Unsettled(listing.doubts[0])
+        stated = _agreed(entries, "size", members.size_cell)
         if stated is None and all(self._count_is_size(entry) for entry in entries):
             stated = _agreed(entries, "count", cells.whole_number)
-        listed = self._count_controllers(
-            [entry for entry in entries if entry.has_column("controller")], stated
-        )
+        listed = members.count_listed(entries, stated, self._notes)
         if listed is None:
-            return _required(entries, "size", stated)
+            size = _required(entries, "size", stated)
+            members.require_one_statement(entries, size)
+            return size
         if stated is not None and stated != listed:
-            raise _Unsettled(f"{entries[0].place}: the size is given as {stated}, but {listed} are listed")
+            raise Unsettled(f"{entries[0].place}: the size is given as {stated}, but {listed} are listed")
         return listed
-
-    def _count_controllers(self, entries: list[Entry], stated: int | None) -> int | None:
-        if not entries or (stated is not None and len({entry.row.cells for entry in entries}) == 1):
-            return None  # one row for the group, whatever its controller column says
-        first_seen: dict[str, Entry] = {}
-        for entry in entries:
-            if _NO_NAME.fullmatch(fold(entry["controller"])):
-                raise _Unsettled(f"{entry.place} names no controller, so the group's size is not known")
-            if _RANGE.search(fold(entry["controller"])):
-                raise _Unsettled(
-                    f'{entry.place}: "{entry["controller"]}" reads as a range; list each, or give a size'
-                )
-            is_tally = bool(first_seen) and entry["controller"] == str(len(first_seen))
-            if is_tally and not any(map(str.isdigit, first_seen)):
-                raise _Unsettled(f'{entry.place}: "{entry["controller"]}" may be a total, not a controller')
-            for name in _names(entry["controller"]):
-                if (first := first_seen.setdefault(name, entry)) is not entry:
-                    self._notes.append(
-                        f'{entry.place} repeats "{entry["controller"]}" of {first.place}: counted once'
-                    )
-            if _NOT_IN_SERVICE.search(fold(entry["status"])):
-                self._notes.append(f'{entry.place} is counted, though its status is "{entry["status"]}"')
-        return len(first_seen)
 
     def _count_is_size(self, entry: Entry) -> bool:
         """A column called just "Count" is the size when nothing else is, and the kind has its own number."""
@@ -217,15 +192,16 @@ class _GroupReader:
         if by_column:
             kind = _agreed(entries, "kind", self._kind) or Kind(tuple((name, None) for name in by_column))
             counts = tuple((name, by_column.get(name, count)) for name, count in kind.counts)
-            if any(count not in (None, by_column.get(name)) for name, count in kind.counts):
-                raise _Unsettled(f"{place}: the failure kind and the columns of counts disagree")
+            left_out = by_column.keys() - dict(kind.counts)
+            if left_out or any(count not in (None, by_column.get(name)) for name, count in kind.counts):
+                raise Unsettled(f"{place}: the failure kind and the columns of counts disagree")
             kind = replace(kind, counts=counts)
         else:
             kind = _required(entries, "kind", _agreed(entries, role, self._kind))
         if role == "kind" and not all(self._count_is_size(entry) for entry in entries):
             kind = _with_count(kind, _agreed(entries, "count", cells.fault_count), n, place)
         if not kind.is_counted:
-            raise _Unsettled(
+            raise Unsettled(
                 f'{place}: the number of failures of each kind is not given; write e.g. "2 crashes"'
             )
         if _agreed(entries, "uniform", cells.yes_or_no):
@@ -233,7 +209,7 @@ class _GroupReader:
         try:
             return cells.fault_models(kind, self._both)
         except Unreadable as error:
-            raise _Unsettled(f"{place}: the failure kind {error}") from error
+            raise Unsettled(f"{place}: the failure kind {error}") from error
 
 
 def _with_count(kind: Kind, count: int | None, n: int | None, place: str) -> Kind:
@@ -245,19 +221,8 @@ def _with_count(kind: Kind, count: int | None, n: int | None, place: str) -> Kin
         return kind
     own = [number or 0 for _, number in kind.counts]
     if count not in (sum(own), max(own), n):
-        raise _Unsettled(f"{place}: the failure kind's own number disagrees with the count, {count}")
+        raise Unsettled(f"{place}: the failure kind's own number disagrees with the count, {count}")
     return kind
-
-
-def _names(cell: str) -> set[str]:
-    return {name for part in re.split(r"[,;]", cell) if (name := fold(part.strip()))}
-
-
-def _size_cell(cell: str) -> int:
-    """A number, or the controllers' names in one cell."""
-    if len(names := _names(cell)) > 1 and all(re.fullmatch(r"[^\W\d][\w-]*\d\w*", name) for name in names):
-        return len(names)
-    return cells.whole_number(cell)
 
 
 def _agreed(entries: list[Entry], role: str, read: Callable[[str], T]) -> T | None:
@@ -272,11 +237,11 @@ def _agreed(entries: list[Entry], role: str, read: Callable[[str], T]) -> T | No
         try:
             values.setdefault(read(cell), entry)
         except Unreadable as error:
-            raise _Unsettled(f'{entry.place}: the {label} "{cell[:60]}" {error}') from error
+            raise Unsettled(f'{entry.place}: the {label} "{cell[:60]}" {error}') from error
     if len(values) > 1:
         one, other = list(values.values())[:2]
         hint = " (if the group must survive each, pass --both separately)" if role == "kind" else ""
-        raise _Unsettled(
+        raise Unsettled(
             f'the {label} is "{one[role]}" in {one.place} but "{other[role]}" in {other.place}{hint}'
         )
     return next(iter(values), None)
@@ -287,23 +252,7 @@ def _required(entries: list[Entry], role: str, value: T | None) -> T:
         return value
     label = {"kind": "failure kind"}.get(role, role)
     if any(entry.has_column(role) for entry in entries):
-        raise _Unsettled(f"{entries[0].place}: the {label} is empty")
-    raise _Unsettled(
+        raise Unsettled(f"{entries[0].place}: the {label} is empty")
+    raise Unsettled(
         f"{entries[0].place}: no column gives the {label}; point to one with --column {role}=NAME"
     )
-
-
-def _shared_controllers(listings: list[Listing]) -> list[str]:
-    """Notes on controllers in two groups, unless the file numbers its controllers within each group."""
-    homes: dict[str, dict[str, Entry]] = {}
-    for listing in listings:
-        for entry in listing.entries:
-            if entry["controller"]:
-                homes.setdefault(fold(entry["controller"]), {}).setdefault(listing.name, entry)
-    shared = [list(groups.values()) for groups in homes.values() if len(groups) > 1]
-    if 4 * len(shared) > len(homes):
-        return []
-    return [
-        f'"{one["controller"]}" is in two groups, in {one.place} and {other.place}, and is counted in each'
-        for one, other, *_ in shared
-    ]

@@ -21,22 +21,6 @@ from rbfoundry.fleet.solve import Result
 
 Cell = str | int | None
 
-TITLES = (
-    "Group",
-    "Controllers",
-    "Fault model",
-    "Budget",
-    "Outcome",
-    "Messages",
-    "Steps",
-    "Textbook protocol",
-    "Textbook messages",
-    "Proof",
-    "Live run",
-    "Protocol file",
-    "Keys",
-    "Why not",
-)
 _FORMULA_STARTS = ("=", "+", "-", "@")
 _WIDEST_COLUMN = 60
 
@@ -57,22 +41,25 @@ def protocol_id(found: Found) -> str:
 
 
 def row(result: Result) -> dict[str, Cell]:
+    """A group's line in the table, by the columns' titles."""
     group, winner = result.group, result.winner
-    published = textbook(result.request.question.models()) if result.request else []
-    cells: list[Cell] = [group.name, group.n, group.fault, group.budget, result.outcome]
-    cells += [winner.messages, winner.steps] if winner else [None, None]
-    cells += [published[0].name, published[0].messages] if published else [None, None]
-    if winner:
-        keys = " ".join(proof.key for proof in winner.proofs)
-        cells += [
-            "verified and re-checked",
-            live_result(winner),
-            f"protocols/{protocol_id(winner)}.rbp",
-            keys,
-        ]
-    else:
-        cells += [None] * 4
-    return dict(zip(TITLES, [*cells, result.why_not], strict=True))
+    published = next(iter(textbook(result.request.question.models())), None) if result.request else None
+    return {
+        "Group": group.name,
+        "Controllers": group.n,
+        "Fault model": group.fault,
+        "Budget": group.budget,
+        "Outcome": result.outcome,
+        "Messages": winner.messages if winner else None,
+        "Steps": winner.steps if winner else None,
+        "Textbook protocol": published.name if published else None,
+        "Textbook messages": published.messages if published else None,
+        "Proof": "verified and re-checked" if winner else None,
+        "Live run": live_result(winner) if winner else None,
+        "Protocol file": f"protocols/{protocol_id(winner)}.rbp" if winner else None,
+        "Keys": " ".join(proof.key for proof in winner.proofs) if winner else None,
+        "Why not": result.why_not,
+    }
 
 
 def write_report(folder: Path, source: str, inventory: Inventory, results: Sequence[Result]) -> None:
@@ -104,10 +91,9 @@ def write_report(folder: Path, source: str, inventory: Inventory, results: Seque
 def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
     found: dict[str, Deployment] = {}
     for result in results:
-        if result.request and result.answer and (winner := result.winner):
+        if result.request and (winner := result.winner):
             budget = min(result.group.budget or 0, MAX_BUDGET)
-            front = tuple(found for found in result.answer.protocols if found.messages <= budget)
-            own = Deployment(winner, replace(result.request.question, budget=budget), front)
+            own = Deployment(winner, replace(result.request.question, budget=budget), result.front)
             shared = found.setdefault(protocol_id(winner), own)
             shared.groups.append(result.group.name)
             if own.question.budget < shared.question.budget:
@@ -118,7 +104,7 @@ def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
 def _csv(rows: list[dict[str, Cell]]) -> bytes:
     text = io.StringIO()
     writer = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow(TITLES)
+    writer.writerow(rows[0])
     for cells in rows:
         # A spreadsheet program would run such a cell as a formula. The apostrophe marks it as text.
         writer.writerow(
@@ -131,7 +117,7 @@ def _xlsx(rows: list[dict[str, Cell]]) -> bytes:
     workbook = openpyxl.Workbook()
     sheet = workbook.worksheets[0]
     sheet.title = "Answers"
-    for column, title in enumerate(TITLES, 1):
+    for column, title in enumerate(rows[0], 1):
         sheet.cell(1, column, title).font = Font(bold=True)
         for number, cells in enumerate(rows, 2):
             cell = sheet.cell(number, column, cells[title])

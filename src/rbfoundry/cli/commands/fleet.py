@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from rbfoundry.fleet.solve import Result
 
 _NOTES_SHOWN = 12
+_ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "Why not")
 
 
 def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, str]:
@@ -45,8 +46,8 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     multiple=True,
     callback=_pairs,
     help=(
-        "Take group, controller, size, kind, count, crashes, liars, "
-        "uniform or budget from this column: a header, a letter, or none."
+        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps or region "
+        "from this column: a header, a letter, or none."
     ),
 )
 @click.option("--sheet", "sheets", metavar="NAME", multiple=True, help="Read this sheet. May be repeated.")
@@ -98,8 +99,8 @@ def command(
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
     if dry_run:
-        rows = ((g.name, g.n, g.fault, g.budget, g.problem or "") for g in inventory.groups)
-        table(("Group", "Size", "Fault model", "Budget", "Problem"), rows)
+        rows = ((g.name, g.n, g.fault, g.budget, g.max_steps, g.problem or "") for g in inventory.groups)
+        table(("Group", "Size", "Fault model", "Budget", "Most steps", "Problem"), rows)
         return
 
     folder = _writable(out or Path(f"{file.stem}-report"), file)
@@ -112,7 +113,7 @@ def command(
             inventory.groups,
             seconds,
             seed,
-            lambda done, total: show(f"{done} of {total} different requests answered"),
+            lambda waiting: show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer"),
         )
     try:
         write_report(folder, printable(file.name), inventory, results)
@@ -165,7 +166,7 @@ def _to_json(result: "Result") -> dict[str, object]:
     return result.group.to_json() | {
         "outcome": result.outcome,
         "reason": result.why_not,
-        "request": result.request.id if result.request else None,
+        "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": live_result(winner)} if winner else None,
     }
 
@@ -173,18 +174,9 @@ def _to_json(result: "Result") -> dict[str, object]:
 def _print_results(results: list["Result"], folder: Path) -> None:
     from rbfoundry.fleet.report import row
 
-    titles = (
-        "Group",
-        "Controllers",
-        "Fault model",
-        "Budget",
-        "Outcome",
-        "Messages",
-        "Steps",
-        "Textbook messages",
-        "Live run",
-    )
-    table(titles, ([cells[title] for title in titles] for cells in map(row, results)))
+    rows = [row(result) for result in results]
+    titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
+    table(titles, ([cells[title] for title in titles] for cells in rows))
     click.echo()
     for result in results:
         if result.why_not:

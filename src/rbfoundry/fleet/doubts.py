@@ -1,0 +1,105 @@
+"""Casts doubt on groups whose rows may be split over two names, or may be two groups under one name.
+
+Either slip gives a plausible size that is wrong, and a protocol that is proven for the wrong group.
+"""
+
+import re
+from difflib import SequenceMatcher
+from itertools import groupby, pairwise
+
+from rbfoundry.fleet.columns import REGION
+from rbfoundry.fleet.entries import Entry, Listing
+from rbfoundry.fleet.sheets import fold
+
+_ALIKE = 0.8  # the share of two names that must match
+_MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
+
+
+def cast_doubts(listings: list[Listing], notes: list[str]) -> None:
+    counted = {fold(listing.name): listing for listing in listings if _is_counted_by_rows(listing)}
+    _lookalikes(counted)
+    _several_in_one_cell(counted)
+    _misspellings(counted)
+    _reused_names(listings, notes)
+
+
+def _is_counted_by_rows(listing: Listing) -> bool:
+    return bool(listing.entries[0]["group"]) and any(
+        entry["controller"] and not entry["size"] for entry in listing.entries
+    )
+
+
+def _lookalikes(listings: dict[str, Listing]) -> None:
+    """Such as "SUB-01" and "Sub 1"."""
+    by_words: dict[tuple[str, ...], list[Listing]] = {}
+    for name, listing in listings.items():
+        if words := tuple(word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", name)):
+            by_words.setdefault(words, []).append(listing)
+    for alike in by_words.values():
+        for listing, other in pairwise([*alike, alike[0]]):
+            if other is not listing:
+                listing.doubts.append(f"{_cited(other)} may be the same group; spell them alike or apart")
+
+
+def _misspellings(listings: dict[str, Listing]) -> None:
+    """A group of one is most likely a slip in another's name, or a row whose cells have moved."""
+    lone = {name: listing for name, listing in listings.items() if len(listing.entries) == 1}
+    by_numbers: dict[tuple[str, ...], list[str]] = {}
+    for name in listings.keys() - lone.keys() if lone else ():
+        by_numbers.setdefault(tuple(re.findall(r"\d+", name)), []).append(name)
+    for name, slip in list(lone.items())[:_MOST_SLIPS]:
+        meant = {fold(cell) for cell in slip.entries[0].row.cells if not cell.isdigit()} - lone.keys()
+        for other in by_numbers.get(tuple(re.findall(r"\d+", name)), ()):
+            is_within = len(other) > 3 and other in name
+            if is_within or SequenceMatcher(None, name[:80], other[:80]).ratio() >= _ALIKE:
+                meant.add(other)
+        for other in meant & listings.keys():
+            listings[other].doubts.append(f"{_cited(slip)} has one controller, and may mean this group")
+
+
+def _several_in_one_cell(listings: dict[str, Listing]) -> None:
+    """Such as "North, South" beside "North" and "South"."""
+    for name, listing in listings.items():
+        parts = re.split(r" ?[,;/&+] ?| and ", name)
+        if len(parts) > 1 and all(part in listings for part in parts):
+            for part in (name, *parts):
+                listings[part].doubts.append(f"{_cited(listing)} names several groups; give each its own row")
+
+
+def _reused_names(listings: list[Listing], notes: list[str]) -> None:
+    """A group may span regions, but two regions may also each have a "Group 1"."""
+    for listing in listings:
+        first = listing.entries[0]
+        if not first["region"] or "region" in first.layout.overrides:
+            continue
+        rows = [entry for entry in listing.entries if entry.has_column("region")]
+        blocks = [list(block) for _, block in groupby(rows, lambda entry: fold(entry["region"]))]
+        if len(blocks) == 1:
+            continue
+        column = first.layout.chosen()["region"]
+        advice = f'pass --column region="{column}" if these are two groups, or --column region=none if one'
+        # A group often spans substations, and seldom regions.
+        if _are_separate_groups(blocks, must_stand_apart=not re.match(REGION, fold(column))):
+            places = " and ".join(f'"{block[0]["region"]}" in {block[0].place}' for block in blocks[:2])
+            listing.doubts.append(f"this name is used under {places}; {advice}")
+        elif min(map(len, blocks)) > 1:
+            notes.append(f"{_cited(listing)} is read as one group across several places; {advice}")
+
+
+def _are_separate_groups(blocks: list[list[Entry]], must_stand_apart: bool) -> bool:
+    """Whether the places share controllers' names, or each one's rows look like a whole group."""
+    homes: dict[str, str] = {}
+    for entry in (entry for block in blocks for entry in block if entry["controller"]):
+        if homes.setdefault(fold(entry["controller"]), fold(entry["region"])) != fold(entry["region"]):
+            return True
+    are_whole = all(len(block) > 1 and _span(block[0], block[-1]) == len(block) - 1 for block in blocks)
+    stand_apart = all(_span(one[-1], other[0]) > 1 for one, other in pairwise(blocks))
+    return are_whole and (stand_apart or not must_stand_apart)
+
+
+def _span(first: Entry, last: Entry) -> int:
+    return abs(last.row.number - first.row.number)
+
+
+def _cited(listing: Listing) -> str:
+    return f'"{listing.name}" in {listing.entries[0].place}'
