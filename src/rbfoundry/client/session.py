@@ -50,7 +50,9 @@ class Session:
         if login and token in (None, "", login.token):
             token = login.token
             known = {(place.host, place.port): place for place in endpoints(login.addresses)}
-            places = [known.pop((place.host, place.port), place) for place in places] + list(known.values())
+            saved = [known.pop((place.host, place.port), place) for place in places]
+            places = [given if given.scheme else same for given, same in zip(places, saved, strict=True)]
+            places += known.values()
         if login:
             ca_file = ca_file or login.ca_file
         if not token:
