@@ -75,6 +75,9 @@ class Cluster:
         return int((self.pids / f"{process}.pid").read_text())
 
 
+Strikes = Callable[[Cluster, float, threading.Event], None]
+
+
 @dataclass
 class Bench:
     """`limit` is how long a request may search before it counts as unanswered."""
@@ -242,7 +245,7 @@ def hits(bench: Bench) -> None:
         bench.report("hits", [bench.timed_call(client, question) for question in questions], questions)
 
 
-def load(bench: Bench, faults: bool = False) -> None:
+def load(bench: Bench, name: str = "load", strikes: Strikes | None = None) -> None:
     """All the requests at once: a few shapes far busier than the rest, and a tenth hopeless."""
     draw = random.Random(f"{bench.seed}/load")
     shapes = bench.tight(len(TIGHT_BUDGETS) * len(SIZES), "load")
@@ -256,12 +259,12 @@ def load(bench: Bench, faults: bool = False) -> None:
             client = draw.choice(clients)
             stack.callback(client.cancel, client.submit(question).id)
         meter = Meter(clients[0])
-        strikes = pool.submit(strike, cluster, draw.random(), over) if faults else None
+        striking = pool.submit(strikes, cluster, draw.random(), over) if strikes else None
         waits = list(pool.map(bench.timed_call, [draw.choice(clients) for _ in solvable], solvable))
         over.set()
-        if strikes:
-            strikes.result()
-        bench.report("faults" if faults else "load", waits, solvable, **meter.rates())
+        if striking:
+            striking.result()
+        bench.report(name, waits, solvable, **meter.rates())
         bench.require_saved(clients[0], since)
 
 
@@ -285,12 +288,47 @@ def strike(cluster: Cluster, seed: float, over: threading.Event) -> None:
         os.kill(frozen, signal.SIGCONT)
 
 
+def pause(cluster: Cluster, seed: float, over: threading.Event) -> None:
+    """Freeze the active coordinator, the leading replica and a quarter of the workers, to the end."""
+    with cluster.client() as client:
+        status = client.status()
+    numbers = random.Random(seed).sample(range(1, len(status.workers) + 1), len(status.workers) // 4)
+    names = [f"worker-{number}" for number in numbers]
+    names += [one.name for one in status.coordinators if one.state == "active"]
+    names += [replica.name for replica in status.replicas if replica.leader]
+    with contextlib.ExitStack() as thaw:
+        for pid in map(cluster.pid, names):
+            os.kill(pid, signal.SIGSTOP)
+            thaw.callback(os.kill, pid, signal.SIGCONT)
+        over.wait()
+
+
+def crowded(bench: Bench) -> None:
+    """One tight request after another, beside hopeless ones, an endless sharded check and the live runs."""
+    first, *questions = bench.tight(bench.samples + 1, "crowded")
+    with bench.cluster() as cluster, cluster.client() as client, cluster.client("other") as other:
+        source = client.search(first).front[0].source
+        endless = api.CheckQuestion(source, first.n, first.faults[0], reduce="none", shards=4096)
+        check = other.submit_check(endless, wait=2.0)
+        hopeless = [other.submit(question) for question in bench.hopeless(HOPELESS)]
+        waits = []
+        for question in questions:
+            if other.check(check.id).state == "done":  # It has run out of memory.
+                check = other.submit_check(endless)
+            time.sleep(0.25)
+            waits.append(bench.timed_call(client, question))
+        other.cancel_check(check.id)
+        for request in hopeless:
+            other.cancel(request.id)
+        bench.report("crowded", waits, questions, live_runs=Meter(client).before.live_runs)
+
+
 class Meter:
     """The ledger's own counts of distinct verdicts, and of checks that repeated a key."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._before, self._started = self._counts(), time.perf_counter()
+        self.before, self._started = self._counts(), time.perf_counter()
 
     def _counts(self) -> api.Counts:
         while (counts := self._client.status().counts) is None:
@@ -299,7 +337,7 @@ class Meter:
 
     def rates(self) -> dict[str, float]:
         after, seconds = self._counts(), time.perf_counter() - self._started
-        saved, repeated = after.verdicts - self._before.verdicts, after.repeated - self._before.repeated
+        saved, repeated = after.verdicts - self.before.verdicts, after.repeated - self.before.repeated
         return {
             "verdicts_a_minute": 60 * saved / seconds,
             "repeat_percent": 100 * repeated / max(1, saved + repeated),
@@ -373,11 +411,13 @@ SCENARIOS: dict[str, Callable[[Bench], None]] = {
     "idle": idle,
     "hits": hits,
     "load": load,
-    "faults": lambda bench: load(bench, faults=True),
+    "faults": lambda bench: load(bench, "faults", strike),
+    "pauses": lambda bench: load(bench, "pauses", pause),
+    "crowded": crowded,
     "rate": rate,
     "busy": lambda bench: rate(bench, probe=True),
 }
-LOCAL_ONLY = ("main", "cold", "untuned", "faults")
+LOCAL_ONLY = ("main", "cold", "untuned", "faults", "pauses")
 
 
 @click.command(help=__doc__)

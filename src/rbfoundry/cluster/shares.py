@@ -16,7 +16,7 @@ YOUNG_SECONDS = 0.25
 FIRST_WORKERS, WORKERS_A_SECOND = 16, 8
 """A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
 all find an easy answer at once, and their proofs would queue in front of the reply."""
-AGES = (YOUNG_SECONDS, 2.0, 8.0, 32.0, 128.0)
+AGES = (2.0, 8.0, 32.0, 128.0)
 """The worker-seconds at which a search's weight drops by `AGE_FACTOR`."""
 AGE_FACTOR = 3
 SATISFIED_FACTOR = 9
