@@ -7,7 +7,7 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob
-from rbfoundry.cluster import gossip
+from rbfoundry.cluster import gossip, shares
 from rbfoundry.cluster.messages import Orders, Poll, Work
 from rbfoundry.cluster.scheduler import LEASE_SECONDS, SILENT_SECONDS, Scheduler
 from tests.catalog.bench import Bench, evidence
@@ -19,6 +19,7 @@ class World(Bench):
     def __init__(self, workers):
         super().__init__()
         self.now, self.silent, self.quorum, self.unsaved, self.proving = 0.0, set(), True, None, False
+        self.stalled = set()
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Supervise(self.epoch, {}, (), (self.stamp,)))
         self.stamp = self.stamps.get("w0")
@@ -48,7 +49,10 @@ class World(Bench):
         orders = self.orders.get(name, Orders())
         work = {orders.search.id: Work(api.Effort(proposed=1))} if orders.search else {}
         job, proving = orders.job and orders.job.id, tuple(work) if self.proving else ()
-        return Poll(self.stamps[name], ("build",), name, 0, work=work, job=job, proving=proving)
+        stalled = name in self.stalled
+        return Poll(
+            self.stamps[name], ("build",), name, 0, work=work, job=job, proving=proving, stalled=stalled
+        )
 
     def budgets(self):
         return Counter(orders.search.shape.budget for orders in self.orders.values() if orders.search)
@@ -103,6 +107,38 @@ def test_hopeless_requests_make_way_for_a_new_one_but_are_not_starved(engineer):
     assert world.budgets()[50] >= 15
     world.run(30)
     assert world.budgets().keys() == {20, 21, 22, 50}
+
+
+def test_a_search_starts_on_a_few_workers_and_soon_has_them_all():
+    world = World(64)
+    world.submit("r", seconds=99)
+    world.run(0)
+    assert world.budgets().total() == shares.FIRST_WORKERS
+    world.run(0.5)
+    assert world.budgets().total() == 64
+
+
+def test_young_searches_are_served_side_by_side_and_not_displaced():
+    popular = shares.Claim(1, frozenset(f"fan{number}" for number in range(20)), 0.0)
+    lone = [shares.Claim(number, frozenset([f"lone{number}"]), 0.0) for number in (2, 3, 4)]
+    assert shares.divide([popular, *lone], 4, {})[0] == {1: 1, 2: 1, 3: 1, 4: 1}
+    for used, winner in ((0.1, 5), (shares.YOUNG_SECONDS, 2)):
+        running = shares.Claim(5, frozenset(["ada"]), used, workers=1)
+        assert shares.divide([running, lone[0]], 1, {"ada": 1.0})[0] == {winner: 1}
+
+
+@pytest.mark.parametrize("trouble", ["silent", "stalled"])
+def test_a_search_whose_worker_is_late_or_cut_off_from_the_ledger_gets_another(trouble):
+    world = World(2)
+    world.submit("a", "ada", budget=20, seconds=99)
+    world.submit("b", "bob", budget=21, seconds=99)
+    world.run(0)
+    kept = world.orders["w0"]
+    setattr(world, trouble, {"w0"})
+    world.scheduler.seats["w0"].answered = world.now
+    spent = world.run(2)
+    assert world.orders["w0"] == kept
+    assert spent[kept.search.shape.budget] > 2
 
 
 def test_a_request_queues_without_workers_and_its_clock_stands_still():

@@ -1,0 +1,51 @@
+"""When a standby takes the lead, on a made-up clock."""
+
+import pytest
+
+from rbfoundry.catalog.records import Leader
+from rbfoundry.cluster import succession
+from rbfoundry.cluster.succession import LOOK_SECONDS, Succession
+
+OTHER = Leader(1, 1, 7)
+
+
+def seconds_to_lead(standby, start, leader=lambda now: OTHER, read_seconds=LOOK_SECONDS):
+    for step in range(1, 1000):
+        now = start + step * read_seconds
+        standby.saw(leader(now), now - read_seconds, now)
+        if standby.is_due(now):
+            return now - start
+    return None
+
+
+def test_a_silent_leader_is_replaced_and_one_that_writes_is_not():
+    assert seconds_to_lead(Succession(2, 0), 0) == pytest.approx(succession.TAKEOVER_SECONDS, abs=0.25)
+    assert seconds_to_lead(Succession(2, 0), 0, lambda now: Leader(1, 1, int(now / 0.3))) is None
+
+
+def test_a_slow_ledger_is_no_fault_of_the_leader():
+    assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) is None
+
+
+def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
+    def deposed():
+        standby = Succession(2, 0)
+        standby.saw(Leader(2, 1, 5), 0, 0)
+        standby.saw(Leader(1, 2, 1), 0, 0)
+        return standby
+
+    assert seconds_to_lead(deposed(), 0) > succession.WARY_TAKEOVER_SECONDS
+    assert seconds_to_lead(deposed(), succession.WARY_SECONDS) < succession.WARY_TAKEOVER_SECONDS
+
+
+@pytest.mark.parametrize("active_has_workers", [False, True])
+def test_a_leader_that_no_worker_can_reach_is_replaced(active_has_workers):
+    standby = Succession(2, 0)
+
+    def pulsing(now):
+        standby.polled(now)
+        standby.observed(active_has_workers, now)
+        return Leader(1, 1, round(now * 10))
+
+    expected = None if active_has_workers else pytest.approx(succession.STRANDED_SECONDS, abs=0.5)
+    assert seconds_to_lead(standby, 0, pulsing) == expected
