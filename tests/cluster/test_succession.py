@@ -23,8 +23,10 @@ def test_a_silent_leader_is_replaced_and_one_that_writes_is_not():
     assert seconds_to_lead(Succession(2, 0), 0, lambda now: Leader(1, 1, int(now / 0.3))) is None
 
 
-def test_a_slow_ledger_is_no_fault_of_the_leader():
-    assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) is None
+def test_a_slow_ledger_is_no_fault_of_a_leader_that_answers():
+    standby = Succession(2, 0)
+    assert seconds_to_lead(standby, 0, lambda now: standby.greeted(now) or OTHER, read_seconds=1.0) is None
+    assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) == 2.0
 
 
 def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():

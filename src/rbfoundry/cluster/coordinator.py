@@ -70,7 +70,7 @@ class Coordinator:
         await server.start(listener)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for loop in (self._follow, self._tick, self._report, self._observe):
+                for loop in (self._follow, self._tick, self._report, self._greet, self._observe):
                     tasks.create_task(loop())
         finally:
             server.close()
@@ -152,6 +152,15 @@ class Coordinator:
                 with contextlib.suppress(Fenced):  # `_follow` hears of it next.
                     await self.catalog.submit(news)
                     scheduler.saved(news)
+
+    async def _greet(self) -> None:
+        """As a standby, find out whether the active coordinator runs at all."""
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            if self.scheduler is None and self.leader.number:
+                with contextlib.suppress(Unreachable, Refused, IndexError):
+                    await self.peers[self.leader.number - 1].call(m.Hello(), None, HOLD_SECONDS)
+                    self._succession.greeted(time.monotonic())
 
     async def _observe(self) -> None:
         """As a standby, copy the active coordinator's overview."""

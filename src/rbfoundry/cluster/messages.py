@@ -135,7 +135,7 @@ class GetOverview(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """Opens a connection before it is needed."""
+    """Opens a connection before it is needed, or asks for a sign of life."""
 
 
 class AwaitLead(Message, frozen=True):

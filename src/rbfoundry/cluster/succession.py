@@ -23,16 +23,21 @@ class Succession:
     def __init__(self, number: int, now: float) -> None:
         self.leader = Leader()
         self._number, self._quiet_since = number, now
-        self._deposed_at = self._polled_at = -math.inf
+        self._deposed_at = self._polled_at = self._greeted_at = -math.inf
         self._stranded_since = math.inf
 
     def saw(self, leader: Leader, asked: float, now: float) -> None:
-        """While the ledger is slow to answer us, the leader may be unable to write too."""
-        if leader != self.leader or now - asked > 3 * LOOK_SECONDS:
+        """While the ledger is slow, the leader may be unable to write, and its greeting will do."""
+        if leader != self.leader:
             self._quiet_since = now
+        elif now - asked > 2 * LOOK_SECONDS:
+            self._quiet_since = max(self._quiet_since, self._greeted_at)
         if self.leader.number == self._number != leader.number:
             self._deposed_at = now
         self.leader = leader
+
+    def greeted(self, now: float) -> None:
+        self._greeted_at = now
 
     def polled(self, now: float) -> None:
         self._polled_at = now
