@@ -31,6 +31,7 @@ def found(text, n, *faults, live="confirmed"):
 class StagedService:
     def __init__(self):
         self.saved = {}
+        self.checks = {}
         self.keys = {}
         self.raised = []
         self.health = api.Status(True, (), (), ())
@@ -69,7 +70,22 @@ class StagedService:
         return self.saved[request_id]
 
     async def requests(self, engineer=None, *, open_only=False, limit=100, before=None):
-        return list(reversed(self.saved.values()))[:limit]
+        ids = list(reversed(self.saved))
+        older = [self.saved[name] for name in ids[ids.index(before) + 1 if before else 0 :]]
+        return [r for r in older if engineer in (None, r.engineer) and not (open_only and r.closed)][:limit]
+
+    async def submit_check(self, engineer, question, check_id):
+        self.checks[check_id] = api.Check(
+            check_id, engineer.name, question, "running", None, {"states": 4321}
+        )
+        return self.checks[check_id]
+
+    async def check(self, check_id, wait=0):
+        return self.checks[check_id]
+
+    async def cancel_check(self, engineer, check_id):
+        self.checks[check_id] = replace(self.checks[check_id], state="cancelled")
+        return self.checks[check_id]
 
     async def cancel(self, engineer, request_id):
         self.change(request_id, state="cancelled")

@@ -65,8 +65,10 @@ def test_every_call_needs_a_token(address, token):
         ("PUT", "requests/a", '{"n": 1000, "faults": ["crash:1"], "budget": 9}', 400, "n is 1000"),
         ("PUT", "requests/a%20b", "{}", 400, "expected 1 to 64 letters"),
         pytest.param("PUT", "requests/a", " " * (server.MAX_BODY_BYTES + 1), 413, "size", id="too large"),
-        ("GET", "requests/a?wait=nan", None, 400, "wait is 'nan'"),
-        ("GET", "requests?limit=0", None, 400, "limit is '0'"),
+        ("GET", "requests/a?wait=nan", None, 400, "'wait=nan' is not valid: Expected `float` >= 0"),
+        ("GET", "requests?limit=0", None, 400, "'limit=0' is not valid: Expected `int` >= 1"),
+        ("GET", "requests?open=maybe", None, 400, "$.open"),
+        ("GET", "requests?enginer=ada", None, 400, "enginer"),
         ("GET", "requests/missing", None, 404, "no request"),
         ("GET", "nothing", None, 404, "Not Found"),
         ("DELETE", "requests/a", None, 405, "Not Allowed"),
@@ -77,6 +79,14 @@ def test_bad_calls_get_their_cause_and_save_nothing(address, service, method, pa
     assert got == status
     assert words in reply["error"]
     assert not service.saved
+
+
+def test_calls_as_other_tools_write_them(address):
+    body = '\ufeff{"n": 7, "faults": ["crash:1"], "budget": 12}'.encode()
+    assert raw(address, "PUT", "/api/v1/requests/a", body)[0] == 200
+    assert len(raw(address, "GET", "/api/v1/requests?open=True")[1]) == 1
+    raw(address, "POST", "/api/v1/requests/a/cancel")
+    assert raw(address, "GET", "/api/v1/requests?open=True") == (200, [])
 
 
 def test_a_submit_whose_reply_was_lost_stays_one_request(address, service):

@@ -57,6 +57,9 @@ def test_a_request_is_watched_until_it_is_answered(console, service):
         HOSTILE,
     ):
         expect(console.locator("#page")).to_contain_text(words)
+    with console.expect_download() as download:
+        console.get_by_role("link", name="Save as a file").click()
+    assert download.value.path().read_text() == source("bracha")
     console.get_by_role("link", name="Requests", exact=True).click()
     expect(console.get_by_role("cell", name=HOSTILE)).to_be_visible()
     expect(console.locator("#page img")).to_have_count(0)
@@ -80,6 +83,34 @@ def test_a_refused_request_keeps_the_form_and_a_repeat_is_the_same_request(conso
     console.get_by_role("button", name="Find protocols").click()
     expect(console.get_by_text("the ledger did not answer")).to_be_visible()
     assert submit(console, service).question.budget == 90
+
+
+def test_a_long_list_is_filtered_and_paged(console, service):
+    for number in range(120):
+        question = api.Question(4, ("crash:1",), 9, label=f"number {number}")
+        owner, state = ("other", "engineer")[number % 2], "cancelled" if number else "queued"
+        service.saved[f"r{number}"] = api.Request(f"r{number}", owner, question, state, 0.0)
+    console.get_by_role("link", name="Mine").click()
+    expect(console.locator("tbody tr").last).to_contain_text("number 21")
+    console.get_by_role("link", name="Older requests").click()
+    expect(console.locator("tbody tr")).to_have_count(10)
+    console.get_by_role("link", name="Open", exact=True).click()
+    expect(console.locator("tbody")).to_contain_text("number 0")
+    expect(console.locator("tbody tr")).to_have_count(1)
+
+
+def test_a_check_is_watched_cancelled_and_edited(console):
+    text = f"{source('bracha')}# </textarea>{HOSTILE}\n"
+    console.get_by_role("link", name="Check", exact=True).click()
+    console.locator("textarea").fill(text)
+    console.get_by_label("Controllers").fill("9")
+    console.get_by_role("button", name="Check", exact=True).click()
+    expect(console.locator("#page")).to_contain_text("4,321")
+    console.get_by_role("button", name="Cancel check").click()
+    expect(console.locator("h1")).to_contain_text("cancelled")
+    console.get_by_role("link", name="Edit and check again").click()
+    expect(console.locator("textarea")).to_have_value(text)
+    expect(console.get_by_label("Controllers")).to_have_value("9")
 
 
 def test_stepping_through_a_counterexample(console, service):

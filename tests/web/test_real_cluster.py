@@ -221,7 +221,7 @@ def test_the_console_from_request_to_counterexample(cluster, page):
     page.get_by_role("button", name="Find protocols").click()
     expect(page.locator("h1")).to_contain_text("found")
     expect(page.locator("details[open]")).to_contain_text("confirmed")
-    page.locator("details[open] a").click()
+    page.locator("details[open] table a").click()
     expect(page.locator("#page")).to_contain_text("Independent re-check: verified")
     page.get_by_role("link", name="Check", exact=True).click()
     page.get_by_role("button", name="Check", exact=True).click()

@@ -1,6 +1,6 @@
 """Reads the parts of an HTTP call and writes its reply."""
 
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -13,11 +13,18 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-MAX_WAIT_SECONDS = 3600  # the service itself answers after a minute at the latest
-MAX_PAGE = 1000
-
 SERVICE: "web.AppKey[Service]" = web.AppKey("service")
 ENGINEER = web.RequestKey("engineer", api.Engineer)
+
+
+class Query(msgspec.Struct, forbid_unknown_fields=True):
+    """What may follow the `?`. The service ends any wait after a minute."""
+
+    wait: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 0
+    limit: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 100
+    engineer: str | None = None
+    open: bool = False
+    before: str | None = None
 
 
 def service(request: web.Request) -> "Service":
@@ -33,30 +40,19 @@ def name(request: web.Request) -> str:
     return api.require_name("the id or key", request.match_info["name"])
 
 
-def wait(request: web.Request) -> float:
-    return _number(request, "wait", 0, 0, MAX_WAIT_SECONDS)
-
-
-def limit(request: web.Request) -> int:
-    return int(_number(request, "limit", 100, 1, MAX_PAGE))
+def query(request: web.Request) -> Query:
+    try:
+        return msgspec.convert(dict(request.query), Query, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"the query {request.query_string[:200]!r} is not valid: {error}") from error
 
 
 async def body(request: web.Request, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        return msgspec.json.decode((await request.read()).decode("utf-8-sig"), type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the body is not a valid {kind.__name__}: {error}") from error
 
 
 def reply(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
-
-
-def _number(request: web.Request, parameter: str, default: float, least: float, most: float) -> float:
-    text = request.query.get(parameter)
-    try:
-        if least <= (value := default if text is None else float(text)) <= most:
-            return value
-    except ValueError:
-        pass
-    raise InputError(f"{parameter} is {str(text)[:40]!r}: expected a number from {least} to {most}")

@@ -10,7 +10,7 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from rbfoundry.web.calls import name, service
+from rbfoundry.web.calls import engineer, name, query, service
 
 PAGE_SIZE = 50
 
@@ -39,9 +39,11 @@ async def static(request: web.Request) -> web.Response:
 
 @table.get("/console/requests")
 async def requests_page(request: web.Request) -> web.Response:
-    before = request.query.get("before")
-    found = await service(request).requests(limit=PAGE_SIZE + 1, before=before)
-    return await _page("requests", found[:PAGE_SIZE], before, len(found) > PAGE_SIZE)
+    asked = query(request)
+    found = await service(request).requests(
+        asked.engineer, open_only=asked.open, limit=PAGE_SIZE + 1, before=asked.before
+    )
+    return await _page("requests", found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name)
 
 
 @table.get("/console/requests/{name}")
@@ -55,8 +57,10 @@ async def key_page(request: web.Request) -> web.Response:
 
 
 @table.get("/console/check")
+@table.get("/console/check/{name}")
 async def check_form(request: web.Request) -> web.Response:
-    return await _page("check_form")
+    earlier = await service(request).check(name(request)) if request.match_info else None
+    return await _page("check_form", earlier)
 
 
 @table.get("/console/checks/{name}")

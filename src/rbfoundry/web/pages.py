@@ -12,14 +12,22 @@ from rbfoundry.explain.saved import STANDINGS, Counterexample, records, replayed
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
+from rbfoundry.web.calls import Query
 
 SILENCE_SECONDS = 5  # after this long without a heartbeat, a process is shown as silent
+
+_EXAMPLE = api.CheckQuestion(
+    "protocol trusting\non broadcast: send INIT to all\non INIT from origin: send ECHO to all\n"
+    "on ECHO from 2*f+1 of all: deliver\n",
+    4,
+    "byzantine:1",
+)
 
 _templates = environment("rbfoundry.web")
 
 
-def requests(found: list[api.Request], before: str | None, has_more: bool) -> str:
-    return _render("requests", requests=found, before=before, has_more=has_more, max_nodes=MAX_NODES)
+def requests(found: list[api.Request], has_more: bool, asked: Query, me: str) -> str:
+    return _render("requests", requests=found, has_more=has_more, asked=asked, me=me, max_nodes=MAX_NODES)
 
 
 def request(shown: api.Request) -> str:
@@ -40,11 +48,12 @@ def key(report: api.KeyReport) -> str:
         source=report.source,
         key=report.key,
         records=records(report),
+        check=None,
     )
 
 
-def check_form() -> str:
-    return _render("check", max_nodes=MAX_NODES)
+def check_form(earlier: api.Check | None) -> str:
+    return _render("check", question=earlier.question if earlier else _EXAMPLE, max_nodes=MAX_NODES)
 
 
 def check(shown: api.Check) -> str:
@@ -68,6 +77,7 @@ def check(shown: api.Check) -> str:
         source=shown.question.source,
         key=verdict.get("key"),
         records=[note for note in notes if note],
+        check=shown,
     )
 
 

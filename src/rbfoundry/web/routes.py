@@ -3,7 +3,7 @@
 from aiohttp import web
 
 from rbfoundry import api
-from rbfoundry.web.calls import body, engineer, limit, name, reply, service, wait
+from rbfoundry.web.calls import body, engineer, name, query, reply, service
 
 table = web.RouteTableDef()
 
@@ -17,7 +17,7 @@ async def whoami(request: web.Request) -> web.Response:
 @table.put("/api/v1/requests/{name}")
 async def submit(request: web.Request) -> web.Response:
     request_id = name(request) if request.method == "PUT" else api.new_id()
-    seconds = wait(request)
+    seconds = query(request).wait
     saved = await service(request).submit(engineer(request), await body(request, api.Question), request_id)
     if seconds and not saved.closed:
         saved = await service(request).request(saved.id, seconds)
@@ -26,19 +26,16 @@ async def submit(request: web.Request) -> web.Response:
 
 @table.get("/api/v1/requests")
 async def list_requests(request: web.Request) -> web.Response:
-    query = request.query
+    asked = query(request)
     found = await service(request).requests(
-        query.get("engineer"),
-        open_only=query.get("open") in ("true", "1"),
-        limit=limit(request),
-        before=query.get("before"),
+        asked.engineer, open_only=asked.open, limit=asked.limit, before=asked.before
     )
     return reply(found)
 
 
 @table.get("/api/v1/requests/{name}")
 async def get_request(request: web.Request) -> web.Response:
-    return reply(await service(request).request(name(request), wait(request)))
+    return reply(await service(request).request(name(request), query(request).wait))
 
 
 @table.post("/api/v1/requests/{name}/cancel")
@@ -53,7 +50,7 @@ async def show(request: web.Request) -> web.Response:
 
 @table.put("/api/v1/checks/{name}")
 async def submit_check(request: web.Request) -> web.Response:
-    seconds = wait(request)
+    seconds = query(request).wait
     question = await body(request, api.CheckQuestion)
     saved = await service(request).submit_check(engineer(request), question, name(request))
     return reply(await service(request).check(saved.id, seconds) if seconds else saved)
@@ -61,7 +58,7 @@ async def submit_check(request: web.Request) -> web.Response:
 
 @table.get("/api/v1/checks/{name}")
 async def get_check(request: web.Request) -> web.Response:
-    return reply(await service(request).check(name(request), wait(request)))
+    return reply(await service(request).check(name(request), query(request).wait))
 
 
 @table.post("/api/v1/checks/{name}/cancel")
@@ -76,7 +73,7 @@ async def status(request: web.Request) -> web.Response:
 
 @table.get("/api/v1/alarms")
 async def alarms(request: web.Request) -> web.Response:
-    return reply(await service(request).alarms(limit(request)))
+    return reply(await service(request).alarms(query(request).limit))
 
 
 @table.put("/api/v1/audits/{name}")
@@ -86,7 +83,7 @@ async def start_audit(request: web.Request) -> web.Response:
 
 @table.get("/api/v1/audits/{name}")
 async def get_audit(request: web.Request) -> web.Response:
-    return reply(await service(request).audit(name(request), wait(request)))
+    return reply(await service(request).audit(name(request), query(request).wait))
 
 
 @table.get("/api/v1/withdrawals/{name}")

@@ -63,7 +63,7 @@ async function countAlarms() {
 async function showPage() {
   if (!sessionStorage.token) return;
   const thisVisit = ++visit;
-  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?[\w.@=-]*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
+  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?[\w.@=&-]*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = route[1].startsWith(link.hash.slice(2)) ? "page" : null;
   }
@@ -189,7 +189,7 @@ document.addEventListener("click", ({ target }) => {
   if (target.id === "sign-out") signOut();
   if (target.dataset.step) step(target.dataset.step);
   if (target.dataset.cancel) {
-    call("POST", `/api/v1/requests/${target.dataset.cancel}/cancel`).catch((error) => alert(error.message));
+    call("POST", `/api/v1/${target.dataset.cancel}/cancel`).catch((error) => alert(error.message));
   }
 });
 
