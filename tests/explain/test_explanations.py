@@ -44,6 +44,21 @@ def test_a_ring_in_words():
     ]
 
 
+def test_a_union_of_roles_goes_by_its_nodes():
+    text = "protocol p\nrole a = 2\nrole b = 1\nrole c = 3\nat a+c on M from 2 of a+b: send M to origin+c"
+    assert protocol_in_words(parse(text, Model(7, crashes=2)))[1] == (
+        "When a node among nodes 1, 2 and 4 to 6 has M from 2 different nodes among nodes 1 to 3, "
+        "it sends M to nodes 0 and 4 to 6."
+    )
+
+
+def test_a_failure_that_needs_uniform_says_so():
+    model = Model(5, crashes=2, uniform=True)
+    protocol = parse(source("eager"), model)
+    assert "Under uniform" in story(protocol, model, check(protocol, model).trace, "totality")[-1]
+    assert "up to 2 crashes (uniform)" in proven(model)[0]
+
+
 def test_a_story_tells_like_steps_once():
     model = Model(4, liars=1)
     protocol = parse("protocol p\non broadcast: send M to all\non M from origin: deliver", model)

@@ -53,7 +53,7 @@ def plot(question: Question, found: Sequence[Found], over_budget: Found | None =
     highest = max(highest, question.budget * shows_budget)
     tick: int = next(m * 10**e for e in range(9) for m in (1, 2, 5) if 6 * m * 10**e > highest * 1.08)
     ceiling = (int(highest * 1.08) // tick + 1) * tick
-    columns = max(3, 0, *(steps for *_, steps in marks)) + 1
+    columns = max([3, *(steps for *_, steps in marks)]) + 1
 
     def x(steps: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * (steps - 0.5) / columns, 1) if steps else LEFT
@@ -62,9 +62,8 @@ def plot(question: Question, found: Sequence[Found], over_budget: Found | None =
         return round(BOTTOM - (BOTTOM - TOP) * messages / ceiling, 1)
 
     points = []
-    label_above: dict[
-        tuple[bool, int], float
-    ] = {}  # ours are labelled on the left, the textbook's on the right
+    # Ours are labelled on the left, and the textbook's on the right.
+    label_above: dict[tuple[bool, int], float] = {}
     for series, label, messages, steps in sorted(marks, key=lambda mark: mark[2]):
         side = (series == "textbook", steps)
         label_above[side] = min(y(messages), label_above.get(side, 2 * HEIGHT) - _LABEL_HEIGHT)

@@ -93,9 +93,10 @@ def ending(model: Model, trace: Trace, violation: str) -> str:
             f"{quiet} The origin is correct, yet {missing} will never deliver value 0. That breaks validity."
         )
     done = got[0] + got[1]
+    uniform = " Under uniform, a delivery counts even if its node then crashes." * correct.isdisjoint(done)
     return (
-        f"{quiet} {node_list(done).capitalize()} delivered, yet {node_list(correct - set(done))} never will. "
-        "That breaks totality."
+        f"{quiet} {node_list(done).capitalize()} delivered, yet {node_list(correct - set(done))} never will."
+        f"{uniform} That breaks totality."
     )
 
 

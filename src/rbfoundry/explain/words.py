@@ -29,7 +29,7 @@ def faults_in_words(model: Model) -> str:
     """Such as "up to 2 lying controllers"."""
     parts = [counted(model.liars, "lying controller")] if model.liars else []
     if model.crashes:
-        parts.append(counted(model.crashes, "crash", "crashes"))
+        parts.append(counted(model.crashes, "crash", "crashes") + " (uniform)" * model.uniform)
     return f"up to {' plus '.join(parts)}" if parts else "no faults"
 
 
@@ -79,22 +79,20 @@ def _heard(protocol: Protocol, test: Test) -> str:
 
 
 def _who(protocol: Protocol, nodes: int, article: str) -> str:
-    if nodes == ORIGIN:
-        return "the origin"
-    if nodes.bit_count() == 1:
+    if not nodes or nodes == ORIGIN:
+        return "the origin" if nodes else "nobody"
+    if nodes.bit_count() == 1 or (article == "every" and _named(protocol, nodes) is None):
         return node_list(ranks(nodes))
-    among = _among(protocol, nodes, "and" if article == "every" else "or")
-    return f"{article} node{among}" if nodes else "nobody"
+    return f"{article} node{_among(protocol, nodes)}"
 
 
-def _among(protocol: Protocol, nodes: int, conjunction: str = "and") -> str:
-    if nodes == protocol.everyone:
-        return ""
-    if nodes == protocol.everyone & ~ORIGIN:
-        return " other than the origin"
-    names = [
-        "the origin" if role.members == ORIGIN else f'"{role.name}"'
-        for role in protocol.roles
-        if role.members & nodes
-    ]
-    return f" of {f' {conjunction} '.join(names) or 'an empty role'}"
+def _among(protocol: Protocol, nodes: int) -> str:
+    """A union of roles goes by its nodes' numbers, since "3 of a and b" could mean three of each."""
+    named = _named(protocol, nodes)
+    return f" among {node_list(ranks(nodes))}" if named is None else named
+
+
+def _named(protocol: Protocol, nodes: int) -> str | None:
+    names = {role.members: f' of "{role.name}"' for role in protocol.roles}
+    names |= {0: " of an empty role", protocol.everyone & ~ORIGIN: " other than the origin"}
+    return (names | {protocol.everyone: ""}).get(nodes)
