@@ -9,6 +9,9 @@ if TYPE_CHECKING:
     from rbfoundry.core.model import Model
     from rbfoundry.core.verdict import Verdict
 
+HINT_DIGITS = 9
+"""How much of a key tells whether it was checked. A clash only skips a candidate, or its audit."""
+
 
 @dataclass(frozen=True, slots=True)
 class Goal:

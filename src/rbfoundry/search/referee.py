@@ -10,7 +10,7 @@ from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.printer import render
 from rbfoundry.search import codec, features
-from rbfoundry.search.goal import Checked, Found, Harvest
+from rbfoundry.search.goal import HINT_DIGITS, Checked, Found, Harvest
 from rbfoundry.search.notes import Note
 from rbfoundry.search.rows import Entries
 from rbfoundry.search.workshop import Workshop
@@ -40,7 +40,7 @@ class Referee:
     def remember(self, key: str, verified: bool) -> None:
         if len(self._known) >= _KNOWN_LIMIT:
             self._known = dict(list(self._known.items())[_KNOWN_LIMIT // 2 :])
-        self._known[key] = verified
+        self._known[key[:HINT_DIGITS]] = verified
 
     def raise_bar(self, messages: int, steps: int) -> None:
         self._front[f"{messages}@{steps}"] = messages, steps
@@ -105,7 +105,7 @@ class Referee:
         verdicts = []
         for model in self._goal.models:
             key = form.key(model)
-            known = self._known.get(key) if self._shop.settings.keys else None
+            known = self._known.get(key[:HINT_DIGITS]) if self._shop.settings.keys else None
             if known is False:
                 return Ruling.FAILED, []
             if known and not needs_cost:

@@ -44,7 +44,7 @@ class Searcher:
         self._shop.adopt(Weights.from_bytes(weights))
 
     def add_known(self, verified: Iterable[str] = (), failed: Iterable[str] = ()) -> None:
-        """Keys that the ledger holds already."""
+        """Keys, or their first `HINT_DIGITS`, that others have checked already."""
         for keys, passed in ((verified, True), (failed, False)):
             for key in keys:
                 self._referee.remember(key, passed)
@@ -65,8 +65,11 @@ class Searcher:
         """Withdraw a text that was handed over but not confirmed, so that it bars no other."""
         self._referee.reject(source)
 
-    def run(self, seconds: float) -> Harvest:
-        """Search for about `seconds`, and at least one generation. Returns at once on a new answer."""
+    def run(self, seconds: float, audits: float = 1.0) -> Harvest:
+        """Search for about `seconds`, and at least one generation. Returns at once on a new answer.
+
+        `audits` is the part of their usual time that optional checks get.
+        """
         harvest = self._referee.harvest = Harvest()
         now = time.perf_counter()
         deadline = now + seconds
@@ -75,7 +78,7 @@ class Searcher:
             harvest.screened += self._settings.batch
             if harvest.found:
                 return harvest
-            self._audit(time.perf_counter() - now)
+            self._audit(audits * (time.perf_counter() - now))
             now = time.perf_counter()
             if now >= deadline:
                 return harvest
