@@ -1,12 +1,13 @@
-"""Times each command and API call on a small and a large input, and checks each result.
+"""Times each of an engineer's commands and API calls on a small and a large input, and checks each result.
 
-.venv/bin/python benchmarks/interfaces.py [commands] [operations] [api] [load] [fleet]
+.venv/bin/python -m benchmarks.interfaces [commands] [api] [load] [fleet] [varied-fleet]
 """
 
 import argparse
 import csv
 import json
 import os
+import random
 import statistics
 import subprocess
 import sys
@@ -14,8 +15,9 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import chdir, contextmanager
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -33,10 +35,12 @@ SMALL = api.Question(4, ("crash:1",), 6, first=True)
 LARGE = api.Question(32, ("crash:2", "byzantine:1"), 3000, first=True)
 COMMAND_RUNS, API_RUNS = 7, 200
 LOAD_CLIENTS, LOAD_CALLS = 16, 300
+SAVED_REQUESTS = 5000
+EXAMPLE = ROOT / "examples" / "fleet.csv"
 
 
-def run(*arguments: object, code: int = 0) -> str:
-    result = subprocess.run([RBFOUNDRY, *map(str, arguments)], capture_output=True, text=True)
+def run(*arguments: object, code: int = 0, given: str = "") -> str:
+    result = subprocess.run([RBFOUNDRY, *map(str, arguments)], input=given, capture_output=True, text=True)
     if result.returncode != code:
         raise SystemExit(f"{arguments} exited with {result.returncode}, not {code}:\n{result.stderr}")
     return result.stdout
@@ -94,16 +98,17 @@ def saved_failure(client: Client, n: int) -> str:
 
 
 def fill(client: Client) -> tuple[list[api.Request], list[str]]:
-    """Saves a thousand requests. Returns a small and a large answer, and a small and a large failure."""
+    """Saves thousands of requests. Returns a small and a large answer, and a small and a large failure."""
     requests = [answered(client, question) for question in (SMALL, LARGE)]
-    for _ in range(1000):
-        answered(client, SMALL)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(partial(answered, client), [SMALL] * SAVED_REQUESTS))
     return requests, [saved_failure(client, n) for n in (5, 31)]
 
 
-def inventories(folder: Path, controllers: int) -> tuple[Path, Path]:
+def inventory(folder: Path, controllers: int) -> Path:
+    """A CSV file of groups that ask for `SMALL` or more, with the same as a workbook beside it."""
     rows = [["Controller", "Group", "Failure kind", "Count", "Budget"]]
-    rows += [[f"C{i}", f"Group {i // 10}", "crash", "2", "40"] for i in range(controllers)]
+    rows += [[f"C{i}", f"Group {i // 4}", "crash", "1", str(6 + i // 4 % 500)] for i in range(controllers)]
     as_csv, as_xlsx = folder / f"{controllers}.csv", folder / f"{controllers}.xlsx"
     with as_csv.open("w", newline="") as file:
         csv.writer(file).writerows(rows)
@@ -111,7 +116,7 @@ def inventories(folder: Path, controllers: int) -> tuple[Path, Path]:
     for row in rows:
         workbook.worksheets[0].append(row)
     workbook.save(as_xlsx)
-    return as_csv, as_xlsx
+    return as_csv
 
 
 def time_commands(folder: Path) -> None:
@@ -132,10 +137,9 @@ def time_commands(folder: Path) -> None:
         lambda n: ["export", bracha, "--n", n, "--fault", "byzantine:1", "--out", next(fresh)],
     )
     each("live", [4, 16], lambda n: ["live", bracha, "--n", n, "--fault", "byzantine:1"], runs=3)
-    for kind, files in zip(
-        ("csv", "xlsx"), zip(*(inventories(folder, n) for n in (4200, 100_000)), strict=True), strict=True
-    ):
-        each(f"fleet --dry-run {kind}", list(files), lambda file: ["fleet", file, "--dry-run"], runs=3)
+    fleets = [inventory(folder, controllers) for controllers in (4200, 100_000)]
+    each("fleet --dry-run csv", fleets, lambda file: ["fleet", file, "--dry-run"], runs=3)
+    each("fleet --dry-run xlsx", fleets, lambda f: ["fleet", f.with_suffix(".xlsx"), "--dry-run"], runs=3)
     with cluster(folder) as client:
         at = ["--cluster", client.endpoint]
         requests, failures = fill(client)
@@ -146,30 +150,8 @@ def time_commands(folder: Path) -> None:
         each("requests", [10, 1000], lambda limit: ["requests", "--limit", limit, *at])
         each("show", failures, lambda key: ["show", key, *at])
         each("replay", failures, lambda key: ["replay", key, *at], 10)
+        each("fleet, from ledger", fleets, lambda file: ["fleet", file, "--time", 0, *at], runs=3)
         each("status", [at], lambda at: ["status", *at])
-
-
-def time_operations(folder: Path) -> None:
-    """The operator's commands, on a ledger with one search and then with ten more seconds of searching."""
-
-    def up_and_down(workers: int) -> None:
-        with tempfile.TemporaryDirectory() as data:
-            try:
-                run("up", "--data", data, "--port", 0, "--workers", workers)
-            finally:
-                run("down", "--data", data)
-
-    report("up and down", 3, lambda: up_and_down(1), lambda: up_and_down(16))
-    with cluster(folder) as client:
-        at = ["--cluster", client.endpoint]
-        report("token", 3, lambda: run("token", "someone", "--data", folder / "cluster"))
-        report("console", 3, lambda: run("console", *at))
-        for question in (SMALL, api.Question(12, ("byzantine:2",), 200)):
-            request = answered(client, question)
-            build = request.front[0].proofs[0].checker_build
-            print(f"with {client.status().counts.verdicts} verdicts:")
-            report("  audit", 3, lambda: run("audit", *at))
-            report("  withdraw --dry-run", 3, lambda build=build: run("withdraw", build, "--dry-run", *at))
 
 
 def time_api(folder: Path) -> None:
@@ -195,7 +177,9 @@ def time_api(folder: Path) -> None:
         each("api status, alarms", [client.status, client.alarms], lambda call: call())
         each("page request", requests, lambda request: page(f"requests/{request.id}"), 30)
         each("page key", failures, lambda key: page(f"keys/{key}"), 30)
-        each("page health, list", ["health", "requests"], page, 30)
+        each("page health", ["health"], page, 30)
+        each("page list, last page", ["requests", f"requests?before={requests[1].id}"], page, 30)
+        each("page open, nobody's", ["requests?open=true", "requests?engineer=nobody"], page, 30)
 
 
 def _ask_repeatedly(addresses: list[str], token: str) -> list[float]:
@@ -217,12 +201,21 @@ def time_load(folder: Path) -> None:
         )
 
 
-def time_fleet(folder: Path) -> None:
+def time_varied_fleet(folder: Path) -> None:
+    """The example, with each group's budget raised by an amount of its own."""
+    with EXAMPLE.open(newline="") as file:
+        rows = list(csv.reader(file))
+    for row in rows[3:-1]:
+        row[-1] = str(int(row[-1]) + random.Random(row[1]).randrange(40))
+    with (folder / "varied.csv").open("w", newline="") as file:
+        csv.writer(file).writerows(rows)
+    time_fleet(folder, folder / "varied.csv")
+
+
+def time_fleet(folder: Path, file: Path = EXAMPLE) -> None:
     for ledger in ("an empty ledger", "the same ledger again"):
         started = time.perf_counter()
-        printed = run(
-            "fleet", ROOT / "examples" / "fleet.csv", "--data", folder / "data", "--out", folder, "--json"
-        )
+        printed = run("fleet", file, "--data", folder / "data", "--out", folder, "--json")
         seconds, groups = time.perf_counter() - started, json.loads(printed)["groups"]
         texts = {(g["protocol"]["source"], g["n"], fault) for g in groups for fault in g["faults"]}
         verdicts = {text: prove(text[0], Model.parse(*text[1:])) for text in texts}
@@ -239,23 +232,23 @@ def time_fleet(folder: Path) -> None:
         )
 
 
-def main() -> None:
-    parts = {
-        "commands": time_commands,
-        "operations": time_operations,
-        "api": time_api,
-        "load": time_load,
-        "fleet": time_fleet,
-    }
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(parts: dict[str, Callable[[Path], None]]) -> None:
+    parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     parser.add_argument("parts", nargs="*", help=f"any of {', '.join(parts)}; all by default")
     print(f"{'median/worst ms':<22}{'small':>12}{'large':>12}")
     for name in parser.parse_args().parts or parts:
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory() as folder, chdir(folder):
             os.environ |= {"XDG_CONFIG_HOME": folder, "XDG_DATA_HOME": folder}
-            os.chdir(folder)
             parts[name](Path(folder))
 
 
 if __name__ == "__main__":
-    main()
+    main(
+        {
+            "commands": time_commands,
+            "api": time_api,
+            "load": time_load,
+            "fleet": time_fleet,
+            "varied-fleet": time_varied_fleet,
+        }
+    )
