@@ -241,15 +241,23 @@ def test_idle_workers_audit_and_stop_when_a_request_comes():
 
 
 def test_gossip_tells_each_key_once_and_popular_ones_first():
-    keys = [f"{number:064x}" for number in range(6)]
-    packed = [gossip.pack_key(key, verified=key != keys[4]) for key in keys]
+    keys = [f"{number:09x}" for number in range(6)]
+    packed = [gossip.pack_key(key.ljust(64, "f"), verified=key != keys[4]) for key in keys]
     pool, cursor = gossip.Gossip(), gossip.Cursor()
     pool.hear("scope", b"".join(packed))
     pool.hear("scope", packed[1])
     told = pool.tell("scope", cursor, 3)
-    assert list(gossip.unpack_keys(told, verified=True)) == [keys[1], keys[5]]
-    assert list(gossip.unpack_keys(told, verified=False)) == [keys[4]]
+    assert gossip.unpack_keys(told) == ([keys[1], keys[5]], [keys[4]])
     assert pool.tell("scope", cursor, 3) == pool.tell("another", gossip.Cursor(), 3) == b""
+
+
+def test_gossip_forgets_the_oldest_keys_and_a_cursor_keeps_its_place(monkeypatch):
+    monkeypatch.setattr(gossip, "KEPT", 8)
+    keys, pool, cursor = [f"{number:09x}" for number in range(30)], gossip.Gossip(), gossip.Cursor()
+    for key in keys:
+        pool.hear("scope", gossip.pack_key(key, True))
+        assert gossip.unpack_keys(pool.tell("scope", cursor, 99)) == ([key], [])
+    assert gossip.unpack_keys(pool.tell("scope", gossip.Cursor(), 99)) == (keys[-6:], [])
 
 
 @pytest.mark.parametrize(

@@ -1,45 +1,46 @@
 """Passes on the keys that workers have checked, so that others need not check them again. Pure.
 
-The keys ride on heartbeats and are only hints: whatever is dropped here costs a repeated check, which the
-ledger counts and ignores. When there are too many to pass on, those that have come up twice go first.
+The keys ride on heartbeats, cut short, and are only hints: whatever is dropped here costs a repeated check,
+which the ledger counts and ignores. When there are too many to pass on, those that came up twice go first.
 """
 
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-ENTRY_BYTES = 33
-"""A key, and whether it was verified."""
-KEPT = 8192
+from rbfoundry.search.goal import HINT_DIGITS
+
+ENTRY_BYTES = (HINT_DIGITS + 1) // 2
+"""The start of a key, and a last digit that says whether it was verified."""
+KEPT = 32768
 """Keys remembered for a scope; the older half is then forgotten."""
 SCOPES_KEPT = 64
 
 
 @dataclass(slots=True)
 class _Log:
-    """Keys in order of arrival. The first `forgotten` are gone."""
+    """Packed keys in order of arrival. The first `forgotten` are gone."""
 
-    keys: list[bytes] = field(default_factory=list)
+    packed: bytearray = field(default_factory=bytearray)
     members: set[bytes] = field(default_factory=set)
     forgotten: int = 0
 
-    def add(self, key: bytes) -> bool:
-        if key in self.members:
-            return False
-        if len(self.keys) >= KEPT:
-            self.keys = self.keys[KEPT // 2 :]
-            self.members = set(self.keys)
-            self.forgotten += KEPT // 2
-        self.keys.append(key)
-        self.members.add(key)
-        return True
+    def add(self, entries: set[bytes]) -> set[bytes]:
+        """Returns those that it had already."""
+        if len(self.members) >= KEPT:
+            self.forgotten = self.end - KEPT // 2
+            del self.packed[: -ENTRY_BYTES * (KEPT // 2)]
+            self.members = _entries(bytes(self.packed))
+        again = entries & self.members
+        self.packed += b"".join(sorted(entries - again))
+        self.members |= entries
+        return again
 
-    def since(self, cursor: int, most: int) -> list[bytes]:
+    def since(self, cursor: int, most: int) -> bytearray:
         start = max(0, cursor - self.forgotten)
-        return self.keys[start : start + most]
+        return self.packed[ENTRY_BYTES * start : ENTRY_BYTES * (start + most)]
 
     @property
     def end(self) -> int:
-        return self.forgotten + len(self.keys)
+        return self.forgotten + len(self.members)
 
 
 @dataclass(slots=True)
@@ -59,9 +60,8 @@ class Gossip:
         seen, popular = self._scopes[scope] = logs  # The scope heard of last is dropped last.
         if len(self._scopes) > SCOPES_KEPT:
             del self._scopes[next(iter(self._scopes))]
-        for key in _entries(packed):
-            if not seen.add(key):
-                popular.add(key)
+        if again := seen.add(_entries(packed)):
+            popular.add(again)
 
     def tell(self, scope: str, cursor: Cursor, most: int) -> bytes:
         """Up to `most` keys that are new to the cursor, which moves on."""
@@ -69,21 +69,22 @@ class Gossip:
             return b""
         seen, popular = self._scopes[scope]
         first = popular.since(cursor.popular, most)
-        cursor.popular = min(max(cursor.popular, popular.forgotten) + len(first), popular.end)
-        room = most - len(first)
-        latest = seen.since(max(cursor.seen, seen.end - room), room)
+        count = len(first) // ENTRY_BYTES
+        cursor.popular = min(max(cursor.popular, popular.forgotten) + count, popular.end)
+        latest = seen.since(max(cursor.seen, seen.end - (most - count)), most - count)
         cursor.seen = seen.end
-        return b"".join(first + latest)
+        return bytes(first + latest)
 
 
 def pack_key(key: str, verified: bool) -> bytes:
-    return bytes.fromhex(key) + bytes([verified])
+    return bytes.fromhex(f"{key[:HINT_DIGITS]}{verified:d}")
 
 
-def unpack_keys(packed: bytes, verified: bool) -> Iterator[str]:
-    """The keys with that outcome."""
-    return (entry[:-1].hex() for entry in _entries(packed) if entry[-1] == verified)
+def unpack_keys(packed: bytes) -> tuple[list[str], list[str]]:
+    """The starts of the verified keys, and of the failed."""
+    entries = packed.hex(" ", ENTRY_BYTES).split()
+    return [e[:-1] for e in entries if e[-1] == "1"], [e[:-1] for e in entries if e[-1] == "0"]
 
 
-def _entries(packed: bytes) -> list[bytes]:
-    return [packed[start : start + ENTRY_BYTES] for start in range(0, len(packed), ENTRY_BYTES)]
+def _entries(packed: bytes) -> set[bytes]:
+    return {packed[start : start + ENTRY_BYTES] for start in range(0, len(packed), ENTRY_BYTES)}

@@ -67,9 +67,7 @@ class Search:
             self._policy = policy.digest
             self._advice.append(partial(searcher.set_weights, policy.weights))
         if keys:
-            self._advice.append(
-                partial(searcher.add_known, unpack_keys(keys, True), unpack_keys(keys, False))
-            )
+            self._advice.append(partial(searcher.add_known, *unpack_keys(keys)))
         if known != self._known:
             self._advice += [
                 partial(searcher.add_seed, *s) for s in known.seeds if s not in self._known.seeds
@@ -118,7 +116,7 @@ class Search:
     def _slice(self) -> tuple[Harvest, list[VerdictRecord]]:
         while self._advice:
             self._advice.popleft()()
-        harvest = self._searcher.run(SLICE_SECONDS)
+        harvest = self._searcher.run(SLICE_SECONDS, self._session.audits)
         return harvest, [record_of(one.source, one.verdict, one.note) for one in harvest.checked]
 
     def _gather(self, harvest: Harvest, records: list[VerdictRecord]) -> None:
