@@ -10,6 +10,7 @@ from rbfoundry.catalog.tables import CHANGES_KEPT
 from rbfoundry.check import check
 from rbfoundry.cluster.proving import evidence_of
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Rejected
 from tests.catalog.bench import CRASH, LIAR, altered, evidence, rebuilt
@@ -200,6 +201,23 @@ def test_an_engineers_check_is_saved_but_answers_no_search(bench):
 
     assert bench.do(c.Withdraw(own.recheck.build, "root")).requests == ("k",)
     assert (bench.ask(c.GetCheck("k")).verdict, bench.jobs) == (None, [job])
+
+
+def test_a_check_needs_a_proof_under_its_own_model(bench):
+    own = evidence("bracha", note=None)
+    bench.do(c.SubmitCheck(CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:2"))))
+    with pytest.raises(Rejected, match="without a proof"):
+        bench.do(c.SaveCheck(bench.stamp, "k", own.verdict.body, own))
+
+
+def test_a_check_of_a_disputed_key_reads_as_inconclusive(bench):
+    own = evidence("bracha", note=None)
+    bench.do(c.SubmitCheck(CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1"))))
+    bench.do(c.SaveCheck(bench.stamp, "k", own.verdict.body, own))
+    bench.live(own.verdict.key, "violated")
+    verdict = Verdict.from_json(bench.ask(c.GetCheck("k")).verdict)
+    assert (verdict.outcome, verdict.rechecked) == ("inconclusive", False)
+    assert "disputed" in verdict.detail
 
 
 def test_a_coordinator_that_is_far_behind_gets_everything_again(bench):

@@ -14,6 +14,8 @@ from rbfoundry.catalog.disputes import dispute, is_disputed
 from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, LiveJob, unpack_body
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Reason, Verdict
 
 LIVE_ATTEMPTS = 3
 
@@ -118,10 +120,14 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
         builds = (evidence.verdict.build, *([evidence.recheck.build] if evidence.recheck else []))
     if record.state != "queued" or not set(builds).isdisjoint(tables.meta.withdrawn):
         return
-    if unpack_body(command.body).get("verdict") == "verified" and not (
-        proof and evidence and evidence.verdict.source == record.job.question.source
+    said, question = unpack_body(command.body), record.job.question
+    if said.get("verdict") == "verified" and not (
+        proof
+        and evidence
+        and (evidence.verdict.source, proof.key) == (question.source, said.get("key"))
+        and proof.model == Model.parse(question.n, question.fault)
     ):
-        raise InputError(f"check {command.job} is called verified without a proof of its text")
+        raise InputError(f"check {command.job} is called verified without a proof of its text and model")
     if key:
         tables.handed.put(f"{key}/{command.job}", command.job)
     _close_check(tables, CheckRecord(record.job, "done", key, command.body, builds))
@@ -145,8 +151,8 @@ def view_check(tables: Tables, check_id: str) -> api.Check:
     record = _load_check(tables, check_id)
     verdict: dict[str, Any] | None = unpack_body(record.body) if record.body else None
     if verdict is not None and verdict["verdict"] != "inconclusive" and is_disputed(tables, record.key):
-        reason = f"its key is disputed: see `rbfoundry show {record.key[:16]}`"
-        verdict |= {"verdict": "inconclusive", "reason": reason, "violation": None, "trace": None}
+        why = f"its key is disputed: see `rbfoundry show {record.key[:16]}`"
+        verdict |= Verdict.from_json(verdict).doubted(Reason.DISAGREEMENT, why).to_json()
     return api.Check(check_id, record.job.engineer, record.job.question, record.state, verdict)
 
 
