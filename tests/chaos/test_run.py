@@ -53,6 +53,16 @@ def a_rewritten_verdict(history: h.History) -> None:
     one.record = replace(one.record, source=one.record.source + "\n")
 
 
+@shows_as(2, "before the backup, and is not in it")
+def an_empty_backup(history: h.History) -> None:
+    history.of(h.Restored)[-1].verdicts.clear()
+
+
+@shows_as(2, "came after the backup")
+def an_old_disk_that_joined_the_restored_ledger(history: h.History) -> None:
+    history.of(h.Restored)[-1].verdicts = list(Facts(history).marks.items())
+
+
 @shows_as(3, "the trace does not")
 def traces_cut_short(history: h.History) -> None:
     for one in history.of(h.Stored):
@@ -96,6 +106,11 @@ def a_verdict_saved_twice(history: h.History) -> None:
 @shows_as(8, "a calm run gives")
 def a_check_that_skipped_states(history: h.History) -> None:
     handed_pass(history)["states"] -= 1
+
+
+@shows_as(8, "stored other states")
+def a_check_that_swapped_a_state(history: h.History) -> None:
+    handed_pass(history)["accounts"]["ranges"][0][7] ^= 1
 
 
 @shows_as(8, "another answer holds")

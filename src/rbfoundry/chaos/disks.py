@@ -1,29 +1,35 @@
 """What can happen to a stopped process's folder: losing what was never synced, and damage.
 
-A process that runs under `note_syncs` leaves a line for each `os.fsync`, with the file and its length. A
+A process that runs under `note_syncs` leaves a line for each sync, with the file and its length. A
 power cut takes each file back to its last such length. RocksDB syncs in native code, out of this module's
 sight, so subfolders are left as they are.
 """
 
+import contextlib
 import os
 import shutil
 import threading
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any
 
+from rbfoundry.chaos.conditions import set_conditions
 
-def note_syncs(notes: Path) -> None:
+
+def note_syncs(notes: Path, before_each: Callable[[], None]) -> None:
     """Call this in the process that is to be watched."""
-    fsync, one_at_a_time = os.fsync, threading.Lock()
+    one_at_a_time = threading.Lock()
 
-    def noted(file: Any) -> None:
+    def noted(sync: Callable[[Any], None], file: Any) -> None:
         with one_at_a_time:
             before = os.fstat(file if isinstance(file, int) else file.fileno())
-            fsync(file)
+            before_each()
+            sync(file)
             _note(notes, before)
 
-    os.fsync = noted  # type: ignore[assignment]
+    os.fsync, os.fdatasync = partial(noted, os.fsync), partial(noted, os.fdatasync)
 
 
 def _note(notes: Path, file: os.stat_result) -> None:
@@ -35,6 +41,8 @@ class Disk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.notes = folder.with_suffix(".syncs")
+        self.conditions = folder.with_suffix(".conditions")
+        set_conditions(self.conditions)
         self._copy = folder.with_suffix(".old")
         self._count_as_synced()
 
@@ -60,6 +68,21 @@ class Disk:
         self.empty()
         self._copy.rename(self.folder)
         self._count_as_synced()
+
+    def swap_for(self, other: Path) -> None:
+        """What the disk held is kept beside it."""
+        if self.folder.exists():
+            self.folder.rename(self.folder.with_suffix(".before"))
+        other.rename(self.folder)
+        self._count_as_synced()
+
+    def rot(self, random: Random) -> None:
+        """Flip a bit in each file of the log and the table, in place, so that a running replica meets it."""
+        for path in sorted([*self.folder.glob("log-*"), *self.folder.glob("state-*/*.sst")]):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                place = random.randrange(os.fstat(file.fileno()).st_size or 1)
+                if byte := os.pread(file.fileno(), 1, place):
+                    os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), place)
 
     def corrupt(self, random: Random) -> None:
         """Flip a bit in one file of the log or the table, cut it short, or delete it."""

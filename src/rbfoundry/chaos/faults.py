@@ -7,6 +7,7 @@ number more than the two that are promised. Faults of the other roles run beside
 import asyncio
 import contextlib
 import itertools
+import shutil
 import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -14,7 +15,7 @@ from random import Random
 from typing import cast
 
 from rbfoundry import api
-from rbfoundry.chaos.history import Recorder, Struck, Target
+from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Target
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
 from rbfoundry.cluster import ledger_admin
 from rbfoundry.cluster.ledger_client import LedgerUnavailable
@@ -25,8 +26,14 @@ OUTAGE_SECONDS = (2.0, 4.0)
 RIVAL_SECONDS = (4.5, 7.0)
 """A silent worker's job has gone to another by then, but its own lease still runs."""
 LEASE_SECONDS = (10.5, 13.0)
+LINK_SECONDS = (16.0, 18.0)
+"""A worker that other shards cannot reach is fenced by then, though its director may hear it."""
 AIM_SECONDS = 8.0
 ROLE_FAULTS = ("kill", "pause", "cut off", "power loss")
+LATER_ROLE_FAULTS = ("cut off one way", "cut off from its kind", "full disk", "clock jump")
+"""These join in once each of the others has come."""
+SLOW_SYNC_SECONDS = (0.2, 2.0)
+CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
 STORM_FAULTS = 8
 TORN_BYTES = 600
 ENTRIES = 40
@@ -98,6 +105,43 @@ class Striker:
     async def corrupt_disks(self, order: list[str]) -> None:
         for name in await self._stop("corrupt disk", order[:2]):
             self._rig.disks[name].corrupt(self._random)
+
+    async def rotten_source(self, order: list[str]) -> None:
+        """The leader's disk goes bad under it, just as an empty replica needs a copy."""
+        self._rig.disks[(await self._stop("empty disk", order[1:2]))[0]].empty()
+        self._rig.disks[self._struck("corrupt disk", order[:1])[0]].rot(self._random)
+        self._rig.start(REPLICAS)
+        await self._outage()
+        await self._stop("kill", order[:1])  # It checks its files at a start, so no damage is left unseen.
+
+    async def full_disks(self, order: list[str]) -> None:
+        with self._rig.without_room(self._struck("full disk", order[: self._random.randint(1, 5)])):
+            await self._outage()
+
+    async def slow_disks(self, order: list[str]) -> None:
+        """All five then lose power, with syncs under way."""
+        slow = self._struck("slow disk", order[: self._random.randint(1, 5)])
+        with self._rig.under(slow, sync_seconds=self._random.uniform(*SLOW_SYNC_SECONDS)):
+            await self._outage()
+            await self.power_loss(order)
+
+    async def clock_jumps(self, order: list[str]) -> None:
+        with self._rig.under(
+            self._struck("clock jump", order[:3]), clock_ahead=self._random.choice(CLOCK_JUMPS)
+        ):
+            await self._written()
+            await self.kill(order)
+
+    async def backup(self, order: list[str]) -> None:
+        """It is taken under load with a replica down, and restored when the run is over."""
+        await self._stop("kill", order[:1])
+        shutil.rmtree(self._rig.backup, ignore_errors=True)
+        since = time.monotonic()
+        async with self._owed("no backup had been made"):
+            while not self._rig.backup.exists():
+                with contextlib.suppress(LedgerUnavailable):
+                    await ledger_admin.back_up(self._rig.ledger, self._rig.backup)
+        self._log.add(BackedUp(since, time.monotonic()))
 
     async def old_disks(self, order: list[str]) -> None:
         await self._rig.copy_disks(order[:2])
@@ -178,7 +222,8 @@ class Striker:
     async def _harass(self, role: Sequence[str], random: Random, enough: asyncio.Event) -> None:
         """Each kind of fault comes once, however soon it is `enough`, and then they go on until it is."""
         kinds = random.sample(ROLE_FAULTS, len(ROLE_FAULTS))
-        for turn, kind in enumerate(itertools.cycle(kinds)):
+        later = [*random.sample(LATER_ROLE_FAULTS, len(LATER_ROLE_FAULTS)), *kinds]
+        for turn, kind in enumerate(itertools.chain(kinds, itertools.cycle(later))):
             if turn >= len(kinds) and enough.is_set():
                 return
             await asyncio.sleep(random.uniform(1.0, 3.0))
@@ -190,6 +235,8 @@ class Striker:
                 during, directors = await self._sharded_checks()
                 if turn < len(kinds) and kind in ("pause", "cut off"):
                     victims, outage = directors or victims, RIVAL_SECONDS
+                elif kind == "cut off from its kind":
+                    outage = random.choice([OUTAGE_SECONDS, LINK_SECONDS])
             self._struck(kind, victims, during)
             await self._inflict(kind, victims, random.uniform(*outage), random)
 
@@ -235,13 +282,20 @@ class Striker:
         return victims
 
     async def _inflict(self, kind: str, victims: list[str], seconds: float, random: Random) -> None:
-        """Strike one of ROLE_FAULTS, and heal it after `seconds`."""
+        """Strike a fault that any role can have, and heal it after `seconds`."""
         rig = self._rig
         async with contextlib.AsyncExitStack() as undo:
             if kind == "pause":
                 undo.enter_context(rig.paused(victims))
-            elif kind == "cut off":
-                await undo.enter_async_context(rig.network.cut(victims, set(rig.everyone) - set(victims)))
+            elif kind.startswith("cut off"):
+                role = victims[0].partition("-")[0] if kind.endswith("its kind") else ""
+                others = [name for name in rig.everyone if name not in victims and name.startswith(role)]
+                sides = random.sample([victims, others], 2)
+                await undo.enter_async_context(rig.network.cut(*sides, one_way=kind.endswith("one way")))
+            elif kind == "full disk":
+                undo.enter_context(rig.without_room(victims))
+            elif kind == "clock jump":
+                undo.enter_context(rig.under(victims, clock_ahead=random.choice(CLOCK_JUMPS)))
             else:
                 await rig.kill(victims)
                 undo.callback(rig.start, victims)
@@ -306,6 +360,11 @@ LEDGER_FAULTS: dict[str, Callable[[Striker, list[str]], Awaitable[None]]] = {
         Striker.cut_minority,
         Striker.empty_disks,
         Striker.corrupt_disks,
+        Striker.rotten_source,
+        Striker.full_disks,
+        Striker.slow_disks,
+        Striker.clock_jumps,
+        Striker.backup,
         Striker.old_disks,
         Striker.old_majority,
         Striker.forgetful_voter,

@@ -85,6 +85,20 @@ class Ended(Event):
     learner: api.LearnerStatus | None
 
 
+class BackedUp(Event):
+    """A backup that was asked for at `since` was whole by `until`."""
+
+    since: float
+    until: float
+
+
+class Restored(Event):
+    """What a new ledger holds that was made from the last backup."""
+
+    verdicts: list[tuple[int, Mark]]
+    requests: list[str]
+
+
 class NodeStarted(Event):
     """With `after`, its program has saved the position of the last event that it got."""
 
@@ -187,6 +201,8 @@ _decode = msgspec.json.Decoder(
     | Stuck
     | Stored
     | Ended
+    | BackedUp
+    | Restored
     | NodeStarted
     | NodeInput
     | NodeOutput

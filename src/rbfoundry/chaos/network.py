@@ -5,12 +5,12 @@ A cut link holds its bytes, as a silent network does, and delivers them late whe
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from itertools import product
 
 from rbfoundry.cluster.layout import Address, listen
 
-LOOPBACK = "127.0.0.1"
+LOOPBACK, SECOND_LOOPBACK = "127.0.0.1", "127.0.0.2"
 
 
 class Network:
@@ -22,9 +22,18 @@ class Network:
 
     async def link(self, caller: str, server: str, address: Address) -> Address:
         """Where `caller` is to look for `server`, which listens at `address`."""
+        return await self._serve(Address(LOOPBACK, 0), lambda port: caller, server, address)
 
+    async def front(self, server: str, address: Address, caller_at: Callable[[int], str]) -> str:
+        """The host that `server` is to advertise with its own port. A caller is known by the port it uses."""
+        return (await self._serve(Address(SECOND_LOOPBACK, address.port), caller_at, server, address)).host
+
+    async def _serve(
+        self, near: Address, caller_at: Callable[[int], str], server: str, address: Address
+    ) -> Address:
         async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.suppress(OSError), contextlib.closing(writer):
+                caller = caller_at(writer.get_extra_info("peername", ("", 0))[1])
                 await self._passable(caller, server)
                 far_reader, far_writer = await asyncio.open_connection(*address)
                 await asyncio.gather(
@@ -32,7 +41,7 @@ class Network:
                     self._pump(server, caller, far_reader, writer),
                 )
 
-        listener = listen(Address(LOOPBACK, 0))
+        listener = listen(near)
         near = Address.of(listener)
         self._servers.append(await asyncio.start_server(relay, sock=listener))
         return near

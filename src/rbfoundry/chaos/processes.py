@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -11,6 +12,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO
 
+import psutil
+
+from rbfoundry.chaos.conditions import set_conditions
 from rbfoundry.chaos.disks import Disk
 from rbfoundry.chaos.network import LOOPBACK, Network
 from rbfoundry.cluster.layout import Address
@@ -55,6 +59,49 @@ class Processes:
             for process in processes:
                 _signal(process, signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def under(self, names: Sequence[str], **conditions: float) -> Iterator[None]:
+        for name in names:
+            set_conditions(self.disks[name].conditions, **conditions)
+        try:
+            yield
+        finally:
+            for name in names:
+                set_conditions(self.disks[name].conditions)
+
+    @contextlib.contextmanager
+    def without_room(self, names: Sequence[str]) -> Iterator[None]:
+        """Meanwhile every write to a file fails: native code's too, and those to the process's own log."""
+        self._limit_files(names, 0)
+        try:
+            yield
+        finally:
+            self._limit_files(names, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+
+    def _limit_files(self, names: Sequence[str], size: int) -> None:
+        limits = size, resource.getrlimit(resource.RLIMIT_FSIZE)[1]
+        with self.paused(names):
+            for name in names:
+                for process in self._family(name):
+                    with contextlib.suppress(ProcessLookupError):
+                        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
+
+    def caller_at(self, names: Iterable[str], port: int) -> str:
+        """Which of them has a connection from this port. It is nobody's if its process has just died."""
+        for name in names:
+            for process in self._family(name):
+                with contextlib.suppress(psutil.Error):
+                    if any(link.laddr.port == port for link in process.net_connections("tcp4")):
+                        return name
+        return ""
+
+    def _family(self, name: str) -> list[psutil.Process]:
+        if name in self._processes and not self.crashed([name]):
+            with contextlib.suppress(psutil.Error):
+                parent = psutil.Process(self._processes[name].pid)
+                return [parent, *parent.children(recursive=True)]
+        return []
+
     async def copy_disks(self, names: Sequence[str]) -> None:
         """Keep each disk as a crash would leave it now."""
         with self.paused(names):
@@ -71,9 +118,10 @@ class Processes:
         self, name: str, command: Sequence[str], output: IO[bytes] | None = None
     ) -> subprocess.Popen[bytes]:
         """A process with an `output` of its own also gets a pipe for its input."""
+        disk = self.disks[name]
         with self.log(name).open("ab") as log:
             self._processes[name] = subprocess.Popen(
-                [sys.executable, "-m", "rbfoundry.chaos.launch", self.disks[name].notes, *command],
+                [sys.executable, "-m", "rbfoundry.chaos.launch", disk.notes, disk.conditions, *command],
                 stdin=subprocess.PIPE if output else subprocess.DEVNULL,
                 stdout=output or log,
                 stderr=log,

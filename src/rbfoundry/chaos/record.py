@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import GetTotals, ListAlarms, ListRequests, ReadVerdicts, ShowKey
+from rbfoundry.catalog.commands import GetTotals, ListAlarms, ListRequests, Page, ReadVerdicts, ShowKey
 from rbfoundry.chaos import samples, writers
 from rbfoundry.chaos.engineers import Engineer
 from rbfoundry.chaos.history import Ended, Recorder, ShowCall, Stored, Stuck
@@ -67,6 +67,23 @@ async def _require_unused(catalog: CatalogClient) -> None:
             f"the ledger holds {counts.verdicts:,} verdicts and {counts.requests:,} requests: expected a "
             "new one, because the load leaves false verdicts and alarms in it for good"
         )
+
+
+async def read_verdicts(catalog: CatalogClient) -> AsyncIterator[Page]:
+    position, end = 0, 1
+    while position < end:
+        page = await catalog.query(ReadVerdicts(position, _PAGE, "trusted"))
+        position, end = page.next, page.end
+        yield page
+
+
+async def read_requests(catalog: CatalogClient) -> list[api.Request]:
+    requests: list[api.Request] = []
+    while more := await catalog.query(
+        ListRequests(None, False, _PAGE, requests[-1].id if requests else None)
+    ):
+        requests += more
+    return requests
 
 
 class _Recording:
@@ -166,17 +183,12 @@ class _Recording:
         for key in (key for writer in self._writers for key in writer.doubtful):
             with self._history.call(ShowCall(key)) as call:
                 call.got = await self._catalog.query(ShowKey(key))
-        position, end = 0, 1
-        while position < end:
-            page = await self._catalog.query(ReadVerdicts(position, _PAGE, "trusted"))
-            position, end = page.next, page.end
+        end = 0
+        async for page in read_verdicts(self._catalog):
+            end = page.end
             for place, verdict in page.verdicts:
                 self._history.add(Stored(place, verdict))
-        requests: list[api.Request] = []
-        while more := await self._catalog.query(
-            ListRequests(None, False, _PAGE, requests[-1].id if requests else None)
-        ):
-            requests += more
+        requests = await read_requests(self._catalog)
         self._history.add(Ended(since, end, requests, await self._catalog.query(ListAlarms(_PAGE)), learner))
 
     async def _at_rest(self) -> api.LearnerStatus:

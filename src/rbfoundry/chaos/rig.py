@@ -3,12 +3,15 @@
 import contextlib
 import subprocess
 from collections.abc import AsyncIterator, Iterable
+from functools import partial
 from pathlib import Path
 
 from rbfoundry.api import Engineer
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.client import Client
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.ledger_client import LedgerClient
 from rbfoundry.cluster.tokens import Tokens
 from rbfoundry.ledger.storage.folder import format_ledger
@@ -30,6 +33,7 @@ class Rig(Processes):
         self._commands: dict[str, list[str]] = {}
         self._addresses = {name: self._reserve() for name in (*REPLICAS, *COORDINATORS)}
         self._sites = {name: self._reserve() for name in COORDINATORS}
+        self.backup = folder / "backup"
         self._credentials = folder / "credentials"
         ensure_credentials(self._credentials)
         self.ledger = LedgerClient(
@@ -40,6 +44,10 @@ class Rig(Processes):
             Client([f"http://{site}" for site in self._sites.values()], token, patience=1)
         )
 
+    def catalog(self) -> CatalogClient:
+        layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
+        return CatalogClient(layout, Credentials(self._credentials, Role.WORKER))
+
     async def wire(self) -> None:
         for name in self.everyone:
             role, _, number = name.partition("-")
@@ -49,7 +57,9 @@ class Rig(Processes):
             elif role == "coordinator":
                 own = [number, "--listen", str(self._addresses[name]), "--web", str(self._sites[name])]
             elif role == "worker":
-                own += ["--count", "1", "--name", name]
+                shard = self._reserve()
+                front = await self.network.front(name, shard, partial(self.caller_at, self.workers))
+                own += ["--count", "1", "--name", name, "--listen", str(shard), "--advertise", front]
             if role != "replica":
                 own += ["--coordinators", await self._links(name, COORDINATORS)]
             self._commands[name] = [role, *own, "--replicas", await self._links(name, REPLICAS)]

@@ -25,12 +25,12 @@ on READY from {readies} of all: deliver
 """
 _RIGHT = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f+1")
 _WRONG = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f")
-_SHARDED_SIZES = (11, 12)
-_SHARDED_REDUCTION = "order"
+_SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
+"""The first two are trees. In the last, most states that reach a shard are duplicates."""
 
 
 def question(random: Random) -> api.Question:
-    """An easy search, a timed or a tight one, a question for the ledger alone, or an impossible one."""
+    """An easy search, a timed or a tight one, one for the ledger alone, an impossible one, or two models."""
     n, fault = random.randint(4, 7), random.choice(["byzantine:1", "crash:1", "crash:2"])
     loose, seed = 2 * n * n, random.randrange(2**31)
     return random.choice(
@@ -41,6 +41,7 @@ def question(random: Random) -> api.Question:
             api.Question(n, (fault,), random.randint(3 * n, loose), seconds=1, seed=seed),
             api.Question(n + 4, ("byzantine:2",), 6 * (n + 8), seconds=1, seed=seed),
             api.Question(n, (fault,), n - 2),
+            api.Question(n + 2, ("crash:2", "byzantine:1"), 2 * (n + 2) ** 2, first=True),
         ]
     )
 
@@ -53,8 +54,8 @@ def endless_question() -> api.Question:
 def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:
     source = _RIGHT if random.random() < 0.75 else _WRONG
     if sharded:
-        n, shards = random.choice(_SHARDED_SIZES), random.randint(2, 8)
-        return api.CheckQuestion(source, n, "byzantine:2", reduce=_SHARDED_REDUCTION, shards=shards)
+        (n, reduce), shards = random.choice(_SHARDED_SPACES), random.randint(2, 8)
+        return api.CheckQuestion(source, n, "byzantine:2", reduce=reduce, shards=shards)
     return api.CheckQuestion(source, random.randint(4, 12), random.choice(["byzantine:1", "crash:1"]))
 
 

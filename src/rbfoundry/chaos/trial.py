@@ -10,6 +10,8 @@ from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.faults import NotRecovering, Striker
 from rbfoundry.chaos.history import Recorder, Stuck
 from rbfoundry.chaos.record import Load
+from rbfoundry.chaos.restore import restore_and_read
+from rbfoundry.core.errors import InputError
 
 
 class RecorderFailed(Exception):
@@ -32,4 +34,9 @@ async def run_trial(folder: Path, load: Load, workers: int, faults: Sequence[str
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
+            if rig.backup.exists():
+                try:
+                    log.add(await asyncio.wait_for(restore_and_read(rig), load.patience))
+                except (InputError, TimeoutError) as error:
+                    log.add(Stuck(time.monotonic(), f"the backup could not be restored: {error!r}"))
     return [calls, strikes]

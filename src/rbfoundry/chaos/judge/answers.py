@@ -1,6 +1,7 @@
 """The promise that faults never cost a right answer: each must be what a calm cluster could have given."""
 
 from functools import cache
+from functools import reduce as fold
 from itertools import pairwise
 
 from rbfoundry import api
@@ -8,7 +9,7 @@ from rbfoundry.chaos.history import RequestCall
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.check import check
-from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.accounts import Accounts, Reduction, Tally
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.cost import floodable
@@ -40,6 +41,9 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
     for done in facts.checks.values():
         calm, got = _calm(done.question), done.verdict or {}
         same = got["verdict"] == calm.outcome and (calm.outcome != "verified" or got["states"] == calm.states)
+        if same and calm.accounts and calm.outcome == "verified":
+            seen = _stored(Accounts.from_json(got["accounts"])) == _stored(calm.accounts)
+            finding.demand(seen, f"check {done.id} stored other states than a calm run does")
         finding.demand(
             same,
             f"check {done.id} gave {got['verdict']} at {got['states']} states ({got['detail']}), "
@@ -75,7 +79,15 @@ def _problem(question: api.Question, answer: api.Answer, known_before: bool, eve
     faults = [model.fault for model in question.models()]
     if any([proof.fault for proof in found.proofs] != faults for found in answer.protocols):
         return "a protocol is not proven under each model"
+    if any(
+        len({parse(found.source, model) for model in question.models()}) > 1 for found in answer.protocols
+    ):
+        return "a text means another protocol under each model"
     return None
+
+
+def _stored(accounts: Accounts) -> Tally:
+    return fold(Tally.plus, (account.stored for account in accounts.ranges), Tally())
 
 
 def _calm(question: api.CheckQuestion) -> Verdict:

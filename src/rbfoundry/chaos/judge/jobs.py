@@ -89,6 +89,8 @@ def service_returns(facts: Facts, finding: Finding) -> None:
     for call in facts.history.of(Call):
         expected = call.error.startswith((*_UNANSWERED, *_JUDGED_ELSEWHERE))
         finding.demand(expected or not call.error, f"a {type(call).__name__} ended in {call.error}")
+    for status in facts.statuses:
+        finding.demand(status.writable or status.warnings, "status said that writes wait, and not why")
     if facts.end and facts.statuses:
         finding.demand(facts.statuses[-1].writable, f"at the end, status says {facts.statuses[-1].warnings}")
     times = sorted(write.ended for write in facts.accepted)

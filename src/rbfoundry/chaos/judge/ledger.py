@@ -2,7 +2,17 @@
 
 from collections import Counter, defaultdict
 
-from rbfoundry.chaos.history import CountCall, JoinCall, Mark, PageCall, ShowCall, StatusCall
+from rbfoundry.chaos.history import (
+    BackedUp,
+    CountCall,
+    JoinCall,
+    Mark,
+    PageCall,
+    RequestCall,
+    Restored,
+    ShowCall,
+    StatusCall,
+)
 from rbfoundry.chaos.judge.facts import Facts, Highest
 from rbfoundry.chaos.judge.findings import Finding
 
@@ -40,6 +50,33 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     keys = {mark.key for mark in facts.positions if mark.outcome == "verified"}
     for proof in (proof for shown in facts.handed_out().values() for _, proof in shown):
         finding.demand(proof.key in keys, f"the pass for {proof.key[:16]} was handed out, and is not saved")
+    _backup_is_whole(facts, finding)
+
+
+def _backup_is_whole(facts: Facts, finding: Finding) -> None:
+    """It holds all that was saved before it was asked for, in the same places, and nothing from after it."""
+    backups, restores = facts.history.of(BackedUp), facts.history.of(Restored)
+    finding.rests_on(len(restores), "backups restored", min(len(backups), 1))
+    if not (backups and restores):
+        return
+    backup, restored = backups[-1], restores[-1]
+    held = {mark: position for position, mark in restored.verdicts}
+    for mark, at in facts.saved_at.items():
+        if at < backup.since and not facts.is_hidden(mark):
+            finding.demand(mark in held, f"{_named(mark)} was saved before the backup, and is not in it")
+    later = {mark for write in facts.writes if write.started > backup.until for mark in write.verdicts}
+    later -= {mark for write in facts.writes if write.started <= backup.until for mark in write.verdicts}
+    out = {call.build for call in facts.withdrawals if call.got and call.ended < backup.since}
+    for mark, position in held.items():
+        in_place = facts.is_hidden(mark) or facts.positions.get(mark) == position
+        finding.demand(in_place, f"the restored ledger has {_named(mark)} in another place")
+        finding.demand(mark not in later, f"{_named(mark)} came after the backup, and was restored")
+        finding.demand(
+            mark.build not in out, f"the restored ledger has forgotten that {mark.build} is withdrawn"
+        )
+    asked = {call.id for call in facts.history.of(RequestCall) if call.got and call.ended < backup.since}
+    for name in sorted(asked.difference(restored.requests)):
+        finding.breaches.append(f"request {name} was saved before the backup, and is not in it")
 
 
 def reads_are_fresh(facts: Facts, finding: Finding) -> None:
