@@ -1,6 +1,6 @@
 """Runs benchmarks/waits.py on the scheduling designs that lost, in turn with the product's.
 
-    python benchmarks/alternatives/scheduling.py equal-shares -- load
+    python benchmarks/alternatives/scheduling.py equal-shares,no-youth -- load
     python benchmarks/alternatives/scheduling.py no-gossip -- rate
     python benchmarks/alternatives/scheduling.py paced-orders -- idle
     python benchmarks/alternatives/scheduling.py no-ramp -- cold
@@ -28,6 +28,15 @@ DESIGNS = {
     "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(search.scope, work.keys)", "pass")],
     # Orders go out with the answer to the next heartbeat.
     "paced-orders": [("cluster/coordinator.py", "self._release(seat.stamp.worker)", "pass")],
+    # A new search gets every free worker at once.
+    "all-at-once": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 9999,")],
+    "eight-first": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 8,")],
+    # New searches are divided like old ones, so a popular one takes most of the workers.
+    "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
+    # Workers search on while a winner is proved.
+    "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
+    # Every find is proved in a child process.
+    "forked-proofs": [("cluster/proving.py", "_quick_evidence(source, model))", "None)")],
     # A local cluster forks all its workers at the same moment.
     "no-ramp": [("cluster/processes.py", "RAMP_SECONDS = 9,", "RAMP_SECONDS = 9999,")],
 }
@@ -43,15 +52,18 @@ def build(design: str, folder: Path) -> None:
 
 
 @click.command(help=__doc__)
-@click.argument("design", type=click.Choice(list(DESIGNS)[1:]))
+@click.argument("designs")
 @click.argument("arguments", nargs=-1)
 @click.option("--rounds", default=3)
-def main(design: str, arguments: tuple[str, ...], rounds: int) -> None:
+def main(designs: str, arguments: tuple[str, ...], rounds: int) -> None:
+    names = ["product", *designs.split(",")]
+    if not DESIGNS.keys() >= set(names):
+        raise click.UsageError(f"{designs}: expected some of {','.join(list(DESIGNS)[1:])}")
     with tempfile.TemporaryDirectory() as root:
-        for name in ("product", design):
+        for name in names:
             build(name, Path(root, name))
         for seed in range(1, rounds + 1):
-            for name in ("product", design):
+            for name in names:
                 line = [sys.executable, str(WAITS), *arguments, "--seed", str(seed)]
                 environment = os.environ | {"PYTHONPATH": str(Path(root, name))}
                 printed = subprocess.check_output(line, env=environment, text=True)

@@ -141,6 +141,18 @@ def test_a_search_whose_worker_is_late_or_cut_off_from_the_ledger_gets_another(t
     assert spent[kept.search.shape.budget] > 2
 
 
+@pytest.mark.parametrize(("first", "meanwhile"), [(True, 0), (False, 4)])
+def test_workers_leave_a_search_for_a_moment_while_its_last_winner_is_proved(first, meanwhile):
+    world = World(4)
+    world.submit("r", first=first, seconds=99)
+    world.run(0)
+    world.proving = True
+    world.run(0)
+    assert world.budgets().total() == meanwhile
+    world.run(TICK)
+    assert world.budgets().total() == 4
+
+
 def test_a_request_queues_without_workers_and_its_clock_stands_still():
     world = World(1)
     world.silent = {"w0"}

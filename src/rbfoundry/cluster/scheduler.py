@@ -101,6 +101,8 @@ class Scheduler:
             self.lose(stamp.worker)
             seat = self.seats[stamp.worker] = Seat(stamp, now)
         arrived, was_ready = not seat.present, self._is_ready(seat)
+        won = self.searches.open.keys() & set(poll.proving).difference(seat.proving)
+        truces = [self.searches.open[search_id].call_truce(now) for search_id in won]
         seat.answered, seat.stalled = math.inf, poll.stalled
         seat.heard, seat.present, seat.holding, seat.proving = now, True, poll.holding, poll.proving
         seat.builds, seat.shard_address, seat.has_shard = poll.builds, poll.shard_address, poll.has_shard
@@ -123,7 +125,7 @@ class Scheduler:
             finished = poll.job_done and poll.job not in self.backlog.jobs
             if finished:
                 seat.job = None
-        return seat, finished or was_ready != self._is_ready(seat)
+        return seat, finished or any(truces) or was_ready != self._is_ready(seat)
 
     def keys_for(self, seat: Seat) -> bytes:
         """The keys to send with a worker's orders."""
@@ -299,7 +301,8 @@ class Scheduler:
         usable = sorted(usable, key=lambda seat: (bool(seat.job or seat.lent_to), seat.since))
         size = max(sum(not (seat.job or seat.lent_to) for seat in usable), math.ceil(len(usable) / 2))
         searches = self.searches.open
-        wanted, self._charged = divide([search.claim() for search in searches.values()], size, self._recent)
+        claims = [search.claim() for search in searches.values() if search.truce_until <= self._now]
+        wanted, self._charged = divide(claims, size, self._recent)
         for search in searches.values():
             search.workers = wanted[search.id]
         free = []

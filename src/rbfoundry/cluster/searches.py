@@ -1,6 +1,7 @@
 """The open searches, the requests that share each, and when a request's time is up. Pure; knows no worker."""
 
 import hashlib
+import math
 from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass, field
@@ -19,6 +20,8 @@ POLISH_SECONDS = 1.0
 """A first find is often far from the best, so a search gets this much CPU before it counts as answered."""
 PROOF_GRACE_SECONDS = 30.0
 """How long past its time a request with no answer waits for a winner's proof."""
+TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
+"""A winner's proof and save rarely take longer. Meanwhile other finds would only get in their way."""
 FAILURES_SHOWN = 5
 
 
@@ -38,11 +41,19 @@ class Search:
     used: float = 0.0
     workers: int = 0
     streams: int = 0
+    truce_until: float = -math.inf
     failures: deque[str] = field(default_factory=lambda: deque(maxlen=FAILURES_SHOWN))
 
     @property
     def satisfied(self) -> bool:
         return self.used >= POLISH_SECONDS and all(request.front for request in self.requests.values())
+
+    def call_truce(self, now: float) -> bool:
+        """A worker has a winner. If that will end the search, its workers are let go for a moment."""
+        ending = all(request.question.first for request in self.requests.values())
+        if called := ending and now > self.truce_until + SECONDS_BETWEEN_TRUCES:
+            self.truce_until = now + TRUCE_SECONDS
+        return called
 
     def claim(self) -> Claim:
         engineers = frozenset(request.engineer for request in self.requests.values())
