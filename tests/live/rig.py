@@ -5,12 +5,18 @@ import shutil
 import socket
 from collections import defaultdict
 
+import pytest
+
 from rbfoundry.live import Bundle, Controller, Delivery, Limits, Member, Missed, make_group
 from rbfoundry.live.bundle import Proof
 from rbfoundry.live.wire import FIRST_LIFE, TAG_BYTES, Batch, StreamHead, encode
 from tests.known import source
 
 PATIENCE_SECONDS = 120
+MODELS = pytest.mark.parametrize(
+    ("protocol", "fault"),
+    [("bracha", "byzantine:1"), ("ring", "crash:2"), ("majority-ack", "crash:1,uniform")],
+)
 
 
 def bundle_of(name, n, fault):
@@ -61,7 +67,7 @@ class Rig:
         for listening in self.sockets.values():
             listening.close()
 
-    async def start(self, name, *, first_start=False, resume=True):
+    async def start(self, name, *, first_start=False, resume=True, after=None, read=True):
         node = Controller(
             *self.files(name),
             self.folder / name,
@@ -71,13 +77,14 @@ class Rig:
             on_alarm=self.alarms[name].append,
         )
         self.nodes[name] = await node.__aenter__()
-        after = (self.events[name][-1].position if self.events[name] else 0) if resume else None
+        if resume and after is None:
+            after = self.events[name][-1].position if self.events[name] else 0
 
-        async def read():
+        async def program():
             async for event in node.deliveries(after):
                 self.events[name].append(event)
 
-        self.readers[name] = asyncio.create_task(read())
+        self.readers[name] = asyncio.create_task(program() if read else asyncio.sleep(0))
         await asyncio.sleep(0)
 
     async def stop(self, name, *, crash=False):

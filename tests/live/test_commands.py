@@ -65,6 +65,7 @@ def test_each_pair_has_its_own_key_and_each_epoch_new_ones(tmp_path):
         (["g", "a=h:99999", "--fault", "crash:0"], "expected HOST:PORT"),
         (["g", "a=h:1", "b=h:1", "--fault", "crash:0"], "listed twice"),
         (["g", "a=h:1", "--fault", "crash:2"], "expected at most n = 1"),
+        (["g", *MEMBERS, "--fault", "byzantine:2"], "no protocol can serve this group: n = 4 <= 3"),
         (["g", "--after", "missing.json"], "cannot read a group file"),
         (["one", "a=h:1", "--fault", "crash:0"], "is not empty"),
         (["g", "a=h:1", "--fault", "crash:0", "--foundry", "foundry.key"], "is a private key"),
@@ -78,6 +79,7 @@ def test_keys_refuses(arguments, message):
 def test_only_a_verified_protocol_is_signed(tmp_path):
     wrong = DATA / "protocols/wrong-single-value.rbp"
     assert "not verified" in run("bundle", wrong, *MODEL, "--key", "k", "--out", "b", code=10).output
+    assert "a public key" in run("bundle", BRACHA, *MODEL, "--key", "k.pub", "--out", "b", code=2).output
     assert list(tmp_path.iterdir()) == []
 
 
@@ -149,6 +151,9 @@ def test_a_group_of_node_processes(tmp_path):
         assert nodes["d"].next("delivery")["text"] == "in epoch 2"
         nodes["d"].process.terminate()
         assert nodes["d"].process.wait() == 0
+        nodes["c"].process.stdout.close()
+        nodes["c"].say(b"nobody reads the answer\n")
+        assert nodes["c"].process.wait() == 1
 
 
 def test_live_prints_its_outcome_and_exits_by_it(tmp_path):

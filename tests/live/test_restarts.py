@@ -8,12 +8,7 @@ import pytest
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import Delivery, Replayed
 from rbfoundry.live.wire import FIRST_LIFE
-from tests.live.rig import Rig, bundle_of, numbered, until, value
-
-MODELS = pytest.mark.parametrize(
-    ("protocol", "fault"),
-    [("bracha", "byzantine:1"), ("ring", "crash:2"), ("majority-ack", "crash:1,uniform")],
-)
+from tests.live.rig import MODELS, Rig, bundle_of, numbered, until, value
 
 
 class Traffic:

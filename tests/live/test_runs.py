@@ -167,7 +167,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         ("from rbfoundry.live.origin import Origin\nOrigin.busy = True\n", 2, "not quiet after 2 seconds"),
-        ("from rbfoundry.live.order import Order\nOrder._take = None\n", 120, "stopped on an error"),
+        ("from rbfoundry.live.order import Order\nOrder._deliver = None\n", 120, "stopped on an error"),
         ("raise SystemExit\n", 120, "node"),
     ],
 )

@@ -13,8 +13,16 @@ class Bookmark:
         self._history = history
         self.handled, offered = history.note("bookmark", tuple[int, int | None], (0, None))
         self.offered = self._uncertain = history.position if offered is None else offered
-        self._saved_at = 0.0
+        self._started_at, self._saved_at = history.position, 0.0
         self._save(None)
+
+    @property
+    def unconfirmed(self) -> bool:
+        """Whether it has only the disk's word that some events of an earlier life were never offered."""
+        return self._uncertain < self._started_at
+
+    def distrust(self) -> None:
+        self.offered, self._uncertain = max(self.offered, self._started_at), self._started_at
 
     def marked(self, event: Event) -> Event:
         if event.position <= self._uncertain and isinstance(event, Delivery):

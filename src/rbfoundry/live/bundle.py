@@ -88,7 +88,9 @@ def load_bundle(path: Path, group: Group) -> Bundle:
             signed.signature, _CONTEXT + msgspec.json.encode(signed.bundle)
         )
     except InvalidSignature:
-        raise InputError(f"{path}: it was changed, or not signed by group {group.name}'s foundry") from None
+        raise InputError(
+            f"{path}: it was changed, or not signed by the foundry of group {group.name}"
+        ) from None
     return signed.bundle
 
 
@@ -98,6 +100,8 @@ def public_path(key_path: Path) -> Path:
 
 def signing_key(path: Path) -> Ed25519PrivateKey:
     """The foundry's key. If there is none at `path`, one is made, with its public half beside it."""
+    if path.suffix == ".pub":
+        raise InputError(f"{path}: that is the name of a public key: expected the signing key beside it")
     if not path.exists():
         made = Ed25519PrivateKey.generate()
         write_new(public_path(path), made.public_key().public_bytes_raw().hex().encode() + b"\n")

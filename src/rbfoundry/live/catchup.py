@@ -1,19 +1,22 @@
 """Tells peers how far this node's log has got, and fills the gaps that restarts and dropped backlogs leave.
 
 A node that knows of no loss never asks for anything: inside the model the protocol alone does the work.
-One that does asks for what its peers report, and takes a value once enough of them say they delivered it.
+One that does asks for what its peers report, and takes a value once enough of them have taken it.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 
 from rbfoundry.live.config import Config
+from rbfoundry.live.doubt import Doubt
 from rbfoundry.live.history import History
-from rbfoundry.live.instances import Instances, Stream
+from rbfoundry.live.instances import Instances
 from rbfoundry.live.links import Links
 from rbfoundry.live.order import Counts, Order
-from rbfoundry.live.wire import FRAME_BYTES, FRAME_ITEMS, Ask, Progress, Section, Want, Witness
+from rbfoundry.live.scratch import Scratch
+from rbfoundry.live.wire import FRAME_BYTES, FRAME_ITEMS, Ask, Progress, Section, Want, Witness, read_head
 
 _WITNESS = -1  # counted in an instance like a message type that no rule tests
 _PAGE = 128  # streams in one report
@@ -36,16 +39,19 @@ class CatchUp:
         self,
         config: Config,
         history: History,
+        scratch: Scratch,
         instances: Instances,
         order: Order,
         links: Links,
+        doubt: Doubt,
         send: Callable[[int, Section], None],
     ) -> None:
         self.wanted = False
         self._ask_again = False
         self._asked_at = -_ASK_AGAIN_SECONDS
-        self._config, self._history, self._instances = config, history, instances
-        self._order, self._links, self._send = order, links, send
+        self._config, self._history, self._instances, self._doubt = config, history, instances, doubt
+        self._scratch, self._order, self._links, self._send = scratch, order, links, send
+        self._reports: Counter[int] = Counter()  # how many streams each peer has in the scratch file
         self._peers = {peer: _Peer() for peer in config.peers}
         self._unreported: Counts = {}
 
@@ -103,7 +109,6 @@ class CatchUp:
             floors = sorted(stream.peer_floors.values(), reverse=True)[self._config.liars :]
             if floors and floors[0] > stream.taken:
                 self._order.skip(stream, floors[0])
-        needed = self._witnesses_needed(stream)
         for seq, value in witness.items:
             if seq < stream.taken:
                 continue
@@ -113,15 +118,8 @@ class CatchUp:
                 self.on_discard()
                 continue
             instance.receive(peer, _WITNESS, index)
-            if instance.received[_WITNESS, index].bit_count() >= needed:
+            if instance.received[_WITNESS, index].bit_count() > self._config.liars:
                 self._order.decide(stream, seq, instance, value)
-
-    def _witnesses_needed(self, stream: Stream) -> int:
-        """One witness that does not lie shows that a value is right. But it may be a crasher that alone
-        delivered, and a correct node may follow it only if all the others will."""
-        config = self._config
-        may_follow = config.uniform or not config.liars or not stream.active
-        return (config.liars if may_follow else config.f) + 1
 
     def tick(self, now: float, mark: bytes) -> None:
         if self._ask_again and now > self._asked_at + _ASK_AGAIN_SECONDS:
@@ -151,8 +149,20 @@ class CatchUp:
 
     def _want(self, peer: int) -> None:
         heard, self._peers[peer].heard = self._peers[peer].heard, []
-        ranges = [(stream, self._history.taken(stream), count) for stream, _, count in heard]
-        lacking = [(stream, start, stop) for stream, start, stop in ranges if start < stop]
+        lacking = []
+        for stream, _, count in heard:
+            known = self._instances.by_id.get(stream) or self._history.stream(stream)
+            taken, delivered = (known.taken, known.delivered) if known else (0, 0)
+            if count <= delivered:
+                continue
+            if taken or self._reports[peer] < self._config.limits.undecided_values:
+                self._reports[peer] += self._scratch.report(stream, peer, count)
+            else:
+                self.on_discard()
+            if known and delivered < taken:
+                self._order.on_report(self._instances.stream(known.name))
+            if taken < count:
+                lacking.append((stream, taken, count))
         for first in range(0, len(lacking), _PAGE):
             self._send(peer, Want(lacking[first : first + _PAGE]))
 
@@ -167,6 +177,8 @@ class CatchUp:
             if saved is None or start >= min(stop, saved.taken):
                 continue
             values = self._frame_of_values(saved.row, max(start, saved.floor), stop)
+            if values:
+                self._doubt.on_send(read_head(saved.name).origin, max(value for _, value in values))
             self._send(peer, Witness(saved.name, values, saved.floor))
             room -= sum(len(value) for _, value in values)
             allowance -= len(values)

@@ -10,6 +10,7 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.live.group import Group, Keys
 
 MAX_PAYLOAD = 1 << 20
+STRANGER = -1  # stands for an origin that is not in this epoch's roster
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,7 +24,7 @@ class Limits:
     cached_streams: int = 256  # idle ones
     undecided_values: int = 1_000_000  # that one peer was first to send, in one origin's undecided instances
     unhurried_values: int = 4096  # past this many of those, the peer is read slowly
-    waiting_bytes: int = 1 << 30  # one origin's decided values that wait for an earlier one
+    waiting_bytes: int = 1 << 30  # one origin's decided values that wait for an earlier one, or are held
     window: int = 2048  # own broadcasts that n - f nodes do not have yet
     window_bytes: int = 8 << 20
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
@@ -51,6 +52,8 @@ class Config:
         models = group.models
         self.liars = max(model.liars for model in models)
         self.f = max(model.f for model in models)
-        self.uniform = all(model.uniform for model in models)
         bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
         self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]
+
+    def index_of(self, origin: str) -> int:
+        return self.names.index(origin) if origin in self.names else STRANGER

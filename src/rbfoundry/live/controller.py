@@ -66,7 +66,7 @@ class Controller:
         self._failure: Exception | None = None
         self._changing = asyncio.Lock()
         self._turn = asyncio.Lock()  # fair, so that callers who wait for room keep their order
-        self._room, self._news = asyncio.Event(), asyncio.Event()
+        self._ticked, self._news = asyncio.Event(), asyncio.Event()
         self._uncommitted: list[tuple[asyncio.Future[str], str]] = []
         self._unsynced: list[tuple[asyncio.Future[str], str]] = []
 
@@ -83,7 +83,6 @@ class Controller:
             self._socket = listen(self._listening) if isinstance(self._listening, str) else self._listening
             resources.callback(self._socket.close)
             self._lives = Lives(self._history, self._config, self._first_start)
-            self._lives.check(self._config)
             self._bookmark = Bookmark(self._history)
             self._started_at = self._durable = self._history.position
             await self._run(self._config)
@@ -110,7 +109,10 @@ class Controller:
         self._scratch.close()
         if self._failure is None:
             if for_good:
+                if not self._lives.doubt.closed_cleanly:
+                    self._bookmark.distrust()
                 self._bookmark.close()
+                self._lives.doubt.close(self._config, self._runtime.links.session)
             self._lives.save_marks()
             self._save()
 
@@ -125,7 +127,7 @@ class Controller:
         for future, _ in (*self._unsynced, *self._uncommitted):
             if not future.done():
                 future.set_exception(self._stopped())
-        self._room.set()
+        self._ticked.set()
         self._news.set()
 
     def _stopped(self) -> ControllerStopped:
@@ -150,8 +152,8 @@ class Controller:
         payload = bytes(payload)
         async with self._turn:
             while self._running and self._runtime.origin.full:
-                self._room.clear()
-                await self._room.wait()
+                self._ticked.clear()
+                await self._ticked.wait()
             if not self._running:
                 raise self._stopped()
             try:
@@ -176,10 +178,14 @@ class Controller:
             raise self._stopped()
         bookmark = self._bookmark
         position = bookmark.handled if after is None else after
-        if not 0 <= position <= self._durable:
+        end = max(self._started_at, bookmark.offered)
+        if not 0 <= position <= end:
             raise InputError(
-                f"the position is {position}: expected 0 to {self._durable}, where this disk's log ends"
+                f"the position is {position}: expected 0 to {end}, where this disk's log ends. "
+                "If the disk is an old copy, start without a position"
             )
+        if after is None:
+            await self._settle_bookmark()
         while self._running:
             if position == self._durable:
                 self._news.clear()
@@ -195,6 +201,16 @@ class Controller:
                     self.handled(event.position)
         if self._failure is not None:
             raise self._stopped()
+
+    async def _settle_bookmark(self) -> None:
+        """Without the program's position, only the peers can show that the disk's bookmark is current."""
+        lives = self._lives
+        lives.doubt.lose_positions()
+        while self._running and self._bookmark.unconfirmed and not lives.checked:
+            self._ticked.clear()
+            await self._ticked.wait()
+        if self._running and not lives.doubt.closed_cleanly:
+            self._bookmark.distrust()
 
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
@@ -269,7 +285,7 @@ class Controller:
 
     def on_tick(self, now: float) -> None:
         self._bookmark.tick(now)
-        self._room.set()
+        self._ticked.set()
 
     def on_failure(self, error: Exception) -> None:
         self._failure = self._failure or error

@@ -42,9 +42,10 @@ class Daemon:
         self._output: SimpleQueue[tuple[bytes, int]] = SimpleQueue()
         self._written, self._stop, self._reload = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._line_number = self._position = 0
+        self._output_error: str | None = None
 
     async def run(self) -> None:
-        """Until SIGTERM or SIGINT, or until the reader of the output goes away. Raises if the node fails."""
+        """Until SIGTERM or SIGINT. Raises ControllerStopped if the node fails, or its output does."""
         self._loop = asyncio.get_running_loop()
         for number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(number, self._stop.set)
@@ -61,6 +62,10 @@ class Daemon:
         await self._flush()  # closing saves the last broadcasts, which are then reported as accepted
         for task in done:
             task.result()
+        if self._output_error is not None:
+            raise ControllerStopped(
+                f"the controller stopped, as its output cannot be written: {self._output_error}"
+            )
 
     async def _flush(self) -> None:
         with suppress(TimeoutError):
@@ -96,7 +101,8 @@ class Daemon:
                     rest = memoryview(data)
                     while rest:
                         rest = rest[os.write(sys.stdout.fileno(), rest) :]
-                except OSError:
+                except OSError as error:
+                    self._output_error = error.strerror
                     self._loop.call_soon_threadsafe(self._stop.set)
                     position = 0
                 self._loop.call_soon_threadsafe(self._on_written, len(data), position)

@@ -22,7 +22,7 @@ class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
 class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
     """A broadcast that the program may have had before a restart. Its `id` is the same as it was then.
 
-    It was handed over just before a crash, or it was fetched again because the disk was old or empty.
+    It was handed over or in flight just before a crash, or the disk may be older than the program's memory.
     """
 
     position: int
@@ -41,10 +41,12 @@ class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
 
 Event = Delivery | Replayed | Missed
 
+_DELIVERIES = frozenset((Kind.DELIVERY, Kind.LATE, Kind.UNSURE))
+
 
 def event_of(entry: Entry) -> Event | None:
     position, kind, origin, tag, payload = entry
-    if kind <= Kind.LATE:
+    if kind in _DELIVERIES:
         return Delivery(position, origin, tag.hex(), payload, kind == Kind.LATE)
     if kind == Kind.REPLAYED:
         return Replayed(position, origin, tag.hex(), payload)

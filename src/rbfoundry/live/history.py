@@ -13,7 +13,6 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.live.files import FORMAT
 from rbfoundry.live.wire import encode
 
 Note = TypeVar("Note")
@@ -26,8 +25,9 @@ PRAGMA synchronous = NORMAL;
 PRAGMA wal_autocheckpoint = 8192;
 PRAGMA journal_size_limit = 33554432;
 """
-_SCHEMA = f"""
-BEGIN;
+# Each takes the file from one format to the next.
+_MIGRATIONS = (
+    """
 CREATE TABLE notes (key TEXT PRIMARY KEY, value BLOB) WITHOUT ROWID;
 CREATE TABLE streams (row INTEGER PRIMARY KEY, id BLOB UNIQUE, name BLOB, origin TEXT, count INT, floor INT);
 CREATE TABLE log (
@@ -36,9 +36,12 @@ CREATE TABLE log (
 CREATE INDEX log_by_instance ON log (stream, seq);
 CREATE INDEX log_by_tag ON log (origin, tag);
 CREATE TABLE outgoing (tag BLOB PRIMARY KEY, payload BLOB);
-PRAGMA user_version = {FORMAT};
-COMMIT;
-"""
+""",
+    """
+CREATE TABLE held (stream INT, seq INT, by_protocol INT, value BLOB, PRIMARY KEY (stream, seq));
+CREATE INDEX log_unsure ON log (kind) WHERE kind = 5;
+""",
+)
 _ENTRY_OVERHEAD = 128
 _PRUNE_BYTES = 256 << 10  # at a time
 _sync_data = getattr(os, "fdatasync", os.fsync)
@@ -50,6 +53,7 @@ class Kind(IntEnum):
     REPLAYED = 2  # an earlier life of this node may have delivered it
     REPEAT = 3  # an alarm that another stream has delivered here already
     MISSED = 4  # its payload is how many entries of the stream were skipped
+    UNSURE = 5  # a delivery if the program's position shows that the disk is current, and else replayed
 
 
 class Entry(NamedTuple):
@@ -63,7 +67,8 @@ class Entry(NamedTuple):
 class StreamRow(NamedTuple):
     row: int
     name: bytes
-    taken: int  # how many of its instances are in the log, or were
+    taken: int  # how many of its instances are delivered or held
+    delivered: int  # how many are in the log, or were
     floor: int  # the first that still is
 
 
@@ -89,10 +94,10 @@ class History:
     def _prepare(self, path: Path) -> None:
         self._db.executescript(_PRAGMAS)
         (version,) = self._db.execute("PRAGMA user_version").fetchone()
-        if version == 0:
-            self._db.executescript(_SCHEMA)
-        elif version != FORMAT:
-            raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
+        if not 0 <= version <= len(_MIGRATIONS):
+            raise InputError(f"{path}: the format version is {version}: expected 1 to {len(_MIGRATIONS)}")
+        if steps := "".join(_MIGRATIONS[version:]):
+            self._db.executescript(f"BEGIN; {steps} PRAGMA user_version = {len(_MIGRATIONS)}; COMMIT;")
         self.position: int = self._db.execute("SELECT coalesce(max(position), 0) FROM log").fetchone()[0]
         query = f"SELECT coalesce(sum(length(payload) + {_ENTRY_OVERHEAD}), 0) FROM log"
         self._bytes: int = self._db.execute(query).fetchone()[0]
@@ -126,8 +131,9 @@ class History:
     def _write(self) -> None:
         if self._entries:
             self._db.executemany("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?)", self._entries)
-            self._db.executemany("UPDATE streams SET count = ?2 WHERE row = ?1", self._counts.items())
             self._entries.clear()
+        if self._counts:
+            self._db.executemany("UPDATE streams SET count = ?2 WHERE row = ?1", self._counts.items())
             self._counts.clear()
 
     def _read(self, query: str, *arguments: object) -> sqlite3.Cursor:
@@ -146,12 +152,10 @@ class History:
         self._change("INSERT OR REPLACE INTO notes VALUES (?, ?)", key, encode(value))
 
     def stream(self, stream_id: bytes) -> StreamRow | None:
-        row = self._read("SELECT row, name, count, floor FROM streams WHERE id = ?", stream_id).fetchone()
+        delivered = "coalesce((SELECT min(seq) FROM held WHERE stream = row), count)"
+        query = f"SELECT row, name, count, {delivered}, floor FROM streams WHERE id = ?"
+        row = self._read(query, stream_id).fetchone()
         return StreamRow(*row) if row else None
-
-    def taken(self, stream_id: bytes) -> int:
-        found = self.stream(stream_id)
-        return found.taken if found else 0
 
     def streams_after(self, row: int, limit: int) -> list[tuple[int, bytes, str, int]]:
         """(row, id, origin, count) of the streams that first delivered after the one in `row`."""
@@ -174,9 +178,33 @@ class History:
     def append(self, row: int, seq: int, kind: Kind, origin: str, tag: bytes, payload: bytes) -> None:
         self.position += 1
         self._entries.append((self.position, row, seq, kind.value, origin, tag, payload))
-        self._counts[row] = seq + 1
         self._bytes += len(payload) + _ENTRY_OVERHEAD
         self.dirty = True
+
+    def set_taken(self, row: int, count: int) -> None:
+        self._counts[row] = count
+        self.dirty = True
+
+    def give_up_unsure(self) -> None:
+        self._write()
+        query = f"UPDATE log SET kind = {Kind.REPLAYED} WHERE kind = {Kind.UNSURE}"
+        self._change(query)
+
+    def hold(self, row: int, seq: int, by_protocol: bool, value: bytes) -> None:
+        self._change("INSERT INTO held VALUES (?, ?, ?, ?)", row, seq, by_protocol, value)
+
+    def held_by_protocol(self, row: int, seq: int) -> bool:
+        query = "SELECT by_protocol FROM held WHERE stream = ? AND seq = ?"
+        return bool(self._db.execute(query, (row, seq)).fetchone()[0])
+
+    def release(self, row: int, seq: int) -> bytes:
+        query = "DELETE FROM held WHERE stream = ? AND seq = ? RETURNING value"
+        return bytes(self._change(query, row, seq).fetchall()[0][0])
+
+    def held_bytes(self) -> list[tuple[str, int]]:
+        """By origin."""
+        query = "SELECT origin, sum(length(value)) FROM held JOIN streams ON stream = row GROUP BY origin"
+        return self._read(query).fetchall()
 
     def highest_tag(self, origin: str) -> bytes:
         return self._read("SELECT max(tag) FROM log WHERE origin = ?", origin).fetchone()[0] or b""
@@ -186,8 +214,11 @@ class History:
         return self._read(query, origin, tag, payload).fetchone() is not None
 
     def values(self, row: int, start: int, stop: int) -> Iterator[tuple[int, bytes]]:
-        query = "SELECT seq, tag, payload FROM log WHERE stream = ? AND seq >= ? AND seq < ? ORDER BY seq"
-        return ((seq, tag + payload) for seq, tag, payload in self._read(query, row, start, stop))
+        """Delivered or held."""
+        among = "WHERE stream = ? AND seq >= ? AND seq < ? ORDER BY seq"
+        for seq, tag, payload in self._read(f"SELECT seq, tag, payload FROM log {among}", row, start, stop):
+            yield seq, tag + payload
+        yield from self._read(f"SELECT seq, value FROM held {among}", row, start, stop)
 
     def entries(self, after: int, upto: int) -> Iterator[Entry]:
         query = "SELECT position, kind, origin, tag, payload FROM log WHERE position > ? AND position <= ?"

@@ -10,7 +10,7 @@ from hashlib import sha256
 import msgspec
 
 from rbfoundry.core.step import Node, Program
-from rbfoundry.live.config import Config
+from rbfoundry.live.config import STRANGER, Config
 from rbfoundry.live.history import History
 from rbfoundry.live.scratch import Scratch
 from rbfoundry.live.wire import FIRST_LIFE, Malformed, encode, read_head, stream_id
@@ -18,7 +18,6 @@ from rbfoundry.live.wire import FIRST_LIFE, Malformed, encode, read_head, stream
 _SMALL_VALUE_BYTES = 1024  # also the unit of an instance's weight in the cache
 _EVICTIONS = 32  # at least this many at a time
 _PAUSE_SECONDS = 0.0005  # for each value
-STRANGER = -1  # stands for an origin that is not in this epoch's roster
 
 _Masks = dict[tuple[int, int], int]
 _decode_state = msgspec.msgpack.Decoder(
@@ -74,7 +73,7 @@ class Stream:
     def __init__(self, name: bytes, config: Config, life: bytes, programs: list[Program]) -> None:
         self.name, self.id, self.head = name, stream_id(name), read_head(name)
         head = self.head
-        self.origin = config.names.index(head.origin) if head.origin in config.names else STRANGER
+        self.origin = config.index_of(head.origin)
         current = head.digest == config.digest
         if current and (self.origin == STRANGER or len(head.lives) != config.n):
             raise Malformed("a stream that does not fit the roster")
@@ -82,8 +81,11 @@ class Stream:
         self.program = programs[(config.me - self.origin) % config.n]
         self.instances: dict[int, Instance] = {}
         self.row = 0  # in the history, once it has delivered
-        self.taken = 0  # every instance below this has gone into the log
-        self.floor = 0  # and every one below this has been forgotten
+        # Counts of instances from its start: floor <= delivered <= taken.
+        self.taken = 0  # delivered or held
+        self.delivered = 0
+        self.floor = 0  # forgotten
+        self.backed = 0  # known to be reported by enough peers
         self.peer_floors: dict[int, int] = {}
         self.last_archived = -1
 
@@ -96,6 +98,7 @@ class Instances:
         self._programs = [Program(config.protocol, rank) for rank in range(config.n)]
         self.pauses: defaultdict[int, float] = defaultdict(float)  # how long each sender should go unread
         self._streams: dict[bytes, Stream] = {}
+        self.by_id: dict[bytes, Stream] = {}  # the same ones
         self._idle: dict[bytes, None] = {}  # streams that may have no instance in memory, oldest first
         self._cached: deque[tuple[Stream, int]] = deque()
         self._weight = 0
@@ -110,10 +113,10 @@ class Instances:
         stream = self._streams.get(name)
         if stream is None:
             stream = self._streams[name] = Stream(name, self._config, self._life, self._programs)
-            self._idle[name] = None
+            self.by_id[stream.id], self._idle[name] = stream, None
             stream.last_archived = self._scratch.last_archived(stream.id)
             if saved := self._history.stream(stream.id):
-                stream.row, _, stream.taken, stream.floor = saved
+                stream.row, _, stream.taken, stream.delivered, stream.floor = saved
         return stream
 
     def find(self, stream: Stream, seq: int) -> Instance | None:
@@ -170,9 +173,8 @@ class Instances:
         """The history has dropped these streams' oldest entries, so their instances go too."""
         for forgotten, floor in floors.items():
             self._scratch.drop_archived(forgotten, floor)
-            saved = self._history.stream(forgotten)
-            if saved and (stream := self._streams.get(saved.name)):
-                stream.floor = saved.floor
+            if stream := self.by_id.get(forgotten):
+                stream.floor = max(stream.floor, floor)
 
     def trim(self) -> None:
         limits = self._config.limits
@@ -182,7 +184,7 @@ class Instances:
             name = next(iter(self._idle))
             del self._idle[name]
             if not self._streams[name].instances:
-                del self._streams[name]
+                del self.by_id[self._streams.pop(name).id]
 
     def is_ahead(self, sender: int) -> bool:
         counts = (self._undecided.get((sender, origin), 0) for origin in range(STRANGER, self._config.n))

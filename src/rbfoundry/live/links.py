@@ -19,7 +19,7 @@ from rbfoundry.live.outbox import Outbox
 from rbfoundry.live.scratch import Scratch
 from rbfoundry.live.wire import FIRST_LIFE, Count, Malformed, Mark, Token, encode
 
-_HEADER = struct.Struct("!QQ")  # frames received, and this frame's number (0 for a bare acknowledgement)
+_HEADER = struct.Struct("!QQ")  # frames received, and this frame's number (0 if it is not sent again)
 _ACKNOWLEDGE_BYTES = 256 << 10
 _FIRST_RETRY_SECONDS, _LAST_RETRY_SECONDS = 0.02, 1.0
 _MAX_STRANGERS = 128  # connections that have not finished the handshake
@@ -39,6 +39,14 @@ _decode_greeting = msgspec.msgpack.Decoder(Greeting).decode
 class Listener(Protocol):
     def on_connect(self, peer: int, own_mark: bytes) -> None: ...
 
+    def on_disconnect(self, peer: int) -> None: ...
+
+    def recall(self, peer: int, session: bytes) -> bytes:
+        """The first thing to tell `peer` on a connection. `session` is its last but one."""
+
+    def on_met(self, peer: int, recollection: memoryview) -> None:
+        """The first frame of a connection has come, so the peer knows of this life. May raise Malformed."""
+
     def on_body(self, peer: int, body: memoryview) -> None:
         """Raises Malformed if it shows that the peer lies."""
 
@@ -52,8 +60,8 @@ class Link:
     def __init__(self, outbox: Outbox) -> None:
         self.outbox = outbox
         self.channel: Channel | None = None
-        self.session = b""
-        self.life = FIRST_LIFE
+        self.session = self.earlier_session = b""
+        self.met = False  # a frame has come on this connection
         self.received = 0
         self.unacknowledged_bytes = 0
         self.spoke_at = 0.0
@@ -78,9 +86,10 @@ class Links(Owner):
     ) -> None:
         self.by_peer = {peer: Link(Outbox(peer, scratch, config.limits)) for peer in config.peers}
         self.refused = 0
+        self.session = secrets.token_bytes(16)
+        self.lives = tuple(life if member == config.me else FIRST_LIFE for member in range(config.n))
         self._config, self._life, self._marks, self._listener = config, life, marks, listener
         self._index = {config.names[peer]: peer for peer in config.peers}
-        self._session = secrets.token_bytes(16)
         self._strangers: dict[Channel, None] = {}
         self._dialers: list[asyncio.Task[None]] = []
         self._server: asyncio.Server | None = None
@@ -189,7 +198,7 @@ class Links(Owner):
     def greeting(self, channel: Channel) -> bytes:
         link = self.by_peer[self._index[channel.peer]]
         mark = self._marks.get(channel.peer, b"")
-        return encode(Greeting(self._session, self._life, link.session, link.received, mark))
+        return encode(Greeting(self.session, self._life, link.session, link.received, mark))
 
     def on_open(self, channel: Channel, greeting: memoryview) -> None:
         peer = self._index[channel.peer]
@@ -197,7 +206,7 @@ class Links(Owner):
         self._strangers.pop(channel, None)
         if link.channel is not None:
             link.channel.close()
-        link.channel, link.refusal = channel, ""
+        link.channel, link.refusal, link.met = channel, "", False
         try:
             said = _decode_greeting(greeting)
         except (ValueError, msgspec.DecodeError):
@@ -206,10 +215,12 @@ class Links(Owner):
         if said.session != link.session:
             if link.session or said.life != FIRST_LIFE:
                 self._listener.on_loss()
-            link.session, link.life, link.received = said.session, said.life, 0
-        if said.your_session == self._session:
+            link.earlier_session, link.session, link.received = link.session, said.session, 0
+            self.lives = (*self.lives[:peer], said.life, *self.lives[peer + 1 :])
+        if said.your_session == self.session:
             link.outbox.acknowledge(said.received)
         link.outbox.rewind()
+        channel.send(_HEADER.pack(link.received, 0) + self._listener.recall(peer, link.earlier_session))
         self._listener.on_connect(peer, said.your_mark)
         self._write(link)
 
@@ -226,14 +237,17 @@ class Links(Owner):
             self._write(link)
         if number:
             link.unacknowledged_bytes += len(frame)
-        if number > link.received:
-            if number > link.received + 1:
-                self._listener.on_loss()
-            link.received = number
-            try:
+        try:
+            if not link.met:
+                link.met = True
+                self._listener.on_met(peer, frame[:0] if number else frame[_HEADER.size :])
+            if number > link.received:
+                if number > link.received + 1:
+                    self._listener.on_loss()
+                link.received = number
                 self._listener.on_body(peer, frame[_HEADER.size :])
-            except Malformed as error:
-                self.convict(peer, str(error))
+        except Malformed as error:
+            self.convict(peer, str(error))
         if link.unacknowledged_bytes > _ACKNOWLEDGE_BYTES:
             self._acknowledge(link)
 
@@ -250,6 +264,7 @@ class Links(Owner):
 
     def on_close(self, channel: Channel) -> None:
         self._strangers.pop(channel, None)
-        for link in self.by_peer.values():
+        for peer, link in self.by_peer.items():
             if link.channel is channel:
                 link.channel, link.unacknowledged_bytes = None, 0
+                self._listener.on_disconnect(peer)

@@ -2,17 +2,18 @@
 
 A node cannot tell from its disk that the disk is old. So it hands its peers a sealed mark of how far its log
 has got, and they hand the last one back when it connects. A mark beyond the disk proves a loss.
+No mark proves that nothing was lost: `doubt` allows for that.
 """
 
 import hmac
 import secrets
 import struct
-import time
 
 import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.live.config import Config
+from rbfoundry.live.doubt import Doubt
 from rbfoundry.live.history import History
 from rbfoundry.live.wire import FIRST_LIFE
 
@@ -20,7 +21,6 @@ _MARK = struct.Struct("!8sQ")  # the start that made it, and the log's position
 _SEAL_BYTES = 16
 _CHECK_SECONDS = 2.0  # twice the longest pause between two attempts to connect
 _REMEMBERED_STARTS = 1024
-_CLOCK_MARGIN_SECONDS = 60
 
 
 class _Epoch(msgspec.Struct, array_like=True, frozen=True):
@@ -33,7 +33,7 @@ class _Epoch(msgspec.Struct, array_like=True, frozen=True):
 class Lives:
     def __init__(self, history: History, config: Config, first_start: bool) -> None:
         self._history, self._first_start = history, first_start
-        self._start, self._started_at = secrets.token_bytes(8), time.time()
+        self._start = secrets.token_bytes(8)
         starts = history.note("starts", list[tuple[bytes, int]], [])
         if first_start and starts:
             raise InputError(
@@ -44,21 +44,18 @@ class Lives:
         self._ends = {start: end for (start, _), end in zip(starts, ends, strict=False)}
         history.set_note("starts", [*starts[-_REMEMBERED_STARTS:], (self._start, history.position)])
         self.peer_marks = history.note("marks", dict[str, bytes], {})
-        # After a loss: the origins that have since sent something which no earlier life can have delivered.
-        self._trusted = (
-            set(history.note("trusted", list[str], [])) if history.note("lost", bool, False) else None
-        )
         self._secret = history.note("secret", bytes, secrets.token_bytes(32))
         history.set_note("secret", self._secret)
         self.disk_lost = False
-        self.checked = first_start  # whether the peers have had their say on this disk
-        self._heard: set[int] = set()
+        self.checked = not starts  # whether the peers have had their say on this disk
+        self.met: set[str] = set()  # the peers that know of this start
         self.config = config
+        self.doubt = Doubt(history, config, first_start, same_epoch=self.check(config))
         if not starts and not first_start:
-            self._doubt()
+            self._lose_disk()
 
-    def check(self, config: Config) -> None:
-        """Refuse a configuration that this disk shows to be stale or someone else's."""
+    def check(self, config: Config) -> bool:
+        """Refuse a configuration that is stale or someone else's. Returns whether it is the one last run."""
         group = config.group
         last = self._history.note("epoch", _Epoch, _Epoch(group.name, config.name, 0, b""))
         if (last.group, last.member) != (group.name, config.name):
@@ -73,6 +70,7 @@ class Lives:
                 f"epoch {group.epoch} has run here with another protocol, roster or keys: "
                 "a change needs a new epoch (`rbfoundry keys --after`)"
             )
+        return group.epoch == last.epoch
 
     def enter(self, config: Config) -> bytes:
         """Record that `config` runs from now on. Returns this node's life in its epoch."""
@@ -81,23 +79,24 @@ class Lives:
         self._history.set_note(
             "epoch", _Epoch(config.group.name, config.name, config.group.epoch, config.digest)
         )
-        made_since_start = config.group.issued > self._started_at + _CLOCK_MARGIN_SECONDS
-        return FIRST_LIFE if self._first_start or made_since_start else secrets.token_bytes(8)
+        life = FIRST_LIFE if self._first_start else secrets.token_bytes(8)
+        self.doubt.enter(config, life)
+        return life
 
     def mark(self, position: int) -> bytes:
         body = _MARK.pack(self._start, position)
         return body + b"".join(self._seals(body))
 
     def finish_check(self, running_seconds: float) -> bool:
-        """Any one peer may have forgotten its mark, so wait for all, or for a while and for n - f."""
-        config, heard = self.config, len(self._heard) + 1
+        """Any one peer may be the only one to know of the past, so wait for all, or a while and for n - f."""
+        config = self.config
+        heard = len(self.met.intersection(config.names)) + 1
         waited = heard >= config.n - config.f and running_seconds > _CHECK_SECONDS
-        self.checked = self.disk_lost or heard >= config.n or waited
+        self.checked = heard >= config.n or waited
         return self.checked
 
-    def inspect(self, peer: int, mark: bytes) -> bool:
+    def inspect(self, mark: bytes) -> bool:
         """Take back a mark from a peer. Returns whether it is the first to show that the disk is old."""
-        self._heard.add(peer)
         body, rest = mark[: _MARK.size], mark[_MARK.size :]
         seals = rest[:_SEAL_BYTES], rest[_SEAL_BYTES:]
         if self.disk_lost or not any(map(hmac.compare_digest, seals, self._seals(body))):
@@ -105,17 +104,9 @@ class Lives:
         start, position = _MARK.unpack(body)
         if start == self._start or position <= self._ends.get(start, -1):
             return False
-        self._doubt()
+        self._lose_disk()
         self._history.sync_now()  # the peers are about to replace the evidence with newer marks
         return True
-
-    def doubts(self, origin: str, *, late: bool = False) -> bool:
-        """Whether an earlier life may have delivered what comes next from `origin`."""
-        return self._trusted is not None and (late or origin not in self._trusted)
-
-    def trust(self, origin: str) -> None:
-        self._trusted = {origin, *(self._trusted or ())}
-        self._history.set_note("trusted", self._trusted)
 
     def save_marks(self) -> None:
         self._history.set_note("marks", self.peer_marks)
@@ -125,7 +116,6 @@ class Lives:
         keys = self.config.keys.pairs[self.config.name], self._secret
         return [hmac.digest(key, body, "sha256")[:_SEAL_BYTES] for key in keys]
 
-    def _doubt(self) -> None:
-        self.disk_lost, self._trusted = True, set()
-        self._history.set_note("lost", True)
-        self._history.set_note("trusted", [])
+    def _lose_disk(self) -> None:
+        self.disk_lost = True
+        self.doubt.lose_positions()

@@ -1,4 +1,4 @@
-"""This node's own broadcasts: saved before they are sent, and kept until n - f nodes have delivered them.
+"""This node's own broadcasts: saved before they are sent, and kept until n - f nodes have them.
 
 Whenever any node has started again, this one included, the rest are sent again in a new stream that names
 every node's present life. An alarm keeps its tag in every stream, so nobody delivers it twice.
@@ -27,14 +27,8 @@ After = tuple[tuple[bytes, int], ...]
 
 
 class Origin:
-    def __init__(self, config: Config, life: bytes, history: History, links: Links, engine: Engine) -> None:
-        self._config, self._life, self._history, self._links, self._engine = (
-            config,
-            life,
-            history,
-            links,
-            engine,
-        )
+    def __init__(self, config: Config, history: History, links: Links, engine: Engine) -> None:
+        self._config, self._history, self._links, self._engine = config, history, links, engine
         self._unstable = deque(history.outgoing())
         self._unstable_bytes = sum(map(len, self._unstable))
         # Counts of values from the start of `_unstable` as it was then: stable <= sent <= saved <= accepted.
@@ -62,7 +56,7 @@ class Origin:
 
     @property
     def busy(self) -> bool:
-        return self._head is None or self._head.lives != self._lives() or self._sent < self.accepted
+        return self._head is None or self._head.lives != self._links.lives or self._sent < self.accepted
 
     @property
     def full(self) -> bool:
@@ -102,18 +96,12 @@ class Origin:
             return
         self._drop_stable()
         waited = now - self._switched_at
-        if waited >= self._switch_seconds and self._head.lives != self._lives():
+        if waited >= self._switch_seconds and self._head.lives != self._links.lives:
             often = waited < 2 * self._switch_seconds
             self._switch_seconds = (
                 min(1.5 * self._switch_seconds, _LONGEST_SWITCH_SECONDS) if often else _SWITCH_SECONDS
             )
             self._open(now)
-
-    def _lives(self) -> tuple[bytes, ...]:
-        links = self._links.by_peer
-        return tuple(
-            links[member].life if member in links else self._life for member in range(self._config.n)
-        )
 
     def _new_incarnation(self) -> None:
         """Tags must rise across restarts, even if the clock went back."""
@@ -126,7 +114,7 @@ class Origin:
     def _recover(self, now: float) -> bool:
         """Learn from the peers what this node broadcast before, in case its disk has forgotten."""
         config = self._config
-        if self._life == FIRST_LIFE and config.group.epoch == 1:
+        if self._links.lives[config.me] == FIRST_LIFE and config.group.epoch == 1:
             return True
         informants = self._informants.intersection(self._links.connected())
         if len(informants) < config.n - config.f - 1:
@@ -138,7 +126,7 @@ class Origin:
             counts = sorted((report.get(stream, 0) for report in reports), reverse=True)[config.liars :]
             if counts and counts[0]:
                 saved = self._history.stream(stream)
-                if saved is not None and saved.taken >= counts[0]:
+                if saved is not None and saved.delivered >= counts[0]:
                     found.append((saved.row, stream, counts[0]))
                 elif now < self._informed_at + _RECOVERY_SECONDS:
                     return False
@@ -150,7 +138,7 @@ class Origin:
     def _open(self, now: float) -> None:
         config, repeats = self._config, self._sent - self._stable
         self._head = StreamHead(
-            config.digest, config.name, secrets.token_bytes(16), self._lives(), self._after, repeats
+            config.digest, config.name, secrets.token_bytes(16), self._links.lives, self._after, repeats
         )
         self._name = encode(self._head)
         self._id, self._switched_at = stream_id(self._name), now

@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from operator import itemgetter
 from typing import Protocol
 
 from rbfoundry.core.protocol import ranks
@@ -31,12 +32,15 @@ from rbfoundry.live.wire import (
     Section,
     Want,
     batches,
+    encode,
     frames,
     piece,
     read_frame,
+    read_recollection,
 )
 
 TICK_SECONDS = 0.025
+_VALUE = itemgetter(2)
 _MARK_SECONDS = 1.0  # how often the peers' marks are saved
 
 
@@ -65,10 +69,12 @@ class Runtime:
         self.alarm = supervisor.alarm
         self.links = Links(config, self.life, lives.peer_marks, scratch, self)
         self.instances = Instances(config, self.life, history, scratch)
-        self.order = Order(config, history, scratch, self.instances, lives, self._over_limit)
+        self.order = Order(config, history, scratch, self.instances, self.links, lives, self._over_limit)
         self.engine = self.engine_class(config, self.instances, self.decide, self._over_limit)
-        self.catch_up = CatchUp(config, history, self.instances, self.order, self.links, self.send)
-        self.origin = Origin(config, self.life, history, self.links, self.engine)
+        self.catch_up = CatchUp(
+            config, history, scratch, self.instances, self.order, self.links, lives.doubt, self.send
+        )
+        self.origin = Origin(config, history, self.links, self.engine)
         self.catch_up.wanted = self.life != FIRST_LIFE or config.group.epoch > 1
         self._loop, self._began = asyncio.get_running_loop(), time.monotonic()
         self._pieces: defaultdict[int, list[Piece]] = defaultdict(list)
@@ -115,10 +121,21 @@ class Runtime:
 
     def on_connect(self, peer: int, own_mark: bytes) -> None:
         self.catch_up.on_connect(peer)
-        if self._lives.inspect(peer, own_mark):
+        if self._lives.inspect(own_mark):
             self.alarm(
                 f"this node's disk is older than what it told {self.config.names[peer]} in an earlier life"
             )
+
+    def on_disconnect(self, peer: int) -> None:
+        self._lives.doubt.on_disconnect(self.config.names[peer])
+
+    def recall(self, peer: int, session: bytes) -> bytes:
+        return encode(self._lives.doubt.recall(self.config, peer, session))
+
+    def on_met(self, peer: int, recollection: memoryview) -> None:
+        self._lives.met.add(self.config.names[peer])
+        if recollection:
+            self._lives.doubt.on_recollection(peer, read_recollection(recollection))
 
     def on_loss(self) -> None:
         self.catch_up.on_loss()
@@ -191,6 +208,8 @@ class Runtime:
         me = self.config.me
         if peers := ranks(receivers & ~(1 << me)):
             self.messages_sent += len(peers) * len(batch.items)
+            origin = self.instances.stream(batch.stream).head.origin
+            self._lives.doubt.on_send(origin, max(map(_VALUE, batch.items)))
             pieces = list(batches(batch.stream, batch.items))
             for peer in peers:
                 self._pieces[peer] += pieces

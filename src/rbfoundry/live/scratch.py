@@ -1,4 +1,4 @@
-"""What does not fit in memory: backlogs, archived instances and streams that wait for others.
+"""What does not fit in memory: backlogs, archived instances, streams that wait, and peers' reports.
 
 None of it outlives the process. A node that starts again takes no part in the instances that were here.
 """
@@ -14,6 +14,7 @@ BEGIN;
 CREATE TABLE spill (peer INTEGER, number INTEGER, frame BLOB, PRIMARY KEY (peer, number));
 CREATE TABLE archive (stream BLOB, seq INTEGER, state BLOB, PRIMARY KEY (stream, seq)) WITHOUT ROWID;
 CREATE TABLE blocked (stream BLOB, count INTEGER, name BLOB, PRIMARY KEY (stream, count, name)) WITHOUT ROWID;
+CREATE TABLE reports (stream BLOB, peer INTEGER, count INTEGER, PRIMARY KEY (stream, peer)) WITHOUT ROWID;
 """
 
 
@@ -57,6 +58,20 @@ class Scratch:
 
     def drop_archived(self, stream: bytes, below: int) -> None:
         self._db.execute("DELETE FROM archive WHERE stream = ? AND seq < ?", (stream, below))
+
+    def report(self, stream: bytes, peer: int, count: int) -> bool:
+        """Note that `peer` has taken `count` values of `stream`. Returns whether it is its first report."""
+        query = "UPDATE reports SET count = ?3 WHERE stream = ?1 AND peer = ?2"
+        first = not self._db.execute(query, (stream, peer, count)).rowcount
+        if first:
+            self._db.execute("INSERT INTO reports VALUES (?, ?, ?)", (stream, peer, count))
+        return first
+
+    def reported(self, stream: bytes, peers: int) -> int:
+        """The highest count that so many `peers` have reported."""
+        query = "SELECT count FROM reports WHERE stream = ? ORDER BY count DESC LIMIT 1 OFFSET ?"
+        row = self._db.execute(query, (stream, peers - 1)).fetchone()
+        return row[0] if row else 0
 
     def block(self, name: bytes, stream: bytes, count: int) -> None:
         """Note that the stream called `name` waits until `stream` has `count` deliveries."""

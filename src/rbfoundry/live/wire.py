@@ -4,8 +4,8 @@ No section names its sender: that is known from the link alone.
 """
 
 import hashlib
-from collections.abc import Iterator, Sequence
-from typing import Annotated, NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -27,6 +27,8 @@ Value = Annotated[bytes, Meta(min_length=TAG_BYTES, max_length=TAG_BYTES + MAX_P
 StreamName = Annotated[bytes, Meta(max_length=2048)]  # an encoded StreamHead
 Mark = Annotated[bytes, Meta(max_length=64)]
 Message = tuple[Count, Annotated[int, Meta(ge=0)], Value]  # sequence number, type, value
+
+Content = TypeVar("Content")
 
 encode = msgspec.msgpack.Encoder().encode
 
@@ -72,17 +74,28 @@ class Want(Struct, array_like=True, tag=3):
 
 
 class Witness(Struct, array_like=True, tag=4):
-    """The sender delivered these values, as (sequence number, value), and has none left below `floor`."""
+    """The sender has taken these values, as (sequence number, value), and has none left below `floor`."""
 
     stream: StreamName
     items: list[tuple[Count, Value]]
     floor: Count
 
 
+class Recollection(Struct, array_like=True, frozen=True):
+    """Opens each connection, outside the numbered frames: what the sender knows of the receiver's past."""
+
+    session: Token  # the receiver's last but one, if the sender has met it
+    # For each origin in the roster: every tag that the sender has sent it before is below this.
+    bounds: Annotated[
+        tuple[Annotated[bytes, Meta(max_length=TAG_BYTES + 1)], ...], Meta(max_length=MAX_NODES)
+    ]
+
+
 Section = Batch | Progress | Ask | Want | Witness
 
 _decode_frame = msgspec.msgpack.Decoder(list[Section]).decode
 _decode_head = msgspec.msgpack.Decoder(StreamHead).decode
+_decode_recollection = msgspec.msgpack.Decoder(Recollection).decode
 
 
 class Malformed(Exception):
@@ -130,18 +143,23 @@ def frames(pieces: Sequence[Piece]) -> Iterator[bytes]:
     yield encode(parts)
 
 
-def read_frame(body: bytes | memoryview) -> list[Section]:
+def _read(decode: Callable[[bytes | memoryview], Content], data: bytes | memoryview, what: str) -> Content:
     try:
-        sections = _decode_frame(body)
+        return decode(data)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        raise Malformed(f"a frame that cannot be read ({error})") from None
+        raise Malformed(f"{what} that cannot be read ({error})") from None
+
+
+def read_frame(body: bytes | memoryview) -> list[Section]:
+    sections = _read(_decode_frame, body, "a frame")
     if sum(map(_items, sections)) > FRAME_ITEMS:
         raise Malformed(f"a frame of more than {FRAME_ITEMS} messages")
     return sections
 
 
 def read_head(name: bytes) -> StreamHead:
-    try:
-        return _decode_head(name)
-    except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        raise Malformed(f"a stream name that cannot be read ({error})") from None
+    return _read(_decode_head, name, "a stream name")
+
+
+def read_recollection(body: memoryview) -> Recollection:
+    return _read(_decode_recollection, body, "a recollection")

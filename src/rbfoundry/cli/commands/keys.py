@@ -16,7 +16,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     "--fault", "faults", metavar="MODEL", multiple=True, help="What the group must survive. May be repeated."
 )
 @click.option("--foundry", metavar="FILE.pub", type=_FILE, help="The public key that signs its bundles.")
-@click.option("--name", help="The group's name.  [default: group]")
+@click.option("--name", help="The group's name.  [default: main]")
 @click.option("--after", metavar="GROUP.json", type=_FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
 def command(
@@ -34,6 +34,7 @@ def command(
     --after, what is not given is taken over, members listed are added or moved, and every key is replaced.
     """
     from rbfoundry.cli.terminal import printable
+    from rbfoundry.language.theorems import impossible_together
     from rbfoundry.live.files import read_bytes
     from rbfoundry.live.group import Group, Member, make_group, save_group
 
@@ -57,12 +58,14 @@ def command(
         if trusted.startswith("-----"):
             raise InputError(f"{foundry} is a private key: expected the .pub file beside it")
     group, keys = make_group(
-        last.name if last else name or "group",
+        last.name if last else name or "main",
         list(roster.values()),
         faults or (last.faults if last else ()),
         epoch=last.epoch + 1 if last else 1,
         foundry=trusted,
     )
+    if reason := impossible_together(group.models):
+        raise InputError(f"no protocol can serve this group: {reason}")
     save_group(folder, group, keys)
     click.echo(
         printable(

@@ -80,8 +80,8 @@ class Actor(Controller):
         data = self._log.read()
         self._log.truncate(data.rfind(b"\n") + 1)
         positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
-        after = max(positions, default=0) if self._setup.disk == "current" else self._started_at
-        self._idle_at = after
+        after = max(positions, default=0) if self._setup.disk == "current" else None
+        self._idle_at = self._bookmark.handled if after is None else after
         self._record(orders.Started(self._setup.disk))
         async for event in self.deliveries(after):
             self._record(_line_of(event))

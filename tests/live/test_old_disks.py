@@ -1,0 +1,121 @@
+"""A disk that went back in time never makes a node deliver twice, however little it lacks."""
+
+import asyncio
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.live import Group, Keys, Replayed, load_bundle
+from tests.live.rig import MODELS, Rig, numbered, until
+
+
+async def lose_the_last_moments(rig, origin, payloads):
+    """Node b delivers `payloads` and dies before any peer has a mark of it. Its disk goes back."""
+    await rig.settle()
+    rig.copy_disk("b")
+    rig.runtime("b").catch_up.tick = lambda now, mark: None
+    await rig.send(origin, payloads)
+    await until(lambda: rig.payloads("b")[-1:] == payloads[-1:])
+    await rig.stop("b", crash=True)
+    rig.lose_disk("b")
+    await rig.settle()
+
+
+@MODELS
+@pytest.mark.parametrize("origin", "ab")
+async def test_a_disk_that_lacks_only_its_last_moments(tmp_path, protocol, fault, origin):
+    async with Rig(tmp_path, protocol, fault=fault) as rig:
+        await rig.send(origin, [b"early"])
+        await lose_the_last_moments(rig, origin, numbered(5))
+        await rig.send("c", [b"while it was down"])
+        await rig.settle()
+        await rig.start("b", resume=False)
+        await rig.settle()
+        assert rig.payloads("b") == [b"early", *numbered(5), b"while it was down"]
+        assert rig.payloads("b", kind=Replayed)[-5:] == numbered(5)
+        assert not rig.alarms["b"]  # no mark gave it away
+
+
+@MODELS
+@pytest.mark.parametrize("witness", ["is down", "has restarted"])
+async def test_a_peer_that_cannot_speak_for_the_past_leaves_the_doubt(tmp_path, protocol, fault, witness):
+    async with Rig(tmp_path, protocol, fault=fault) as rig:
+        await lose_the_last_moments(rig, "a", numbered(5))
+        for name in "acd" if witness == "has restarted" else "a":
+            await rig.stop(name, crash=True)
+            await rig.start(name) if witness == "has restarted" else None
+        await rig.start("b", resume=False)
+        await rig.settle()
+        await rig.send("c", [b"new"])
+        await rig.settle()
+        assert rig.payloads("b") == [*numbered(5), b"new"]
+        assert rig.payloads("b", kind=Replayed) == numbered(5)
+
+
+async def test_doubt_outlasts_a_restart_in_which_the_program_has_a_position_again(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await lose_the_last_moments(rig, "a", numbered(5))
+        await rig.start("b", resume=False)
+        await rig.stop("b")
+        await rig.start("b", after=0)
+        await rig.settle()
+        assert rig.payloads("b") == rig.payloads("b", kind=Replayed) == numbered(5)
+
+
+async def test_a_position_beyond_the_old_disk_is_refused_also_after_catching_up(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await lose_the_last_moments(rig, "a", numbered(5))
+        await rig.start("b", read=False)
+        await rig.settle()
+        with pytest.raises(InputError, match="position is 3: expected 0 to 0"):
+            await anext(rig.nodes["b"].deliveries(after=3))
+        assert isinstance(await anext(rig.nodes["b"].deliveries()), Replayed)
+
+
+@pytest.mark.parametrize("put_back", [False, True])
+async def test_a_clean_stop_is_believed_only_if_no_life_came_after_it(tmp_path, put_back):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("b")
+        await rig.start("b", read=False)
+        await rig.send("a", [b"unread"])
+        await rig.settle()
+        rig.deafen("b")
+        await rig.send("a", [b"in flight"])
+        await rig.settle()
+        await rig.stop("b")
+        if put_back:
+            rig.copy_disk("b")
+            await rig.start("b", resume=False)
+            await rig.settle()
+            await rig.stop("b")
+            rig.lose_disk("b")
+            for name in "acd":
+                rig.nodes[name]._lives.peer_marks.clear()
+        await rig.start("b", resume=False)
+        await rig.settle()
+        assert rig.payloads("b") == [b"unread", b"in flight"]
+        assert rig.payloads("b", kind=Replayed) == [b"unread", b"in flight"] * put_back
+
+
+async def test_the_files_and_folders_of_version_0_1_0_open_whole(tmp_path):
+    """There, d stopped before b's broadcast, and a's last one was accepted with nobody left to confirm it."""
+    with tarfile.open(Path(__file__).parent / "data/format-1.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    rig = Rig(tmp_path)
+    rig.group = msgspec.structs.replace(
+        Group.load(tmp_path / "epoch-1/group.json"), members=rig.group.members
+    )
+    rig.keys = {name: Keys.load(tmp_path / f"epoch-1/{name}.keys") for name in rig.names}
+    rig.bundle = load_bundle(tmp_path / "bracha.bundle", rig.group)
+    try:
+        await asyncio.gather(*map(rig.start, rig.names))
+        await rig.send("a", [b"new"])
+        await rig.settle()
+        for name in rig.names:
+            assert rig.payloads(name, "a") == [*numbered(3), b"unconfirmed", b"new"]
+            assert rig.payloads(name, "b") == [b"while d was down"]
+    finally:
+        await rig.__aexit__()
