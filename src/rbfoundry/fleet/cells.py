@@ -6,6 +6,7 @@ Every word of a failure kind must be known, so "not byzantine" or "crash and res
 import re
 from dataclasses import dataclass
 from decimal import Decimal
+from functools import lru_cache
 from typing import Literal
 
 from rbfoundry.fleet.sheets import fold
@@ -28,6 +29,7 @@ _GROUPED = re.compile(r"[1-9]\d{0,2}(?:([,' \u2019])\d{3})(?:\1\d{3})*(?:\.0+)?|
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 
 
+@lru_cache(maxsize=4096)
 def whole_number(cell: str) -> int:
     """Reads 90, "90.0", "1,000", "1 000", "max 90 msgs" and "two"."""
     text = _AROUND_NUMBER.sub("", fold(cell))
@@ -88,6 +90,7 @@ _MODEL_SYNTAX = re.compile(
 )
 
 
+@lru_cache(maxsize=4096)
 def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)

@@ -5,6 +5,7 @@ import io
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 
 import openpyxl
@@ -15,7 +16,7 @@ from openpyxl.utils import get_column_letter
 from rbfoundry.api import MAX_BUDGET, Found, Question
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.pages import environment, stylesheet
-from rbfoundry.explain.textbook import textbook
+from rbfoundry.explain.textbook import Textbook, textbook
 from rbfoundry.fleet.inventory import Inventory
 from rbfoundry.fleet.solve import Result
 
@@ -43,7 +44,7 @@ def protocol_id(found: Found) -> str:
 def row(result: Result) -> dict[str, Cell]:
     """A group's line in the table, by the columns' titles."""
     group, winner = result.group, result.winner
-    published = next(iter(textbook(result.request.question.models())), None) if result.request else None
+    published = _cheapest_published(result.request.question) if result.request else None
     return {
         "Group": group.name,
         "Controllers": group.n,
@@ -60,6 +61,11 @@ def row(result: Result) -> dict[str, Cell]:
         "Keys": " ".join(proof.key for proof in winner.proofs) if winner else None,
         "Why not": result.why_not,
     }
+
+
+@lru_cache(maxsize=4096)
+def _cheapest_published(question: Question) -> Textbook | None:
+    return next(iter(textbook(question.models())), None)
 
 
 def write_report(folder: Path, source: str, inventory: Inventory, results: Sequence[Result]) -> None:

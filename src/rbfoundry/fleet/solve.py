@@ -7,6 +7,7 @@ next request has the loosest budget that is still unmet.
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -31,7 +32,7 @@ class Result:
     def answer(self) -> api.Answer | None:
         return answers.final_answer(self.request) if self.request else None
 
-    @property
+    @cached_property
     def front(self) -> tuple[api.Found, ...]:
         """The protocols within the group's own budget, cheapest first."""
         protocols = self.answer.protocols if self.answer else ()
