@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import socket
+import time
 
 import psutil
 import pytest
@@ -12,7 +14,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
-from rbfoundry.live import LocalHost, run_live, run_live_async
+from rbfoundry.live import LocalHost, prune_runs, run_live, run_live_async
 from rbfoundry.live.harness.remote import RemoteHost, serve_host
 from tests.known import source
 
@@ -61,6 +63,27 @@ def test_a_wrong_protocol_is_caught_through_its_trace(tmp_path, name, n, fault):
 @pytest.mark.parametrize(("name", "n", "fault"), WRONG)
 def test_a_wrong_protocol_is_caught_unaided(tmp_path, name, n, fault):
     assert run_live(source(name), Model.parse(n, fault), folder=tmp_path).outcome == "violated"
+
+
+@pytest.mark.parametrize(
+    ("name", "n", "fault"),
+    [("wrong-echo-quorum", 10, "byzantine:2"), ("wrong-one-witness", 11, "byzantine:2")],
+)
+def test_the_drills_catch_an_exact_threshold_the_same_way_every_time(tmp_path, name, n, fault):
+    first, second = (run_live(source(name), Model.parse(n, fault), folder=tmp_path / run) for run in "ab")
+    assert first.findings == second.findings
+    assert first.reason.startswith("in drill")
+
+
+def test_old_runs_are_pruned_by_outcome_and_a_running_one_is_left(tmp_path):
+    outcomes = ["abandoned", "violated", "confirmed", "confirmed", "running", "confirmed", "unfinished"]
+    for age, outcome in enumerate(outcomes):
+        (folder := tmp_path / f"{age}-{outcome}").mkdir()
+        if outcome not in ("abandoned", "running"):
+            (folder / "report.json").write_text(json.dumps({"outcome": outcome}))
+        os.utime(folder, (0, time.time() - 100 + age if age else 0))
+    prune_runs(tmp_path, keep=2)
+    assert sorted(path.name[0] for path in tmp_path.iterdir()) == list("13456")
 
 
 def test_a_protocol_that_does_nothing_is_not_confirmed_even_if_every_node_may_fail(tmp_path):

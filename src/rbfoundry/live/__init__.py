@@ -6,7 +6,7 @@ from rbfoundry.live.controller import Controller, ControllerStopped
 from rbfoundry.live.events import Delivery, Event, Health, Missed, Replayed
 from rbfoundry.live.group import Group, Keys, Member, make_group
 from rbfoundry.live.harness.host import Host, LocalHost
-from rbfoundry.live.harness.report import LiveResult
+from rbfoundry.live.harness.report import LiveResult, prune_runs
 from rbfoundry.live.harness.run import run_live, run_live_async
 
 __all__ = [
@@ -28,6 +28,7 @@ __all__ = [
     "Replayed",
     "load_bundle",
     "make_group",
+    "prune_runs",
     "run_live",
     "run_live_async",
 ]

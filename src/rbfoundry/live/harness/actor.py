@@ -18,6 +18,7 @@ from rbfoundry.live.controller import Controller
 from rbfoundry.live.events import Event, Missed, Replayed
 from rbfoundry.live.group import Group, Keys
 from rbfoundry.live.harness import orders
+from rbfoundry.live.harness.drilling import DrilledEngine
 from rbfoundry.live.harness.faults import DisturbedRuntime
 from rbfoundry.live.harness.liar import LyingRuntime
 from rbfoundry.live.harness.orders import Delivered, Line, Reply, Setup, Status, fingerprint
@@ -100,6 +101,12 @@ class Actor(Controller):
             runtime.park(order)
         elif isinstance(order, orders.Cut):
             runtime.cut(order)
+        elif isinstance(order, orders.Drills) and isinstance(runtime.engine, DrilledEngine):
+            runtime.engine.begin(order)
+        elif isinstance(order, orders.NextPhase) and isinstance(runtime.engine, DrilledEngine):
+            if drilled := runtime.engine.next_phase():
+                self._record(drilled)
+            runtime.flush_soon()
         elif isinstance(order, orders.Attack) and isinstance(runtime, LyingRuntime):
             runtime.attack(order)
         elif isinstance(order, orders.Step) and isinstance(runtime, LyingRuntime):

@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from rbfoundry.core.properties import PROPERTIES, violations
-from rbfoundry.live.harness.orders import Decided, Delivered, Line
+from rbfoundry.core.protocol import ranks
+from rbfoundry.live.harness.drills import Drill
+from rbfoundry.live.harness.orders import Decided, Delivered, Drilled, Line
 
 _RANKING = (*PROPERTIES, "duplicate", "order", "catch-up", "cost")
 _EXAMPLES = 3  # kept for each property
@@ -30,6 +32,7 @@ class Record:
     uniform: bool = False
     restarted: frozenset[int] = frozenset()  # faulty nodes that are running again, and must have caught up
     lost_disk: frozenset[int] = frozenset()
+    drills: Sequence[Drill] = ()
 
     @property
     def correct(self) -> list[int]:
@@ -39,10 +42,29 @@ class Record:
 def audit(record: Record) -> list[Finding]:
     """Some examples of each violation, the four properties first."""
     found: defaultdict[str, list[Finding]] = defaultdict(list)
-    for finding in (*_audit_instances(record), *_audit_deliveries(record)):
+    for finding in (*_audit_drills(record), *_audit_instances(record), *_audit_deliveries(record)):
         if len(found[finding.violation]) < _EXAMPLES:
             found[finding.violation].append(finding)
     return [finding for name in _RANKING for finding in found[name]]
+
+
+def _audit_drills(record: Record) -> Iterator[Finding]:
+    """Only if every node lived to the end of them: a lost one would be a fault too many."""
+    marks = [line.delivered for log in record.logs for line in log if isinstance(line, Drilled)]
+    for number, drill in enumerate(record.drills if len(marks) == len(record.names) else ()):
+        outcome = {
+            node: marks[node][number] for node in range(len(record.names)) if not drill.liars >> node & 1
+        }
+        delivered = {node: None if mark == "-" else int(mark) for node, mark in outcome.items()}
+        crashers = ranks(drill.crashers)
+        for violation in violations(delivered, frozenset(crashers), uniform=record.uniform, final=True):
+            seen = (
+                f"nodes {nodes} delivered {what}"
+                for mark, what in (("0", "value 0"), ("1", "value 1"), ("-", "nothing"))
+                if (nodes := [node for node in outcome if outcome[node] == mark])
+            )
+            faulty = f"origin 0, liars {ranks(drill.liars)}, crashers {crashers}"
+            yield Finding(violation, f"in drill {number} ({faulty}), {', and '.join(seen)}")
 
 
 def _audit_instances(record: Record) -> Iterator[Finding]:

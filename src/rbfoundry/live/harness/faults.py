@@ -7,6 +7,8 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from rbfoundry.core.protocol import mask, ranks
+from rbfoundry.live.engine import Engine
+from rbfoundry.live.harness.drilling import DrilledEngine
 from rbfoundry.live.harness.orders import Cut, Decided, Disturb, Park, fingerprint
 from rbfoundry.live.instances import Instance, Stream
 from rbfoundry.live.runtime import Runtime
@@ -20,6 +22,7 @@ _RELEASE_SHARE = 0.35  # of the held messages, each time
 class DisturbedRuntime(Runtime):
     """Behaves exactly like a Runtime until it is given orders."""
 
+    engine_class: type[Engine] = DrilledEngine
     rng: random.Random
     record: Callable[[Decided], None]
     before_death: Callable[[], None]

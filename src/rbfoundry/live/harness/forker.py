@@ -1,6 +1,7 @@
 """A small process that imports the runtime once and forks a node on request. Its nodes end when it does."""
 
 import gc
+import hmac
 import os
 import signal
 import socket
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 import uvloop
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.live.harness.actor import ERRORS, act
 
@@ -20,6 +22,8 @@ MESSAGE_BYTES = 8192
 def serve(descriptor: int) -> None:
     """Each request is a folder with two sockets attached, answered with a process id, or a signal for one."""
     host = socket.socket(fileno=descriptor)
+    AESGCM(hmac.digest(b"", b"", "sha256")).encrypt(bytes(12), b"", None)  # each library sets itself up once
+    "".encode("idna")
     gc.freeze()
     children: set[int] = set()  # not waited for yet, so their ids cannot have been reused
     try:

@@ -53,15 +53,21 @@ class _Node:
 class LocalHost:
     """Serves many runs at once. `address` is this machine's name or address as the other hosts reach it.
 
-    Nodes listen on `interface`, if that differs, and on any free port unless `ports` says which.
+    Nodes listen on `interface`, if that differs, and on any free port unless `ports` says which. `nice`
+    lowers their priority.
     """
 
     forker_code = "import sys; from rbfoundry.live.harness.forker import serve; serve(int(sys.argv[1]))"
 
     def __init__(
-        self, folder: Path, address: str = "127.0.0.1", interface: str = "", ports: Sequence[int] = (0,)
+        self,
+        folder: Path,
+        address: str = "127.0.0.1",
+        interface: str = "",
+        ports: Sequence[int] = (0,),
+        nice: int = 0,
     ) -> None:
-        self._interface, self._ports = interface or address, ports
+        self._interface, self._ports, self._nice = interface or address, ports, nice
         self._folder, self._address = Path(folder).absolute(), address
         self._nodes: dict[tuple[str, int], _Node] = {}
         self._forker: tuple[subprocess.Popen[bytes], socket.socket] | None = None
@@ -218,5 +224,6 @@ class LocalHost:
             process = subprocess.Popen(
                 command, pass_fds=[theirs.fileno()], stdin=quiet, stdout=quiet, process_group=0
             )
+        os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, 0) + self._nice)
         ours.setblocking(False)
         return process, ours

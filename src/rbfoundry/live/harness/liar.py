@@ -1,7 +1,6 @@
 """A liar with real keys and real links. It is honest until it is told to attack.
 
-Liars collude: all draw the same plan for an instance from the run's seed. Each instance gets its own plan,
-so one run tries a few hundred attacks.
+Liars collude: all draw the same plan for an instance from the run's seed.
 """
 
 import asyncio
@@ -12,6 +11,7 @@ from contextlib import suppress
 from rbfoundry.core.protocol import Action, mask, ranks
 from rbfoundry.live.channel import Channel, Owner
 from rbfoundry.live.group import split_address
+from rbfoundry.live.harness.drilling import DrilledEngine
 from rbfoundry.live.harness.faults import DisturbedRuntime
 from rbfoundry.live.harness.orders import Attack
 from rbfoundry.live.wire import (
@@ -31,9 +31,11 @@ from rbfoundry.live.wire import (
 _FORGED_AHEAD = 4  # of each honest origin's coming broadcasts
 _FLOOD_MESSAGES = 200  # for each peer
 _FORKS = 6
+_EQUIVOCATIONS = 24
 
 
 class LyingRuntime(DisturbedRuntime):
+    engine: DrilledEngine
     deaf = False  # it no longer follows the protocol
 
     def prepare(self, seed: int) -> None:
@@ -43,7 +45,11 @@ class LyingRuntime(DisturbedRuntime):
         self._impostor: asyncio.Task[None] | None = None
 
     def on_section(self, peer: int, section: Section) -> None:
-        if isinstance(section, Batch) and peer not in self._liars:
+        if (
+            isinstance(section, Batch)
+            and peer not in self._liars
+            and section.stream != self.engine.order.stream
+        ):
             for seq, _, value in section.items:
                 if (section.stream, seq) not in self._seen:
                     self._seen[section.stream, seq] = value
@@ -68,7 +74,7 @@ class LyingRuntime(DisturbedRuntime):
         }
         for (stream, seq), value in list(self._seen.items()):
             self._forge(stream, seq, value)
-        for number in range(order.instances):
+        for number in range(_EQUIVOCATIONS):
             self._equivocate(number)
         self._fork_streams()
         self._flood()
@@ -99,28 +105,10 @@ class LyingRuntime(DisturbedRuntime):
         stream = self._stream(plan.choice(self._liars), plan.randbytes(16))
         zero, one = plan.randbytes(TAG_BYTES + 16), plan.randbytes(TAG_BYTES + 16)
         everyone, camp = mask(self._victims), self._some(plan)
-        rival = plan.choice((0, everyone, everyone, self._some(plan))) & ~camp
-        as_one = plan.random() < 0.7
-        if plan.random() < 0.25:  # tell the camps, and then fall silent
-            for kind in self._first_types:
-                self.say(stream, 0, kind, zero, camp)
-                self.say(stream, 0, kind, one, rival)
-            return
         for kind in range(len(self.config.protocol.types)):
-            if not as_one and kind not in self._first_types:
-                plan = self._plan("equivocate", number, self.config.me, kind)
-            some, other = self._some(plan), self._some(plan)
-            choices = [
-                (camp, rival),
-                (some, 0),
-                (some, other),
-                (some, everyone & ~some),
-                (everyone, everyone),
-                (0, 0),
-            ]
-            weights = (12, 1, 1, 1, 1, 0.5) if kind in self._first_types else (3, 4, 1, 1, 1, 2)
-            for value, receivers in zip((zero, one), plan.choices(choices, weights)[0], strict=True):
-                self.say(stream, 0, kind, value, receivers)
+            helped = camp if kind in self._first_types else plan.choice((camp, self._some(plan), everyone, 0))
+            self.say(stream, 0, kind, zero, helped)
+            self.say(stream, 0, kind, one, plan.choice((0, everyone & ~helped)))
 
     def _forge(self, stream: bytes, seq: int, old_value: bytes) -> None:
         """Get ahead of an honest origin with made-up and replayed values, and speak in its name."""

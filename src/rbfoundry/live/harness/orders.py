@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from rbfoundry.live.events import Health
 from rbfoundry.live.group import Group, Keys
+from rbfoundry.live.harness.drills import Drill
 
 Disk = Literal["current", "old", "empty"]
 
@@ -56,9 +57,17 @@ class Cut(Struct, tag=True):
     seconds: float
 
 
+class Drills(Struct, tag=True):
+    stream: bytes
+    drills: list[Drill]
+
+
+class NextPhase(Struct, tag=True):
+    pass
+
+
 class Attack(Struct, tag=True):
     liars: list[int]
-    instances: int
 
 
 class Step(Struct, tag=True):
@@ -71,7 +80,7 @@ class Step(Struct, tag=True):
     nodes: int = 0  # the sender, the receivers, or at the release the crashers, as a set
 
 
-Order = Look | Broadcast | Disturb | Park | Cut | Attack | Step
+Order = Look | Broadcast | Disturb | Park | Cut | Drills | NextPhase | Attack | Step
 
 
 class Status(Struct):
@@ -160,7 +169,11 @@ class Delivered(Struct, tag="delivered", tag_field="event"):
     kind: Literal["delivery", "late", "replayed", "missed"]
 
 
-Line = Started | Decided | Delivered
+class Drilled(Struct, tag="drilled", tag_field="event"):
+    delivered: str  # in each drill: "0", "1", or "-" for nothing
+
+
+Line = Started | Decided | Delivered | Drilled
 
 _decode_line = msgspec.json.Decoder(Line).decode
 

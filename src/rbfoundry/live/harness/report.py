@@ -1,6 +1,10 @@
 """The result of a live run, and the folder that it leaves."""
 
+import shutil
+import time
+from collections import Counter
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -8,6 +12,9 @@ import msgspec
 
 from rbfoundry.live.files import FORMAT
 from rbfoundry.live.harness.audit import Finding
+
+KEPT_RUNS = 100  # of each outcome
+_ABANDONED_SECONDS = 86_400
 
 
 class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -24,6 +31,7 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     liars: list[int]
     crashers: list[int]
     faults: list[str]  # the kinds that were injected
+    drills: int  # single broadcasts that were judged, each with its own faulty nodes
     broadcasts: int
     deliveries: int  # by correct nodes
     messages: int | None  # counted on the wire, for one broadcast with no fault
@@ -61,3 +69,29 @@ def write_folder(
     story = "".join(f"{seconds:8.3f}  {text}\n" for seconds, text in timeline)
     (folder / "report.txt").write_text(f"{result.summary()}\n\n{story}", encoding="utf-8")
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+
+
+class _Outcome(msgspec.Struct):
+    outcome: str
+
+
+def prune_runs(parent: Path, keep: int = KEPT_RUNS) -> None:
+    """Keep the newest runs of each outcome in `parent`, so that confirmed ones never push out a violation.
+
+    A folder without a report may be in use, and is kept for a day. Several processes may call this at once.
+    """
+    runs = []
+    for folder in parent.glob("*/"):
+        with suppress(OSError):
+            runs.append((folder.stat().st_mtime, folder))
+    seen: Counter[str] = Counter()
+    for changed, folder in sorted(runs, reverse=True):
+        try:
+            outcome = msgspec.json.decode((folder / "report.json").read_bytes(), type=_Outcome).outcome
+        except (OSError, msgspec.DecodeError):
+            expired = time.time() - changed > _ABANDONED_SECONDS
+        else:
+            seen[outcome] += 1
+            expired = seen[outcome] > keep
+        if expired:
+            shutil.rmtree(folder, ignore_errors=True)

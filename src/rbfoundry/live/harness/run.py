@@ -31,12 +31,13 @@ async def run_live_async(
     hosts: Sequence[Host] = (),
     faulty: Sequence[int] | None = None,
     seconds: float = DEADLINE_SECONDS,
+    nice: int = 0,
 ) -> LiveResult:
     """Run `text` on `model.n` node processes, and leave their logs and a report in `folder`.
 
     With a `trace` the nodes follow it, and `violation` is the one to name if the logs show several. Without,
     `seed` picks the faults, and the `faulty` nodes (liars first) unless they are given. Node i runs on
-    `hosts[i % len(hosts)]`, or on this machine. Only bad input raises.
+    `hosts[i % len(hosts)]`, or on this machine with its priority lowered by `nice`. Only bad input raises.
     """
     protocol = parse(text, model)
     expected = cost(protocol, model).messages
@@ -57,7 +58,7 @@ async def run_live_async(
         folder.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InputError(f"{folder}: cannot make the run's folder: {error.strerror}") from None
-    began, local = time.monotonic(), LocalHost(folder / "nodes")
+    began, local = time.monotonic(), LocalHost(folder / "nodes", nice=nice)
     stage = Stage(text, model, seed, hosts or [local], seconds)
     script, unfinished = Script(stage, protocol, seed, expected), ""
     try:
@@ -95,6 +96,7 @@ async def run_live_async(
         liars=stage.liars,
         crashers=stage.crashers,
         faults=sorted(script.faults | ({"lost machine"} if stage.lost_machine else set())),
+        drills=script.drills,
         broadcasts=sum(map(len, script.broadcast.values())),
         deliveries=script.deliveries,
         messages=script.messages,

@@ -1,4 +1,4 @@
-"""What happens in a live run: seeded faults in three acts, or the steps of a counterexample."""
+"""What happens in a live run: seeded faults in four acts, or the steps of a counterexample."""
 
 import asyncio
 import random
@@ -11,14 +11,13 @@ from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live.config import Config, Limits
 from rbfoundry.live.harness import orders
 from rbfoundry.live.harness.audit import Finding, Record, audit
+from rbfoundry.live.harness.drills import PHASES, Drill, plan_drills
 from rbfoundry.live.harness.orders import Disk, fingerprint, read_log
 from rbfoundry.live.harness.stage import NodeLost, Stage, name_of, together
 from rbfoundry.live.wire import FIRST_LIFE, TAG_BYTES, StreamHead, encode
 
 _ALARMS = 4  # from each correct node under faults
-_CRASHER_ALARMS = 60  # each loses different messages, so each is another try
-_ATTACK_MESSAGES = 25_000  # about what the liars' instances may cost in all
-_ATTACKS = (48, 640)
+_CRASHER_ALARMS = 12  # each loses different messages
 _DISKS: tuple[Disk, ...] = ("current", "old", "empty")
 
 
@@ -30,7 +29,7 @@ class Script:
         self.timeline: list[tuple[float, str]] = []
         self.faults: set[str] = set()
         self.messages: int | None = None
-        self.deliveries = 0
+        self.deliveries = self.drills = 0
         self.broadcast: defaultdict[int, list[str]] = defaultdict(list)
         self._stage, self._protocol, self._expected = stage, protocol, expected_messages
         self._rng, self._began = random.Random(seed), time.monotonic()
@@ -54,7 +53,7 @@ class Script:
         await self._stage.settle()
         await self._tell_all(orders.Park("none"))
 
-    async def _audit(self, *, calm: bool = False) -> bool:
+    async def _audit(self, *, calm: bool = False, drills: Sequence[Drill] = ()) -> bool:
         """In the `calm`, the nodes that will be faulty are still held to everything, unless they are gone."""
         stage = self._stage
         await stage.settle()
@@ -69,6 +68,7 @@ class Script:
             stage.model.uniform,
             restarted=frozenset(self._disks.keys() & stage.alive),
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
+            drills=drills,
         )
         self.findings = audit(record)
         self.deliveries = sum(
@@ -89,7 +89,7 @@ class Script:
         await stage.settle()
         await together(stage.copy_disk(node) for node in stage.crashers)
         can_catch_up = model.n - len(faulty) > model.liars
-        if await self._calm() and await self._storm() and faulty and can_catch_up:
+        if await self._calm() and await self._drill() and await self._storm() and faulty and can_catch_up:
             await self._repair()
 
     async def _calm(self) -> bool:
@@ -108,6 +108,25 @@ class Script:
                 self.findings = [Finding("cost", detail)]
         return not self.findings
 
+    async def _drill(self) -> bool:
+        """Single broadcasts, each with its own faulty nodes. Every node must live to play its parts."""
+        stage = self._stage
+        drills = plan_drills(self._protocol, stage.model, self._rng.getrandbits(64), self._expected)
+        await self._tell_all(orders.Drills(self._stream_of_node_0(b"drills"), drills))
+        for _ in range(PHASES):
+            await self._tell_all(orders.NextPhase())
+            await stage.settle()
+        await self._tell_all(orders.NextPhase())
+        await stage.settle()
+        self.drills = len(drills) if len(stage.alive) == len(stage.nodes) else 0
+        self._note(f"ran {len(drills)} drills" if self.drills else "no drill was run to its end")
+        return await self._audit(calm=True, drills=drills)
+
+    def _stream_of_node_0(self, nonce: bytes) -> bytes:
+        stage = self._stage
+        digest = Config(self._protocol, stage.group, stage.keys[0], Limits()).digest
+        return encode(StreamHead(digest, name_of(0), nonce, (FIRST_LIFE,) * len(stage.nodes), (), 0))
+
     async def _storm(self) -> bool:
         stage, rng = self._stage, self._rng
         honest = [node for node in stage.nodes if node not in stage.liars]
@@ -121,10 +140,9 @@ class Script:
         await together(stage.tell(node, orders.Park("random")) for node in honest)
         self._note("messages are delayed and reordered from here on", "delay", "reordering")
         if stage.liars:
-            attacks = min(max(_ATTACK_MESSAGES // max(self._expected, 1), _ATTACKS[0]), _ATTACKS[1])
-            await together(stage.tell(node, orders.Attack(stage.liars, attacks)) for node in stage.liars)
+            await together(stage.tell(node, orders.Attack(stage.liars)) for node in stage.liars)
             lies = "conflicting values", "forgery", "replay", "posing", "partial help", "flood", "silence"
-            self._note(f"the liars attack, with {attacks} broadcasts of their own", *lies)
+            self._note("the liars attack", *lies)
         loads = {node: self._alarms(_CRASHER_ALARMS if node in lifetimes else _ALARMS) for node in honest}
         for node, extra in zip(honest, ([b"twice", b"twice"], [b""], [rng.randbytes(20_000)]), strict=False):
             loads[node] += extra
@@ -183,8 +201,7 @@ class Script:
         await stage.settle()
         values = [bytes(TAG_BYTES) + b"value 0", bytes(TAG_BYTES) + b"value 1"]
         if 0 in trace.liars:
-            digest = Config(self._protocol, stage.group, stage.keys[0], Limits()).digest
-            stream = encode(StreamHead(digest, name_of(0), b"", (FIRST_LIFE,) * len(stage.nodes), (), 0))
+            stream = self._stream_of_node_0(b"")
         else:
             status = await self._broadcast(0, [b"value 0"])
             if status is None or not status.stream:
