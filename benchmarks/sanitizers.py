@@ -19,10 +19,10 @@ FLAGS = "-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-fra
 OVERRUN = """
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
-from rbfoundry.check.store import Store
+from rbfoundry.check.store import Room, Store
 from tests.known import ANSWERS, load
-store, tallies = Store(Space(*load(ANSWERS[0])), 1 << 20), [ffi.new("Tally *") for _ in range(3)]
-lib.store_insert(store.native, ffi.new("uint8_t[]", store.space.width), 2, 1, *tallies)
+store = Store(Space(*load(ANSWERS[0])), Room(1 << 20))
+lib.store_insert(store.native, ffi.new("uint8_t[]", store.space.width), 2)
 """
 
 

@@ -1,6 +1,7 @@
 """Many seeds of the shard simulator. Run from the root: python -m benchmarks.shard_simulation --seeds 20000
 
-Each seed is one check under random faults. A right protocol must end with the tallies of a single process,
+Each seed is one check under random faults, half of them with a key and random moves too.
+ A right protocol must end with the tallies of a single process,
 and a wrong one with a trace that replays.
 """
 
@@ -11,7 +12,7 @@ import click
 from rbfoundry.check import check
 from rbfoundry.language.parse import parse
 from tests.shard.spaces import GRAPH, RARE, TREE
-from tests.shard.storm import storm, totals
+from tests.shard.storm import keyed_storm, storm, totals
 
 JOBS = [TREE, GRAPH, *RARE.values()]
 
@@ -20,7 +21,7 @@ def problem_with(seed):
     job = JOBS[seed % len(JOBS)]
     expected = check(parse(job.source, job.model), job.model, reduce=job.reduce)
     try:
-        verdict = storm(job, seed).run()
+        verdict = (keyed_storm if seed // len(JOBS) % 2 else storm)(job, seed).run()
     except TimeoutError as error:
         return str(error)
     if verdict.reason is not expected.reason:

@@ -5,7 +5,8 @@
 A run such as `kill:0.5` strikes a tenth of the shards when half of the states are stored; `spread` strikes
 them one by one through the whole check. Every run must be verified with the same count and checksum.
 The one-core rate comes from the first seconds of the same space, while its table is small, so the
-efficiency shown is on the low side. Separate checks on all cores at once show what the machine allows.
+efficiency shown is on the low side. Separate checks on half and on all of the processors at once show what
+the machine allows: if the second share is far below the first, the processors are halves of cores.
 """
 
 import os
@@ -67,7 +68,7 @@ def sharded(protocol, model, reduce, shards, run, states):
     with local_pool(shards, psutil.virtual_memory().available // shards, LOCAL_TIMING) as pool:
         pids = list(pool.pids.values())
         faults = Faults(run, pids, states)
-        started = time.perf_counter()
+        stolen, started = psutil.cpu_times().steal, time.perf_counter()
         verdict = pool.check(protocol, model, reduce=reduce, progress=faults.watch)
         seconds = time.perf_counter() - started
         if verdict.outcome is not Outcome.VERIFIED or faults.planned:
@@ -78,7 +79,8 @@ def sharded(protocol, model, reduce, shards, run, states):
         user, system = sum(used.user for used in times), sum(used.system for used in times)
         usage = (
             f"{sum(map(peak_bytes, pids)) / verdict.states:.1f} bytes a state, "
-            f"{user / shards:.1f} s user and {system / shards:.1f} s system a shard"
+            f"{user / shards:.1f} s user and {system / shards:.1f} s system a shard, "
+            f"{(psutil.cpu_times().steal - stolen) / psutil.cpu_count():.1f} s stolen a processor"
         )
     checksum = sum(account.stored.checksum for account in verdict.accounts.ranges) % CHECKSUMS
     return (verdict.states, checksum), seconds, usage
@@ -97,11 +99,11 @@ def main(runs, file, n, fault, reduce, shards, one_core_seconds):
     protocol, reduce = parse(read_source(file), model), Reduction(reduce)
     unsharded = partial(rate_alone, protocol, model, reduce)
     one_core = unsharded(one_core_seconds)
-    with ProcessPoolExecutor(shards) as copies:
-        ceiling = sum(copies.map(unsharded, [one_core_seconds] * shards)) / shards / one_core
-    click.echo(
-        f"one core: {one_core:,.0f} states/s; {shards} separate checks at once reach {ceiling:.0%} of it"
-    )
+    click.echo(f"one core: {one_core:,.0f} states/s")
+    for count in (max(shards // 2, 1), shards):
+        with ProcessPoolExecutor(count) as copies:
+            ceiling = sum(copies.map(unsharded, [one_core_seconds] * count)) / count / one_core
+        click.echo(f"{count} separate checks at once reach {ceiling:.0%} of it")
     found, calm_seconds = None, None
     for run in ["calm", *(run for run in runs if run != "calm")]:
         result, seconds, usage = sharded(protocol, model, reduce, shards, run, found[0] if found else 0)

@@ -1,71 +1,79 @@
-"""The orders of work that the shards do not use, beside the ones that they do, in the simulator.
+"""The ways of sharing the work that the shards do not use, beside the one that they do, in the simulator.
 
     python -m benchmarks.alternatives.shard_orders
 
-It counts states expanded, which is where a shard's time goes, so the figures do not depend on the machine.
+It counts states and simulated seconds, so the figures do not depend on the machine.
 """
 
-import statistics
+from unittest.mock import patch
 
 from rbfoundry.core.verdict import Outcome
+from rbfoundry.shard import director
 from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.job import key_for
+from rbfoundry.shard.key import WHOLE_STATE
+from rbfoundry.shard.shard import Shard
 from tests.known import source
 from tests.shard.simulator import World
 from tests.shard.spaces import job_of
 
-WORKERS = 30
-SEEDS = range(3)
+WORKERS = 10
+RIGHT = job_of(source("bracha"), 12, "byzantine:2", "order")
+WRONG = job_of(source("wrong-echo-quorum"), 12, "byzantine:2", "order")
 
 
 class Counting(Holding):
-    expansions = 0
+    expansions = travelled = 0
 
     def work(self):
-        before = self.owed + len(self.frontier)
-        self.choose_and_work()
-        Counting.expansions += before - self.owed - len(self.frontier)
+        done = super().work()
+        Counting.expansions += done
+        return done
 
-    def choose_and_work(self):
-        super().work()
-
-
-class RegeneratingAtOnce(Counting):
-    """Pays what it owes before it goes on with its frontier."""
-
-    def choose_and_work(self):
-        return self._regenerate() if self.owed else super().choose_and_work()
+    def insert(self, batch):
+        Counting.travelled += len(batch)
+        super().insert(batch)
 
 
-def run(job, seed, expected, *, holding_class=Counting, reserve=500, kills=(), workers=WORKERS):
-    Counting.expansions = 0
-    world = World(job, workers, seed, slice_states=32, reserve=reserve, holding_class=holding_class)
-    for address, stored in zip(world.addresses, kills, strict=False):
-        world.when(lambda at=stored: world.stored >= at, lambda victim=address: world.kill(victim))
+class Uneven(Shard):
+    """One worker has half the speed of the others."""
+
+    slow = None
+    rests = False
+
+    def work(self, now):
+        Uneven.slow = Uneven.slow or self
+        self.rests = self is Uneven.slow and not self.rests
+        return [] if self.rests else super().work(now)
+
+
+def run(job, key, *, kill_at=None, expected=Outcome.VERIFIED, **options):
+    Counting.expansions, Counting.travelled, Uneven.slow = 0, 0, None
+    world = World(job, WORKERS, slice_states=256, key=key, holding_class=Counting, **options)
+    if kill_at:
+        world.when(lambda: world.stored >= kill_at, lambda: world.kill("worker-0"))
     if (verdict := world.run()).outcome is not expected:
-        raise SystemExit(f"seed {seed}: {verdict.reason} {verdict.detail}")
-    return Counting.expansions
+        raise SystemExit(f"{verdict.reason} {verdict.detail}")
+    return world, verdict.states
 
 
 def main():
-    right = job_of(source("bracha"), 10, "byzantine:2", "order")
-    calm = run(right, 0, Outcome.VERIFIED)
-    patterns = {
-        "together at 50%": [0.5] * 3,
-        "together at 90%": [0.9] * 3,
-        "one by one": [0.25, 0.5, 0.75],
-    }
-    print(f"3 of {WORKERS} workers killed; expansions over the calm run's {calm:,}")
-    for name, shares in patterns.items():
-        kills = [share * calm for share in shares]
-        later, at_once = (
-            statistics.median(run(right, s, Outcome.VERIFIED, holding_class=way, kills=kills) for s in SEEDS)
-            for way in (Counting, RegeneratingAtOnce)
-        )
-        print(f"  {name}: {later / calm:.2f} when idle, {at_once / calm:.2f} at once", flush=True)
-    wrong = job_of(source("wrong-echo-quorum"), 12, "byzantine:2", "order")
+    key = key_for(RIGHT, WORKERS)
+    for name, its_key in [("whole state", WHOLE_STATE), ("key", key)]:
+        world, states = run(RIGHT, its_key)
+        kept = sum(shard.holding.room.used for shard in world.shards.values())
+        print(f"{name}: {Counting.travelled / states:.2f} bytes a state posted, {kept / states:.1f} kept")
+        for share in (0.5, 0.9):
+            run(RIGHT, its_key, kill_at=share * states)
+            print(f"  a tenth killed at {share:.0%}: {Counting.expansions / states:.2f} expansions a state")
+        slowed = run(RIGHT, its_key, shard_class=Uneven)[0]
+        print(f"  one at half speed: {slowed.now / world.now:.2f} times as long", flush=True)
+    with patch.object(director, "choose_moves", lambda *_: {}):
+        fixed = run(RIGHT, key, shard_class=Uneven)[0]
+    print(f"  the same if ranges never move: {fixed.now / world.now:.2f}")
     for name, reserve in [("oldest first", 1 << 60), ("newest first past a reserve", 100)]:
-        found = [run(wrong, seed, Outcome.FAILED, reserve=reserve, workers=4) for seed in SEEDS]
-        print(f"expansions before the violation, {name}: {found}", flush=True)
+        run(WRONG, key_for(WRONG, WORKERS), expected=Outcome.FAILED, reserve=reserve)
+        print(f"expansions before the violation, {name}: {Counting.expansions:,}")
 
 
 if __name__ == "__main__":

@@ -18,8 +18,9 @@ class Plant(NamedTuple):
         return text.replace(self.old, self.new)
 
 
-HEADER, SPACE, SPREAD, DECIDE, LITERAL, STORE = (
-    f"check/native/{name}" for name in ("space.h", "space.c", "spread.c", "decide.c", "literal.c", "store.c")
+HEADER, SPACE, SPREAD, DECIDE, LITERAL, STORE, SEARCH = (
+    f"check/native/{name}"
+    for name in ("space.h", "space.c", "spread.c", "decide.c", "literal.c", "store.c", "search.c")
 )
 PLACEMENTS, RELEVANCE = "check/placements.py", "check/relevance.py"
 PROTOCOL, NORMAL, CANONICAL = "core/protocol.py", "language/normal.py", "language/canonical.py"
@@ -165,7 +166,7 @@ PLANTS = [
     Plant(
         "visited-trusts-the-hash",
         STORE,
-        "if (!memcmp(store->states.bytes + (position - 1) * width, state, width))",
+        "if (agree(store->states.bytes + (position - 1) * width, state, NULL, width))",
         "if (true)",
     ),
     Plant(
@@ -174,20 +175,20 @@ PLANTS = [
         "start < store->count; start += BATCH",
         "start < store->count / 2; start += BATCH",
     ),
-    Plant("visited-limit-ends-quietly", STORE, "return STATE_LIMIT;", "continue;"),
+    Plant("visited-limit-ends-quietly", STORE, "return STATE_LIMIT;", "return DONE;"),
     Plant(
         "visited-loses-frontier",
-        STORE,
-        "if (!append(stack, &position",
-        "if (position % 7 != 6 && !append(stack, &position",
+        SEARCH,
+        "uint32_t *top =",
+        "if (position % 7 == 6) continue; uint32_t *top =",
     ),
     Plant(
         "visited-drops-a-successor",
-        STORE,
-        "if (outbox >= 0 && !append",
-        "if (outbox >= 0 && hash % 5 && !append",
+        SEARCH,
+        "if (!stay) sink->made.used = first;",
+        "if (!stay || hash_of(parent, NULL, width) % 5 == 0) sink->made.used = first;",
     ),
-    Plant("visited-pause-ends-the-search", STORE, "status = MORE;", "break;"),
+    Plant("visited-pause-ends-the-search", SEARCH, "status = MORE;", "break;"),
     Plant(
         "canonical-relay-is-send",
         NORMAL,

@@ -1,16 +1,18 @@
 import random
-from array import array
 
 import pytest
 
 from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude
-from rbfoundry.check.space import Outboxes, Space
-from rbfoundry.check.store import Store, StoreFullError
-from rbfoundry.core.accounts import Accounts, RangeAccount, Reduction, Tally, range_bounds
+from rbfoundry.check.space import Space
+from rbfoundry.check.store import Room, Sink, Store, StoreFullError
+from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
+from rbfoundry.shard.books import add_up
+from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.plan import Epoch, Member, Plan
 from tests.known import source
 
 
@@ -19,36 +21,34 @@ def space_of(name="bracha", n=7, fault="byzantine:2", reduce=Reduction.ORDER):
     return Space(parse(source(name), model), model, reduce)
 
 
-def zeros(ranges=1):
-    return array("Q", [0, 0] * ranges)
+def plan_of(ranges, shards, key=b""):
+    members = tuple(Member(life, "") for life in range(shards))
+    return Plan(Epoch(), members, tuple(index % shards for index in range(ranges)), bytes(ranges), key)
 
 
-def search_by_ranges(space, ranges, stores, rng):
+def search_by_ranges(space, ranges, stores, rng, key=b""):
     """A sharded search without the network, in a random order. Returns its accounts or a violating state."""
-    generated, received, stored, duplicates, expanded, placements = (zeros(ranges) for _ in range(6))
-    route = array("i", [index % stores for index in range(ranges)])
-    outboxes, shards, done = Outboxes(stores), [Store(space, 1 << 30) for _ in range(stores)], [0] * stores
-    space.seed(generated, route, outboxes)
-    while any(outboxes.sizes()) or done != [len(shard) for shard in shards]:
-        index = rng.randrange(stores)
-        shard = shards[index]
-        shard.insert(outboxes.take(index), received, stored, duplicates)
-        low, done[index] = done[index], min(len(shard), done[index] + rng.randrange(1, 500))
-        if state := shard.expand(low, done[index], generated, expanded, placements, route, outboxes):
-            return state
-    columns = (generated, received, stored, duplicates, expanded)
-    accounts = [
-        RangeAccount(*range_bounds(r, ranges), *(Tally(*column[2 * r : 2 * r + 2]) for column in columns))
-        for r in range(ranges)
-    ]
-    return Accounts(space.reduce, Tally(sum(placements[::2]), sum(placements[1::2]) % 2**64), tuple(accounts))
+    plan, lives = plan_of(ranges, stores, key), range(stores)
+    shards = [Holding(life, space, 1 << 30, slice_states=rng.randrange(1, 500)) for life in lives]
+    for shard in shards:
+        shard.assign(plan)
+    while busy := [shard for shard in shards if shard.has_work or shard.unsent_bytes]:
+        shard = rng.choice(busy)
+        shard.work()
+        if shard.violation:
+            return shard.violation
+        for life, batch in shard.take_batches(flush=rng.sample(lives, rng.randint(0, stores))):
+            shards[life].insert(batch)
+    return add_up(plan, {life: shards[life].books() for life in lives}, space.reduce)
 
 
 @pytest.mark.parametrize("reduce", list(Reduction)[1:])
 @pytest.mark.parametrize(("ranges", "stores"), [(1, 1), (7, 3), (64, 32)])
-def test_the_count_depends_on_neither_order_nor_ranges(reduce, ranges, stores):
+@pytest.mark.parametrize("keyed", [False, True])
+def test_the_count_depends_on_neither_order_nor_ranges(reduce, ranges, stores, keyed):
     space = space_of(n=5, fault="byzantine:1", reduce=reduce)
-    ending = search_by_ranges(space, ranges, stores, random.Random(ranges))
+    rng = random.Random(ranges)
+    ending = search_by_ranges(space, ranges, stores, rng, rng.randbytes(space.width * keyed))
     verdict = conclude(space.protocol, space.model, reduce, ending)
     assert verdict.outcome == "verified"
     assert verdict.states == check(space.protocol, space.model, reduce=reduce).states
@@ -65,12 +65,13 @@ def test_the_set_is_exact_while_it_grows():
     """Among 400,000 states some 18 pairs share the 32 bits of hash that the index keeps."""
     space, rng, count = space_of(), random.Random(1), 400_000
     states = rng.randbytes(space.width * count)
-    store, received, stored, duplicates = Store(space, 1 << 30), zeros(), zeros(), zeros()
-    store.insert(states, received, stored, duplicates)
-    assert (len(store), duplicates[0]) == (count, 0)
-    store.insert(states, received, stored, duplicates)
-    assert (received[0], stored[0], duplicates[0]) == (2 * count, count, count)
-    assert stored[1] == duplicates[1]
+    store = Store(space, Room(1 << 30))
+    store.insert(states)
+    assert (len(store), store.books.duplicates.states) == (count, 0)
+    store.insert(states)
+    books = store.books
+    assert (books.received.states, books.stored.states) == (2 * count, count)
+    assert books.stored == books.duplicates
     assert store.states(0, count) == states
     assert store.bytes_used <= (space.width + 11) * count
 
@@ -79,9 +80,9 @@ def test_every_bit_of_a_state_is_in_its_checksum():
     space = space_of(n=16)
     checksums = set()
     for bit in range(8 * space.width):
-        received = zeros()
-        Store(space, 1 << 20).insert((1 << bit).to_bytes(space.width, "little"), received, zeros(), zeros())
-        checksums.add(received[1])
+        store = Store(space, Room(1 << 20))
+        store.insert((1 << bit).to_bytes(space.width, "little"))
+        checksums.add(store.books.received.checksum)
     assert len(checksums) == 8 * space.width
 
 
@@ -90,9 +91,9 @@ def test_every_bit_of_a_state_is_in_its_checksum():
 )
 def test_a_full_store_says_so(limits, reason):
     space = space_of()
-    store = Store(space, *limits)
+    store = Store(space, Room(limits[0]), limits[1])
     with pytest.raises(StoreFullError) as raised:
-        store.insert(random.Random(2).randbytes(space.width * 10_000), zeros(), zeros(), zeros())
+        store.insert(random.Random(2).randbytes(space.width * 10_000))
     assert raised.value.reason is reason
     assert 1000 <= len(store) < 10_000 and store.bytes_used <= limits[0]
 
@@ -100,22 +101,36 @@ def test_a_full_store_says_so(limits, reason):
 @pytest.mark.parametrize("reduce", list(Reduction))
 def test_damaged_states_never_crash_the_kernel_or_give_a_false_failure(reduce):
     space, rng = space_of(n=4, fault="byzantine:1", reduce=reduce), random.Random(3)
-    store = Store(space, 1 << 30)
-    store.insert(rng.randbytes(space.width * 1000), zeros(), zeros(), zeros())
+    store = Store(space, Room(1 << 30))
+    store.insert(rng.randbytes(space.width * 1000))
     for position in range(len(store)):
-        store.expand(position, position + 1, zeros(), zeros(), zeros(), array("i", [-1]), Outboxes(1))
+        store.expand(position, position + 1, Sink())
         verdict = conclude(space.protocol, space.model, reduce, store.states(position, position + 1))
         assert verdict.reason is Reason.ERROR
 
 
 def test_buffers_of_the_wrong_size_are_refused():
     space = space_of()
-    store = Store(space, 1 << 20)
+    store, shard = Store(space, Room(1 << 20)), Holding(0, space, 1 << 20)
     with pytest.raises(ValueError, match="a batch of"):
-        store.insert(bytes(space.width + 1), zeros(), zeros(), zeros())
-    with pytest.raises(ValueError, match="tallies for 2 ranges"):
-        store.insert(space.initial(), zeros(2), zeros(2), zeros(1))
-    with pytest.raises(ValueError, match="outbox"):
-        space.seed(zeros(), array("i", [1]), Outboxes(1))
+        store.insert(bytes(space.width + 1))
+    with pytest.raises(ValueError, match="a key of 3 bytes"):
+        shard.assign(plan_of(2, 1, b"abc"))
+    shard.assign(plan_of(2, 1))
+    with pytest.raises(ValueError, match="labelled states"):
+        shard.insert(bytes(space.width))
+    with pytest.raises(ValueError, match="not a member"):
+        Plan(Epoch(), (Member(0, ""),), (0, 1), bytes(2), b"")
+    with pytest.raises(ValueError, match="1 tenures for 2 ranges"):
+        Plan(Epoch(), (Member(0, ""),), (0, 0), bytes(1), b"")
     with pytest.raises(IndexError):
         store.states(0, 1)
+
+
+def test_a_label_that_names_no_range_is_ignored():
+    space = space_of()
+    shard = Holding(0, space, 1 << 20)
+    shard.assign(plan_of(2, 1))
+    before = shard.books()
+    shard.insert(b"\xff\xff\0\0" + bytes(range(space.width)))
+    assert shard.books() == before

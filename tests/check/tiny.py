@@ -1,10 +1,7 @@
 """Random protocols small enough to search in full, and a search that goes on past violations."""
 
-from array import array
-
 from rbfoundry.check import check
-from rbfoundry.check.space import Outboxes
-from rbfoundry.check.store import Store
+from rbfoundry.check.store import Room, Sink, Store
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Role, Rule
@@ -37,12 +34,12 @@ def tiny_protocol(rng, n, types):
 
 def search_on(space, limit):
     """Expands up to `limit` states. Returns how many were stored, and every violating one."""
-    store, outboxes, route, position = Store(space, 1 << 28), Outboxes(1), array("i", [0]), 0
-    tallies, violating = [array("Q", [0, 0]) for _ in range(3)], []
-    store.insert(space.initial(), *tallies)
+    store, sink, position, violating = Store(space, Room(1 << 28)), Sink(), 0, []
+    store.seed(sink)
+    store.insert(sink.take())
     while position < min(len(store), limit):
-        if state := store.expand(position, position + 1, *tallies, route, outboxes):
+        if state := store.expand(position, position + 1, sink):
             violating.append(state)
-        store.insert(outboxes.take(0), *tallies)
+        store.insert(sink.take())
         position += 1
     return len(store), violating

@@ -28,6 +28,10 @@ LIMIT_SECONDS = 600.0
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 
+class Relaying(Shard):
+    GRID_FROM = 3
+
+
 @dataclass
 class Weather:
     """How the network treats each message."""
@@ -48,6 +52,7 @@ class World:
     max_bytes: int = 1 << 26
     max_backlog: int = 1 << 20
     max_states: int | None = None
+    key: bytes = b""
     shard_class: type[Shard] = Shard
     holding_class: type[Holding] = Holding
     intercept: Callable[[str, str, Message], list[Message]] = lambda sender, address, message: [message]
@@ -104,8 +109,14 @@ class World:
         """Hand the check to a new director. An earlier one that still lives is not told."""
         identity = next(self._numbers)
         self.director_address = address = f"director-{identity}"
-        self.director = Director(self.job, address, identity, self.addresses, TIMING, self.max_states)
+        self.director = Director(
+            self.job, address, identity, self.addresses, TIMING, self.max_states, self.key
+        )
         self.directors[address] = self.director
+
+    def move(self, moves: dict[int, int]) -> None:
+        """Have the director give ranges to other lives, as it would to even out the work."""
+        self._send(self.director_address, self.director.move(moves))
 
     def post(self, address: str, message: Message) -> None:
         frame = msgspec.msgpack.encode(message)
@@ -136,10 +147,10 @@ class World:
                 if director.ending is not None and director is not self.director:
                     self._send(address, self.directors.pop(address).dismiss())
 
-    def _open_shard(self, job: Job) -> tuple[Shard, float]:
+    def _open_shard(self, job: Job) -> Shard:
         life = self.random.getrandbits(63)
         holding = self.holding_class(life, open_space(job), self.max_bytes, self.slice_states, self.reserve)
-        return self.shard_class(job.name, life, holding, TIMING, self.max_backlog), self.random.uniform(1, 2)
+        return self.shard_class(job.name, life, holding, TIMING, self.max_backlog)
 
     def _deliver(self, address: str, frame: bytes) -> None:
         message = _decode(frame)

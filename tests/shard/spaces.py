@@ -3,15 +3,12 @@
 from dataclasses import dataclass
 from functools import cache
 
-import numpy as np
-
-from rbfoundry.check.space import Outboxes
-from rbfoundry.check.store import Store
+from rbfoundry.check.store import Room, Sink, Store
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from rbfoundry.shard.books import new_tallies
 from rbfoundry.shard.job import job_for, open_space
+from rbfoundry.shard.key import choose_key
 from tests.known import source
 
 
@@ -55,17 +52,27 @@ class Map:
 @cache
 def map_of(job):
     space = open_space(job)
-    store, outbox, scratch = Store(space, 1 << 28), Outboxes(1), new_tallies(1)
-    found = Map(space.width, split(space.initial(), space.width), {}, set())
-    store.insert(space.initial(), scratch, scratch, scratch)
+    store, sink = Store(space, Room(1 << 28)), Sink()
+    store.seed(sink)
+    initial = sink.take()
+    found = Map(space.width, split(initial, space.width), {}, set())
+    store.insert(initial)
     while (position := len(found.successors)) < len(store):
         state = store.states(position, position + 1)
-        if store.expand(position, position + 1, scratch, scratch, scratch, np.zeros(1, np.int32), outbox):
+        if store.expand(position, position + 1, sink):
             found.violating.add(state)
-        successors = outbox.take(0)
+        successors = sink.take()
         found.successors[state] = split(successors, space.width)
-        store.insert(successors, scratch, scratch, scratch)
+        store.insert(successors)
     return found
+
+
+@cache
+def key_of(job):
+    """The key that a director would choose if the space were large."""
+    key = choose_key(open_space(job), ranges=1)
+    assert key
+    return key
 
 
 TREE = job_of(source("bracha"), 6, "byzantine:1", "order")

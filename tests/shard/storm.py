@@ -3,11 +3,12 @@
 import random
 
 from rbfoundry.core.accounts import Tally
-from tests.shard.simulator import Weather, World
-from tests.shard.spaces import map_of
+from rbfoundry.shard.shard import Shard
+from tests.shard.simulator import Relaying, Weather, World
+from tests.shard.spaces import key_of, map_of
 
 
-def storm(job, seed):
+def storm(job, seed, key=b""):
     """A world in which up to six faults strike, each once a random share of the states is stored."""
     dice = random.Random(seed)
     weather = Weather(dice.choice([0, 0, 0.01, 0.1]), dice.choice([0, 0.05]), dice.choice([0.002, 0.02]))
@@ -15,6 +16,7 @@ def storm(job, seed):
         job,
         workers=dice.choice([2, 3, 5, 8]),
         seed=seed,
+        key=key,
         weather=weather,
         slice_states=dice.choice([8, 64]),
         max_backlog=dice.choice([64, 1 << 20]),
@@ -51,6 +53,23 @@ def storm(job, seed):
     for _ in range(dice.randint(1, 6)):
         stored, delay = dice.uniform(0, states), dice.choice([0, 0, dice.uniform(0, 1.5)])
         world.when(lambda at=stored: world.stored >= at, lambda delay=delay: world.after(delay, strike))
+    return world
+
+
+def keyed_storm(job, seed):
+    """The same storm with most steps kept inside their ranges, ranges moved at random, and perhaps relays."""
+    dice, world = random.Random(f"moves {seed}"), storm(job, seed, key_of(job))
+
+    def move():
+        if plan := world.director.plan:
+            ranges = dice.sample(range(len(plan.owners)), dice.choice([1, 3, len(plan.owners)]))
+            world.move({index: dice.choice(plan.members).life for index in ranges})
+
+    for _ in range(dice.randint(0, 6)):
+        stored, delay = dice.uniform(0, len(map_of(job).successors)), dice.choice([0, dice.uniform(0, 1.5)])
+        world.when(lambda at=stored: world.stored >= at, lambda delay=delay: world.after(delay, move))
+    world.shard_class = dice.choice([Shard, Relaying])
+    world.slice_states = dice.choice([1, 2, world.slice_states])  # small ones get ranges packed
     return world
 
 

@@ -10,7 +10,8 @@ def test_it_takes_what_a_plain_list_would(reserve, turns):
     for arrivals, most in turns:
         waiting += range(end, end + arrivals)
         end += arrivals
-        frontier.grow_to(end)
+        if arrivals:
+            frontier.add(range(end - arrivals, end))
         if waiting:
             taken = list(frontier.take(most))
             assert 1 <= len(taken) <= most

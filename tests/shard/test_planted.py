@@ -4,48 +4,79 @@ Each test first shows that its aim was true: the search ran out of work without 
 so a checker without accounts would have passed the wrong protocol.
 """
 
-import numpy as np
+from functools import partial
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.check._native import ffi
-from rbfoundry.check.store import Store
+from rbfoundry.check.store import Room, Store
 from rbfoundry.core.verdict import Outcome, Reason
-from rbfoundry.shard.books import new_tallies
+from rbfoundry.shard.cell import Cell
 from rbfoundry.shard.holding import Holding
-from rbfoundry.shard.messages import Batch, Poll, Report
+from rbfoundry.shard.messages import Assign, Batch, Poll, Report
+from rbfoundry.shard.router import LABEL_BYTES
 from rbfoundry.shard.shard import Shard
 from tests.shard.simulator import World
-from tests.shard.spaces import RARE, map_of, split
+from tests.shard.spaces import RARE, key_of, map_of, split
 
 WORKERS = 5
 
 
-@pytest.fixture(params=[(name, seed) for name in RARE for seed in range(3)], ids=str)
+@pytest.fixture(params=list(product(RARE, range(3), ["whole", "keyed"])), ids=str)
 def aim(request):
-    name, seed = request.param
-    return Aim(RARE[name], seed)
+    name, seed, key = request.param
+    return Aim(RARE[name], seed, key_of(RARE[name]) if key == "keyed" else b"")
 
 
 class Aim:
-    def __init__(self, job, seed):
-        self.job, self.seed = job, seed
+    """Under a key only some states travel, so `target` is one that always does. `inner` may be any."""
+
+    def __init__(self, job, seed, key):
+        self.job, self.seed, self.key = job, seed, key
         self.map = map_of(job)
-        deep_gates = [gate for gate in self.map.gates() if gate not in self.map.initial][-3:]
+        gates = [gate for gate in self.map.gates() if gate not in self.map.initial]
+        deep_gates = [gate for gate in gates if self.always_travels(gate)][-3:]
         self.target = deep_gates[seed % len(deep_gates)]
+        self.inner = gates[-3:][seed % len(gates[-3:])]
+
+    def always_travels(self, state):
+        mask = int.from_bytes(self.key) if self.key else -1
+        families = [(parent, kin) for parent, kin in self.map.successors.items() if state in kin]
+        return all(
+            any((int.from_bytes(parent) ^ int.from_bytes(child)) & mask for child in kin)
+            for parent, kin in families
+        )
 
     def world(self, **planted):
-        return World(self.job, WORKERS, self.seed, slice_states=16, **planted)
+        return World(self.job, WORKERS, self.seed, slice_states=16, key=self.key, **planted)
 
-    def hits(self, states):
-        return self.target in split(states, self.map.width)
+    def records(self, batch):
+        return [(r[:LABEL_BYTES], r[LABEL_BYTES:]) for r in split(batch, LABEL_BYTES + self.map.width)]
+
+    def hits(self, batch):
+        return any(state == self.target for _, state in self.records(batch))
+
+    def cell_of(self, holding):
+        """The cell that has the target in its frontier."""
+        for cell in holding.cells.values():
+            cell.notice(cell.arrivals)
+            waiting = [cell.store.states(at.start, at.stop) for f in frontiers(cell) for at in f.intervals]
+            if self.target in split(b"".join(waiting), self.map.width):
+                return cell
+        return None
 
     def waits_in(self, holding):
-        return any(self.hits(holding.store.states(at.start, at.stop)) for at in holding.frontier.intervals)
+        return self.cell_of(holding) is not None
 
     def holder(self, world):
         """The worker that has the target in its frontier."""
         return next((at for at, shard in world.shards.items() if self.waits_in(shard.holding)), None)
+
+
+def frontiers(cell):
+    return cell.arrivals, cell.interior
 
 
 def assert_caught(world):
@@ -129,11 +160,19 @@ def test_an_unflushed_buffer(aim):
 @pytest.mark.parametrize("counted_as_stored", [False, True])
 def test_a_batch_counted_but_not_inserted(aim, counted_as_stored):
     class Skipping(Holding):
-        def insert(self, sender, states):
-            if not aim.hits(states):
-                return super().insert(sender, states)
-            kept = self.kept if counted_as_stored else new_tallies(len(self.kept))
-            return Store(self.store.space, 1 << 24).insert(states, self.received[sender], kept, kept)
+        def insert(self, batch):
+            if not aim.hits(batch):
+                return super().insert(batch)
+            for label, state in aim.records(batch):
+                cell = self.cells[self.router.range_of(state)]
+                elsewhere = Store(self.space, Room(1 << 24))
+                elsewhere.native.range = int.from_bytes(label[:2], "little")
+                elsewhere.native.received_from = cell.store.native.received_from
+                elsewhere.native.books = cell.store.native.books
+                elsewhere.insert(state)
+                if counted_as_stored:
+                    cell.store.native.books = elsewhere.native.books
+            return None
 
     assert_caught(aim.world(holding_class=Skipping))
 
@@ -143,8 +182,9 @@ def test_an_initial_state_dropped_after_it_was_counted(aim):
     assert root in aim.map.initial
 
     class Dropping(Holding):
-        def insert(self, sender, states):
-            super().insert(sender, b"".join(s for s in split(states, aim.map.width) if s != root))
+        def seed(self, cell):
+            cell.store.seed(self.router.sink)
+            cell.store.insert(b"".join(s for s in split(self.router.sink.take(), len(root)) if s != root))
 
     assert_caught(aim.world(holding_class=Dropping))
 
@@ -154,10 +194,9 @@ def test_a_placement_that_is_never_generated(aim):
     root = aim.map.gates()[0]
 
     class Overlooking(Holding):
-        def seed(self, adopted):
-            its_range = new_tallies(len(adopted))
-            Store(self.store.space, 1 << 24).insert(root, its_range, its_range, its_range)
-            super().seed(adopted & (its_range[:, 0] == 0))
+        def seed(self, cell):
+            if cell.index != self.router.range_of(root):
+                super().seed(cell)
 
     verdict = aim.world(holding_class=Overlooking).run()
     assert verdict.reason is Reason.UNBALANCED
@@ -165,32 +204,71 @@ def test_a_placement_that_is_never_generated(aim):
 
 
 @pytest.mark.parametrize("reset", ["nothing", "the lost ranges", "every counter"])
-def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset):
+@pytest.mark.parametrize("change", ["lost", "moved"])
+def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, change):
     class Resetting(Holding):
-        def assign(self, owners):
-            before, history, self.history = self._owners, self.history, []  # with no past, nothing is owed
-            super().assign(owners)
-            self.history = history
-            if before and reset == "the lost ranges":
-                self.generated[np.array(before) != np.array(owners)] = 0
-            elif before and reset == "every counter":
-                self._open_books(len(owners))
-                self._ever_generated = 0
+        def assign(self, plan):
+            super().assign(plan)
+            self.owed = 0
+            moved = [index for index, tenure in enumerate(plan.tenures) if tenure]
+            for cell in self.cells.values() if moved else ():
+                cell.debts.clear()
+                cell.struck[:] = 0
+                if reset == "the lost ranges":
+                    cell.generated[moved] = 0
+                elif reset == "every counter":
+                    cell.generated[:] = cell.received[:] = 0
+                    cell.store.native.books = ffi.new("Books *")[0]
 
-        def strike(self, sender):
-            self.received.pop(sender, None)
+    strike = World.kill if change == "lost" else partial(move_the_target, aim)
+    assert_caught(strike_at_target(aim, strike, holding_class=Resetting))
 
-    assert_caught(strike_at_target(aim, World.kill, holding_class=Resetting))
+
+def move_the_target(aim, world, address):
+    """The old owner learns of it at once, so it never expands the target."""
+    shard = world.shards[address]
+    heir = next(member.life for member in shard.plan.members if member.life != shard.life)
+    world.move({aim.cell_of(shard.holding).index: heir})
+    world.hosts[address].receive(Assign(shard.check, shard.life, world.director.plan), world.now)
+
+
+def test_a_moved_range_that_held_the_way_to_the_violation(aim):
+    assert_fails_with_a_trace(strike_at_target(aim, partial(move_the_target, aim)))
+
+
+def test_a_border_that_is_not_remembered(aim, monkeypatch):
+    monkeypatch.setattr(Cell, "_add_to_border", lambda *_: None)
+    assert_caught(strike_at_target(aim, World.kill))
+
+
+def test_a_successor_dropped_inside_its_range(aim):
+    class Dropping(Store):
+        def insert(self, batch):
+            super().insert(b"".join(state for state in split(batch, aim.map.width) if state != aim.inner))
+
+    class Leaking(Holding):
+        def seed(self, cell):
+            cell.store.__class__ = Dropping
+            super().seed(cell)
+
+        def insert(self, batch):
+            super().insert(b"".join(label + s for label, s in aim.records(batch) if s != aim.inner))
+
+    assert_caught(aim.world(holding_class=Leaking))
 
 
 def test_a_batch_replaced_by_a_repeat_of_another(aim):
     class Repeating(Holding):
-        """The stand-in has the same length and the same destination."""
+        """The stand-in has the same length and the same destination, state for state if it can."""
 
-        def insert(self, sender, states):
-            if aim.hits(states):
-                states = (self.store.states(0, self.stored) * len(states))[: len(states)]
-            super().insert(sender, states)
+        def insert(self, batch):
+            if aim.hits(batch):
+                batch = b"".join(label + self.stand_in(state) for label, state in aim.records(batch))
+            super().insert(batch)
+
+        def stand_in(self, state):
+            cells = [self.cells[self.router.range_of(state)], *self.cells.values()]
+            return next((cell.store.states(0, 1) for cell in cells if len(cell.store)), aim.map.initial[0])
 
     assert_caught(aim.world(holding_class=Repeating))
 
@@ -201,11 +279,11 @@ def test_a_shard_that_restarts_empty_and_reports_idle(aim):
         shard = world.shards[address]
 
         class Empty(Holding):
-            def insert(self, sender, states):
+            def insert(self, batch):
                 pass
 
-        shard.holding = Empty(shard.life, shard.holding.store.space, 1 << 24)
-        shard.holding.assign(shard.plan.owner_lives())
+        shard.holding = Empty(shard.life, shard.holding.space, 1 << 24)
+        shard.holding.assign(shard.plan)
 
     assert_caught(strike_at_target(aim, wipe))
 
@@ -221,9 +299,10 @@ def test_a_lost_frontier(aim):
     class Losing(Holding):
         def work(self):
             if aim.waits_in(self):
-                while self.frontier:
-                    self.frontier.take(self.stored)
-            super().work()
+                for frontier in [frontier for cell in self.cells.values() for frontier in frontiers(cell)]:
+                    while frontier:
+                        frontier.take(self.stored)
+            return super().work()
 
     assert_caught(aim.world(holding_class=Losing))
 
@@ -254,9 +333,9 @@ def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim):
     class Confused(Shard):
         """It books what the heirs send as a repeat of what the fenced shard sent."""
 
-        def _insert(self, sender, states):
+        def _insert(self, states):
             if not (self._fenced and aim.hits(states)):
-                super()._insert(sender, states)
+                super()._insert(states)
 
         def work(self, now):
             return [] if not self._fenced and aim.waits_in(self.holding) else super().work(now)
@@ -280,16 +359,18 @@ def test_a_flipped_bit(aim, where):
         class Flipping(Holding):
             flips = 0
 
-            def insert(self, sender, states, damaged=damaged):
+            def insert(self, batch, damaged=damaged):
                 width = aim.map.width
                 if where == "on the way":
-                    states = b"".join(damaged if s == aim.target else s for s in split(states, width))
-                start = self.stored
-                super().insert(sender, states)
-                for position, state in enumerate(split(self.store.states(start, self.stored), width), start):
-                    if state == aim.target and self.flips < ways:
+                    records = aim.records(batch)
+                    batch = b"".join(label + (damaged if s == aim.target else s) for label, s in records)
+                store = getattr(self.cells.get(self.router.range_of(aim.target)), "store", ())
+                start = len(store)
+                super().insert(batch)
+                for position in range(start, len(store)):
+                    if store.states(position, position + 1) == aim.target and self.flips < ways:
                         self.flips += 1
-                        ffi.memmove(self.store.native.states.bytes + position * width, damaged, width)
+                        ffi.memmove(store.native.states.bytes + position * width, damaged, width)
 
         reasons.add(aim.world(holding_class=Flipping).run().reason)
     assert Reason.UNBALANCED in reasons

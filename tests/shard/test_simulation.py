@@ -12,9 +12,10 @@ from rbfoundry.shard.director import Director
 from rbfoundry.shard.messages import Batch
 from tests.shard.simulator import TIMING, World
 from tests.shard.spaces import GRAPH, RARE, TREE, map_of
-from tests.shard.storm import storm, totals
+from tests.shard.storm import keyed_storm, storm, totals
 
 SPACES = pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
+STORMS = pytest.mark.parametrize("weather", [storm, keyed_storm])
 
 
 @cache
@@ -42,15 +43,17 @@ def test_any_number_of_shards_counts_the_same(job, shards):
 
 
 @SPACES
+@STORMS
 @pytest.mark.parametrize("seed", range(100))
-def test_faults_change_no_tally(job, seed):
-    assert_like_one_process(storm(job, seed))
+def test_faults_change_no_tally(job, weather, seed):
+    assert_like_one_process(weather(job, seed))
 
 
 @pytest.mark.parametrize("name", RARE)
+@STORMS
 @pytest.mark.parametrize("seed", range(30))
-def test_faults_hide_no_violation(name, seed):
-    assert storm(RARE[name], seed).run().outcome is Outcome.FAILED
+def test_faults_hide_no_violation(name, weather, seed):
+    assert weather(RARE[name], seed).run().outcome is Outcome.FAILED
 
 
 def test_a_batch_sent_under_a_lost_directors_last_plan_is_not_stored():

@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.conclude import Ending, Stopped, conclude
-from rbfoundry.check.space import Outboxes, Space, TooLargeError
-from rbfoundry.check.store import Store, StoreFullError
-from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction, Tally
+from rbfoundry.check.space import Space, TooLargeError
+from rbfoundry.check.store import Room, Store, StoreFullError
+from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
@@ -41,7 +41,7 @@ def check(
     ending: Ending
     try:
         space = Space(protocol, model, reduce)
-        store = Store(space, max_bytes, max_states)
+        store = Store(space, Room(max_bytes), max_states)
         ending = explore(store, seconds, progress)
         states = len(store)
     except TooLargeError as error:
@@ -57,26 +57,22 @@ def check(
 def explore(store: Store, seconds: float | None = None, progress: Progress | None = None) -> Ending:
     """Search the whole space of an empty store."""
     started = time.monotonic()
-    stack = Outboxes(1)
-    books, violating = ffi.new("Books *"), ffi.new("uint64_t *")
+    stack, violating = ffi.gc(ffi.new("Buffer *"), lambda stack: lib.free(stack.bytes)), ffi.new("uint64_t *")
     quota = _BYTES_BETWEEN_LOOKS // store.space.width
     while True:
-        status = lib.store_search(store.native, stack.native, quota, books, violating)
+        status = lib.store_search(store.native, stack, quota, violating)
         if status != lib.MORE:
             break
         if seconds is not None and time.monotonic() - started > seconds:
             return Stopped(Reason.TIME_LIMIT, f"stopped after {seconds:g} s, at {len(store):,} states")
         if progress:
-            progress(len(store), len(store) - books.expanded.states)
+            progress(len(store), len(store) - store.books.expanded.states)
     if status == lib.VIOLATION:
         return store.states(violating[0], violating[0] + 1)
     try:
         store.raise_if_full(status)
     except StoreFullError as error:
         return Stopped(error.reason, str(error))
-    sums = books.generated, books.received, books.stored, books.duplicates, books.expanded, books.placements
-    generated, received, stored, duplicates, expanded, placements = [
-        Tally(s.states, s.checksum) for s in sums
-    ]
+    generated, received, stored, duplicates, expanded, placements = store.books
     whole = RangeAccount(0, HASH_SPACE, generated, received, stored, duplicates, expanded)
     return Accounts(store.space.reduce, placements, (whole,))

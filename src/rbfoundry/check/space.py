@@ -4,10 +4,6 @@ A state is `width` opaque bytes that include the placement of the faulty nodes. 
 depend only on the protocol, the model and the reductions, so every process that builds the space agrees.
 """
 
-import weakref
-from array import array
-from typing import Any
-
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.placements import TooLargeError, placements
 from rbfoundry.check.relevance import relevant, upstream_first
@@ -15,41 +11,13 @@ from rbfoundry.core.accounts import Reduction, weight
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, MAX_TYPES, ORIGIN, Action, Protocol, Rule
 
-__all__ = ["Outboxes", "Space", "TooLargeError"]
+__all__ = ["Space", "TooLargeError"]
 
 MAX_LITERAL_WIDTH = 512
 MAX_INITIAL_BYTES = 128 << 20  # they are all made at once, before a store's cap applies
 
-Buffer = Any
-"""Anything with the buffer protocol. A tally is two uint64 for each range, and a route one int32."""
-
 _STAGES = {stage: number for number, stage in enumerate(Reduction)}
 _WEIGHTS = ffi.new("uint64_t[]", [weight(r, lies=lies) for r in range(MAX_NODES) for lies in (False, True)])
-
-
-class Outboxes:
-    """Growing buffers of generated states."""
-
-    def __init__(self, count: int) -> None:
-        self.native = ffi.new("Buffer[]", count)
-        weakref.finalize(self, _free_buffers, self.native).atexit = False  # a thread may still be in them
-
-    def __len__(self) -> int:
-        return len(self.native)
-
-    def size(self, index: int) -> int:
-        """The bytes that wait in one outbox."""
-        return int(self.native[index].used)
-
-    def sizes(self) -> list[int]:
-        return [outbox.used for outbox in self.native]
-
-    def take(self, index: int) -> bytes:
-        """Empty one outbox."""
-        outbox = self.native[index]
-        states = bytes(ffi.buffer(outbox.bytes, outbox.used))
-        outbox.used = 0
-        return states
 
 
 class Space:
@@ -90,50 +58,6 @@ class Space:
                 f"{len(self._placements):,} initial states of {self.width} bytes: "
                 f"the limit is {MAX_INITIAL_BYTES >> 20} MiB in all"
             )
-
-    def seed(self, generated: Buffer, route: Buffer, outboxes: Outboxes) -> None:
-        """Tally and route the initial states, as `Store.expand` does successors."""
-        with Sink(generated, route, outboxes) as sink:
-            lib.space_seed(self.native, sink)
-
-    def initial(self) -> bytes:
-        outboxes = Outboxes(1)
-        self.seed(array("Q", [0, 0]), array("i", [0]), outboxes)
-        return outboxes.take(0)
-
-
-class Sink:
-    """Where generated states go: range r is tallied in `generated`, then put in outbox `route[r]`, or -1."""
-
-    def __init__(self, generated: Buffer, route: Buffer, outboxes: Outboxes) -> None:
-        self._route = ffi.from_buffer("int32_t[]", route)
-        self.ranges = len(self._route)
-        (self._generated,) = tallies(self.ranges, generated)
-        if max(ffi.unpack(self._route, self.ranges)) >= len(outboxes):
-            raise ValueError(f"a route names an outbox past the last of {len(outboxes)}")
-        self._native = ffi.new(
-            "Sink *", [self.ranges, self._generated, self._route, outboxes.native, lib.DONE]
-        )
-
-    def __enter__(self) -> Any:
-        return self._native
-
-    def __exit__(self, *_: object) -> None:
-        if self._native.status != lib.DONE:
-            raise MemoryError("no memory for an outbox")
-
-
-def tallies(ranges: int, *buffers: Buffer) -> list[Any]:
-    """The buffers as the kernel takes them. It trusts their length, so that is checked here."""
-    views = [ffi.from_buffer("Tally[]", buffer, require_writable=True) for buffer in buffers]
-    if ranges < 1 or any(len(view) != ranges for view in views):
-        raise ValueError(f"expected tallies for {ranges} ranges, and at least one range")
-    return views
-
-
-def _free_buffers(buffers: Any) -> None:
-    for buffer in buffers:
-        lib.free(buffer.bytes)
 
 
 def _require_in_bounds(protocol: Protocol, model: Model) -> None:

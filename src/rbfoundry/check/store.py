@@ -1,12 +1,13 @@
-"""A visited set: exact states in order of arrival, under a memory cap. Knows nothing of who feeds it."""
+"""A visited set: exact states in order of arrival, with their books. Knows nothing of who feeds it."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
-from rbfoundry.check.space import Buffer, Outboxes, Sink, Space, tallies
+from rbfoundry.check.space import Space
+from rbfoundry.core.accounts import Tally
 from rbfoundry.core.verdict import Reason
 
-_UNLIMITED = (1 << 64) - 1
+_UNLIMITED = (1 << 63) - 1
 _SLOT_BYTES = 4
 
 
@@ -18,18 +19,67 @@ class StoreFullError(MemoryError):
         self.reason = reason
 
 
-class Store:
-    """`max_bytes` covers the states and their index."""
+class Books(NamedTuple):
+    """`placements` tallies the initial states that were expanded, as `Accounts.placements` does."""
 
-    def __init__(self, space: Space, max_bytes: int, max_states: int | None = None) -> None:
+    generated: Tally
+    received: Tally
+    stored: Tally
+    duplicates: Tally
+    expanded: Tally
+    placements: Tally
+
+
+class Room:
+    """The bytes that some stores may take between them, for their states and indexes."""
+
+    def __init__(self, size: int) -> None:
+        self.size = min(size, _UNLIMITED)
+        self.native = ffi.new("int64_t *", self.size)
+
+    @property
+    def used(self) -> int:
+        return int(self.size - self.native[0])
+
+    def charge(self, size: int) -> None:
+        self.native[0] -= size
+
+
+class Sink:
+    """Where successors wait until a store takes them. A router sends some elsewhere."""
+
+    def __init__(self, router: Any = ffi.NULL) -> None:
+        self.native = ffi.gc(ffi.new("Sink *", {"router": router}), lambda sink: lib.free(sink.made.bytes))
+        self._router = router
+
+    def take(self) -> bytes:
+        if self.native.status != lib.DONE:
+            raise MemoryError("no memory for more successors")
+        return drain(self.native.made)
+
+
+def drain(buffer: Any) -> bytes:
+    """Empty one of the kernel's buffers."""
+    size, buffer.used = buffer.used, 0
+    return bytes(ffi.buffer(buffer.bytes, size))
+
+
+class Store:
+    def __init__(self, space: Space, room: Room, max_states: int | None = None) -> None:
         self.space = space
+        self.room = room
         self.native = ffi.gc(ffi.new("Store *"), _free_store)
         self.native.space = space.native
-        self.native.max_bytes = min(max_bytes, _UNLIMITED)
+        self.native.room = room.native
         self.native.max_states = _UNLIMITED if max_states is None else min(max_states, _UNLIMITED)
 
     def __len__(self) -> int:
         return int(self.native.count)
+
+    @property
+    def books(self) -> Books:
+        tallies = (getattr(self.native.books, name) for name in Books._fields)
+        return Books(*[Tally(tally.states, tally.checksum) for tally in tallies])
 
     @property
     def bytes_used(self) -> int:
@@ -41,36 +91,30 @@ class Store:
         width = self.space.width
         return bytes(ffi.buffer(self.native.states.bytes + low * width, (high - low) * width))
 
-    def insert(self, batch: Buffer, received: Buffer, stored: Buffer, duplicates: Buffer) -> None:
-        """Add a batch of states, and tally each by its range. Raises StoreFullError."""
-        states = ffi.from_buffer("uint8_t[]", batch)
-        count, rest = divmod(len(states), self.space.width)
+    def insert(self, batch: bytes) -> None:
+        """Raises StoreFullError."""
+        count, rest = divmod(len(batch), self.space.width)
         if rest:
-            raise ValueError(f"a batch of {len(states)} bytes: expected states of {self.space.width} each")
-        ranges = len(ffi.from_buffer("Tally[]", received))
-        views = tallies(ranges, received, stored, duplicates)
-        self.raise_if_full(lib.store_insert(self.native, states, count, ranges, *views))
+            raise ValueError(f"a batch of {len(batch)} bytes: expected states of {self.space.width} each")
+        self.raise_if_full(lib.store_insert(self.native, batch, count))
 
-    def expand(
-        self,
-        low: int,
-        high: int,
-        generated: Buffer,
-        expanded: Buffer,
-        placements: Buffer,
-        route: Buffer,
-        outboxes: Outboxes,
-    ) -> bytes | None:
-        """Generate the successors of the states at positions `low` to `high`. Stops at a violating state.
+    def seed(self, sink: Sink) -> None:
+        """Generate the initial states, into a sink that is empty."""
+        lib.store_seed(self.native, sink.native)
 
-        `placements` tallies the initial states among them, as `Accounts.placements` does.
-        """
+    def expand(self, low: int, high: int, sink: Sink) -> bytes | None:
+        """Generate the successors of the states at positions `low` to `high`. Stops at a violating state."""
         self._require_stored(low, high)
         position = ffi.new("uint64_t *", low)
-        with Sink(generated, route, outboxes) as sink:
-            views = tallies(sink.ranges, expanded, placements)
-            status = lib.store_expand(self.native, position, high, sink, *views)
+        status = lib.store_expand(self.native, position, high, sink.native)
         return self.states(position[0], position[0] + 1) if status == lib.VIOLATION else None
+
+    def clear(self) -> None:
+        """Give the states' memory back. The books stay."""
+        self.room.charge(-self.bytes_used)
+        _free_store(self.native)
+        self.native.states = ffi.NULL, 0, 0
+        self.native.slots, self.native.slot_mask, self.native.count = ffi.NULL, 0, 0
 
     def raise_if_full(self, status: int) -> None:
         if status == lib.STATE_LIMIT:

@@ -27,7 +27,7 @@ def new_tallies(ranges: int) -> Tallies:
 
 
 class Books(msgspec.Struct, frozen=True, array_like=True):
-    """`generated` covers every range. `held` covers the shard's own, in the order of `pack`.
+    """`generated` covers every range. `held` covers the shard's own, as `Cell.held` gives it.
 
     The two totals are kept apart from the tallies. Without them, a recovery that zeroed a lost range's
     tallies on both sides would leave accounts that balance, for a search with a hole in it.
@@ -39,10 +39,12 @@ class Books(msgspec.Struct, frozen=True, array_like=True):
     in_store: int
 
     @classmethod
-    def pack(cls, generated: Tallies, held: Sequence[Tallies], ever_generated: int, in_store: int) -> Books:
-        """`held` is received, stored, duplicates, expanded and placements."""
-        columns = np.stack(held, axis=1).astype(_WIRE)
-        return cls(generated.astype(_WIRE).tobytes(), columns.tobytes(), ever_generated, in_store)
+    def pack(
+        cls, ranges: int, generated: Sequence[Tallies], held: Sequence[Tallies], ever: int, in_store: int
+    ) -> Books:
+        """There is an item of `generated` and of `held` for each of the shard's ranges, in order."""
+        total = sum(generated, new_tallies(ranges))
+        return cls(total.astype(_WIRE).tobytes(), np.array(held, _WIRE).tobytes(), ever, in_store)
 
 
 def add_up(plan: Plan, books: Mapping[int, Books], reduction: Reduction) -> Accounts:

@@ -1,4 +1,4 @@
-"""The director of one sharded check: it gathers shards, fences lost ones, and sees when all is done.
+"""The director of one sharded check: it gathers shards, fences lost ones, moves ranges and sees the end.
 
 It holds nothing that its shards do not. A new director invites the same workers, adopts the latest
 plan that any of them follows, and carries on under a higher term. It only collects the books; whether
@@ -8,13 +8,17 @@ they prove anything is for `core.accounts` to say.
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from rbfoundry.check.conclude import Stopped
 from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
+from rbfoundry.shard.balance import choose_moves, is_lopsided
 from rbfoundry.shard.books import Books, add_up
+from rbfoundry.shard.key import WHOLE_STATE
 from rbfoundry.shard.messages import (
     Assign,
     End,
@@ -34,7 +38,8 @@ from rbfoundry.shard.progress import Progress
 
 MAX_SHARDS = MAX_RANGES // 4
 SECONDS_BETWEEN_POLLS_PER_MEMBER = 0.0015
-MAX_LOSSES_PER_RANGE = 32
+SECONDS_BETWEEN_MOVES = 0.1
+MAX_TENURES = 40
 SECONDS_TO_REINDEX_A_STATE = 1e-7
 
 
@@ -62,7 +67,10 @@ class _Audit:
 
 
 class Director:
-    """`workers` may be replaced at any time. `identity` is unique, and higher for a later appointment."""
+    """`workers` may be replaced at any time. `identity` is unique, and higher for a later appointment.
+
+    `key` is for the first plan. A check that is already running keeps its own.
+    """
 
     def __init__(
         self,
@@ -72,6 +80,7 @@ class Director:
         workers: Sequence[str],
         timing: Timing,
         max_states: int | None = None,
+        key: bytes = WHOLE_STATE,
     ) -> None:
         self.workers = workers
         self.plan: Plan | None = None
@@ -82,19 +91,19 @@ class Director:
         self._address = address
         self._timing = timing
         self._max_states = max_states
+        self._key = key
         self._epoch = Epoch(0, identity, 0)
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
         self._watches: dict[int, _Watch] = {}
         self._fenced: set[int] = set()
         self._lost: set[int] = set()
-        self._losses: Counter[int] = Counter()
         self._latest_known = identity
         self._polls = 0
         self._begin_by = timing.gather
         self._audit: _Audit | None = None
         self._now: float | None = None
-        self._clock = self._invite_at = self._poll_at = self._replan_at = self._heard_at = 0.0
+        self._clock = self._invite_at = self._poll_at = self._replan_at = self._heard_at = self._move_at = 0.0
 
     def receive(self, message: ToDirector) -> None:
         if self.ending is not None or message.check != self._check:
@@ -132,6 +141,10 @@ class Director:
             detail += f": {name_ranges(open_ranges)} not accounted for" if open_ranges else ""
         if self.ending is None:
             self.ending = Stopped(reason, detail)
+
+    def move(self, moves: Mapping[int, int]) -> Outgoing:
+        """Start each of these ranges again, with the member whose life is given."""
+        return self._announce(list(self.plan.members), [], moves) if self.plan and moves else []
 
     def dismiss(self) -> Outgoing:
         """Let the workers drop their shards. Those that a later director has taken over ignore this."""
@@ -194,7 +207,7 @@ class Director:
         self._replan_at = self._clock + self._poll_interval
         lost = self._lost | self._silent() | self._cut_off()
         if not lost and not self._offers:
-            return []
+            return self._rebalance(self.plan)
         survivors = [member for member in self.plan.members if member.life not in lost]
         newcomers, outcasts = self._sort_offers(survivors)
         if not survivors and not newcomers:
@@ -202,15 +215,17 @@ class Director:
             return [(offer.address, End(self._check, self._epoch)) for offer in outcasts]
         if not lost and not newcomers:
             return self._cast_out(self.plan, outcasts)
-        self._losses.update(index for index, life in enumerate(self.plan.owner_lives()) if life in lost)
-        hopeless = [index for index, count in self._losses.items() if count > MAX_LOSSES_PER_RANGE]
-        if hopeless:
-            self.ending = Stopped(
-                Reason.LOST, f"{name_ranges(hopeless)} lost more than {MAX_LOSSES_PER_RANGE} times"
-            )
-            return []
         self._fenced |= lost
         return self._announce(survivors + newcomers, outcasts)
+
+    def _rebalance(self, plan: Plan) -> Outgoing:
+        reports = [w.report for w in self._watches.values() if w.report and w.report.epoch == self._epoch]
+        if self._clock < self._move_at:
+            return []
+        if is_lopsided(plan, reports):
+            self.plan = replace(plan, key=WHOLE_STATE)
+            return self.move(dict(enumerate(plan.owner_lives())))
+        return self.move(choose_moves(plan, reports))
 
     def _silent(self) -> set[int]:
         """When most shards fall silent together, the director is the likelier one to be cut off."""
@@ -241,13 +256,23 @@ class Director:
         offers = [offer for _, offer in sorted(self._offers.items()) if offer.life not in lives]
         self._offers.clear()
         outcasts = [o for o in offers if o.plan or o.life in self._fenced or o.life in self._watches]
-        fresh = [Member(offer.life, offer.address, offer.speed) for offer in offers if offer not in outcasts]
+        fresh = [Member(offer.life, offer.address) for offer in offers if offer not in outcasts]
         return fresh[: MAX_SHARDS - len(members)], outcasts
 
-    def _announce(self, members: list[Member], outcasts: list[Offer]) -> Outgoing:
+    def _announce(
+        self, members: list[Member], outcasts: list[Offer], moves: Mapping[int, int] | None = None
+    ) -> Outgoing:
         self._epoch = Epoch(self._epoch.term, self._epoch.director, self._epoch.change + 1)
-        plan = next_plan(self.plan, self._epoch, members) if self.plan else first_plan(self._epoch, members)
+        if self.plan:
+            plan = next_plan(self.plan, self._epoch, members, moves or {})
+        else:
+            plan = first_plan(self._epoch, members, self._key)
+        if hopeless := [index for index, tenure in enumerate(plan.tenures) if tenure > MAX_TENURES]:
+            detail = f"{name_ranges(hopeless)} changed hands more than {MAX_TENURES} times"
+            self.ending = Stopped(Reason.LOST, detail)
+            return []
         self.plan = plan
+        self._move_at = self._clock + max(SECONDS_BETWEEN_MOVES, 1.5 * self._poll_interval)
         self._lost.clear()
         self._audit = None
         self._watches = {m.life: self._watches.get(m.life) or _Watch(self._clock, 0.0) for m in members}

@@ -1,4 +1,4 @@
-"""Which stored states a shard expands next. Knows states only as positions in the store.
+"""Which stored states a cell expands next. Knows states only as positions in the store.
 
 Newest first goes deep, and meets a violation after a small part of a large space. Oldest first goes wide,
 and yields enough work to ride out a pause in the peers' batches. So it goes wide only until it has a reserve.
@@ -10,26 +10,20 @@ from collections import deque
 
 
 class Frontier:
-    """The positions below `end` that have not been taken yet, as intervals from oldest to newest."""
+    """Positions that have not been taken yet, as intervals from oldest to newest."""
 
     def __init__(self, reserve: int) -> None:
         self.intervals: deque[range] = deque()
         self._reserve = reserve
-        self._end = 0
         self._size = 0
 
     def __len__(self) -> int:
         return self._size
 
-    def grow_to(self, end: int) -> None:
-        """Add the positions that were stored since the last call."""
-        if end == self._end:
-            return
-        joins = bool(self.intervals) and self.intervals[-1].stop == self._end
-        start = self.intervals.pop().start if joins else self._end
-        self.intervals.append(range(start, end))
-        self._size += end - self._end
-        self._end = end
+    def add(self, newest: range) -> None:
+        joins = bool(self.intervals) and self.intervals[-1].stop == newest.start
+        self.intervals.append(range(self.intervals.pop().start, newest.stop) if joins else newest)
+        self._size += len(newest)
 
     def take(self, most: int) -> range:
         """Remove up to `most` adjacent positions. The frontier must not be empty."""

@@ -1,38 +1,32 @@
-"""What one shard holds: the states of its ranges, its books, and the successors that it owes.
+"""What one shard holds: a cell for each of its ranges. It decides which states to expand next.
 
-All work on states is the local checker's kernel; this decides which slice to expand and for whom.
-It knows other shards only as numbers, their lives.
-
-The books come out the same with and without faults. `generated` is never reset, and successors that
-are generated again for a new owner are not counted again, so the new owner must receive exactly what
-was counted since the start. What a fenced shard sent is struck from `received` and `duplicates`,
-because its `generated` is gone with it and its heirs will send it all again.
+First come arrivals, whose successors other shards may be waiting for. Then it finishes one cell before it
+starts the next, so that those behind can be packed away and those ahead can move to a faster shard.
 """
 
 from __future__ import annotations
 
-from collections import defaultdict
-from collections.abc import Container, Sequence
-from itertools import zip_longest
+from collections.abc import Container
 
 import numpy as np
-from numpy.typing import NDArray
 
-from rbfoundry.check.space import Outboxes, Space
-from rbfoundry.check.store import Store
-from rbfoundry.shard.books import Books, Tallies, new_tallies
-from rbfoundry.shard.frontier import Frontier
+from rbfoundry.check.space import Space
+from rbfoundry.check.store import Room
+from rbfoundry.shard.books import Books
+from rbfoundry.shard.cell import Cell
+from rbfoundry.shard.plan import Plan
+from rbfoundry.shard.router import Router
 
 SLICE_STATES = 4096
-RESERVE_STATES = 500_000
-MIN_BATCH_BYTES = 64 << 10
-MAX_BATCH_BYTES = 256 << 10
-OUTBOX_BYTES = 8 << 20
-_DROP = -1
+RESERVE_STATES = 32_000
+SMALL_SLICES = 16
+"""So few states are not worth packing, and are expanded again without delay."""
+THIN_BORDER = 8
+"""A border is thin if there are this many states for each of its own."""
 
 
 class Holding:
-    """`assign` must be called before anything else."""
+    """Does nothing until it is given a plan."""
 
     def __init__(
         self,
@@ -42,131 +36,133 @@ class Holding:
         slice_states: int = SLICE_STATES,
         reserve: int = RESERVE_STATES,
     ) -> None:
-        self.store = Store(space, max_bytes)
-        self.frontier = Frontier(reserve)
-        self.history: list[range] = []
-        """The slices that were expanded, in order."""
+        self.space = space
+        self.room = Room(max_bytes)
+        self.cells: dict[int, Cell] = {}
         self.violation: bytes | None = None
-        self.waiting_bytes = 0
-        """What `take_batches` last left in the outboxes."""
-        self._life = life
-        self._space = space
-        self._slice_states = slice_states
-        self._owners: list[int] = []
-        self._peers: list[int] = []
-        self._outboxes = Outboxes(1)
-        self._sealed: list[tuple[int, bytes]] = []
-        self._route: NDArray[np.int32] = np.zeros(0, np.int32)
-        self._batch_bytes = MAX_BATCH_BYTES
-        self._ever_generated = 0
-        self._open_books(0)
         self.owed = 0
-        """How many stored states must be expanded again for new owners."""
+        """How many stored states must be expanded again for new cells."""
+        self._life = life
+        self._slice_states = slice_states
+        self._reserve = reserve
+        self._tenures = b""
+        self._router: Router | None = None
+        self._sealed: list[tuple[int, bytes]] = []
+        self._packing_delay = 0
 
-    def _open_books(self, ranges: int) -> None:
-        self.generated = new_tallies(ranges)
-        self.received: defaultdict[int, Tallies] = defaultdict(lambda: new_tallies(ranges))
-        self.kept = new_tallies(ranges)
-        self.duplicates = new_tallies(ranges)
-        self.expanded = new_tallies(ranges)
-        self.placements = new_tallies(ranges)
-        self._scratch = new_tallies(ranges)
-        # Each range is owed the successors of the slices in history[owed_from:owed_to].
-        self._owed_from = np.zeros(ranges, np.int64)
-        self._owed_to = np.zeros(ranges, np.int64)
+    @property
+    def router(self) -> Router:
+        if self._router is None:
+            raise RuntimeError("this shard has no plan yet")
+        return self._router
 
     @property
     def stored(self) -> int:
-        return len(self.store)
+        return sum(cell.stored for cell in self.cells.values())
+
+    @property
+    def frontier(self) -> int:
+        return sum(cell.waiting for cell in self.cells.values())
+
+    @property
+    def border(self) -> int:
+        return sum(cell.border_states for cell in self.cells.values())
+
+    @property
+    def sends_little(self) -> bool:
+        """Whether outboxes would take long to fill, and expanding the border again would not."""
+        return self.border <= self.stored // THIN_BORDER + SMALL_SLICES * self._slice_states
 
     @property
     def has_work(self) -> bool:
-        return self.owed > 0 or len(self.frontier) > 0
+        return self.owed > 0 or any(cell.waiting for cell in self.cells.values())
 
     @property
-    def has_unsent(self) -> bool:
-        return bool(self._sealed) or any(self._outboxes.sizes())
+    def unsent_bytes(self) -> int:
+        waiting = int(self._router.sizes.sum()) if self._router else 0
+        return waiting + sum(len(batch) for _, batch in self._sealed)
 
-    def assign(self, owners: Sequence[int]) -> None:
-        """Send each range to the life that `owners` names, and owe it the past of those that moved."""
-        if not self._owners:
-            self._open_books(len(owners))
-        moved = np.array([old != new for old, new in zip_longest(self._owners, owners)])
-        self._owed_from[moved] = 0
-        self._owed_to[moved] = len(self.history)
+    def queue(self) -> list[Cell]:
+        """The cells with states waiting, in the order in which they will be finished."""
+        busy = [cell for cell in self.cells.values() if cell.waiting]
+        return sorted(busy, key=lambda cell: cell.stored - cell.border_states, reverse=True)
+
+    def assign(self, plan: Plan) -> None:
+        """Drop and start cells for the ranges that have changed hands, and settle the others with them."""
+        lives = {member.life for member in plan.members}
+        self._sealed = [batch for batch in self.take_batches(flush=lives) if batch[0] in lives]
+        tenures, self._tenures = self._tenures or plan.tenures, plan.tenures
+        moved = np.frombuffer(tenures, np.uint8) != np.frombuffer(plan.tenures, np.uint8)
+        for index in [index for index in self.cells if moved[index]]:
+            self.cells.pop(index).drop()
         if moved.any():
-            self.owed = sum(map(len, self.history))
+            as_bits = int.from_bytes(np.packbits(moved, bitorder="little").tobytes(), "little")
+            for cell in self.cells.values():
+                cell.settle_with(moved, as_bits)
+            self.owed = self.border
+        adopted = [index for index in plan.ranges_of(self._life) if index not in self.cells]
+        for index in adopted:
+            self.cells[index] = Cell(index, len(plan.owners), self.space, self.room, self._reserve)
+        self._router = Router(plan, self.space.width, {index: c.store for index, c in self.cells.items()})
+        for index in adopted:
+            self.seed(self.cells[index])
 
-        self._sealed = [batch for batch in self.take_batches(flush=self._peers) if batch[0] in owners]
-        self._owners = list(owners)
-        self._peers = sorted(set(owners))
-        self._route = np.searchsorted(self._peers, owners).astype(np.int32)
-        self._outboxes = Outboxes(len(self._peers))
-        self._batch_bytes = min(max(OUTBOX_BYTES // len(self._peers), MIN_BATCH_BYTES), MAX_BATCH_BYTES)
-        self.seed(moved & (np.array(owners) == self._life))
+    def seed(self, cell: Cell) -> None:
+        cell.seed(self.router)
 
-    def seed(self, adopted: NDArray[np.bool_]) -> None:
-        """Each range's initial states are generated by its own shard."""
-        initial = new_tallies(len(self._owners))
-        self._space.seed(initial, self._route_only(adopted), self._outboxes)
-        initial[~adopted] = 0
-        self._count_generated(initial)
+    def insert(self, batch: bytes) -> None:
+        self.router.deliver(batch, self._unpack)
 
-    def insert(self, sender: int, states: bytes) -> None:
-        self.store.insert(states, self.received[sender], self.kept, self.duplicates)
-        self.frontier.grow_to(len(self.store))
-
-    def strike(self, sender: int) -> None:
-        """Take a fenced shard's batches out of the books. The states that they brought stay."""
-        if sender in self.received:
-            self.duplicates -= self.received.pop(sender)
-
-    def work(self) -> None:
-        if self.frontier:
-            taken = self.frontier.take(self._slice_states)
-            made = new_tallies(len(self._owners))
-            self.violation = self.store.expand(
-                taken.start, taken.stop, made, self.expanded, self.placements, self._route, self._outboxes
-            )
-            self._count_generated(made)
-            self.history.append(taken)
-        elif self.owed:
-            self._regenerate()
+    def work(self) -> int:
+        """Expand about a slice of states, and return how many."""
+        if self.owed and (self.sends_little or not self.frontier):
+            return self._repay()  # a long pass waits for a lull, so that it can serve several losses
+        self.router.serve(None)
+        for cell in self.cells.values():
+            cell.notice(cell.arrivals)
+        queue = self.queue()
+        turns = [(cell, cell.arrivals) for cell in sorted(queue, key=lambda cell: -len(cell.arrivals))]
+        left = self._slice_states
+        for cell, frontier in turns + [(cell, cell.interior) for cell in queue[:1]]:
+            if frontier and left and self.violation is None:
+                done, self.violation = cell.expand(frontier, left, self.router)
+                left -= done
+        self._packing_delay = max(0, self._packing_delay - (self._slice_states - left))
+        if not self._packing_delay and self.violation is None:
+            self._pack_finished()
+        return self._slice_states - left
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
-        """Empty the outboxes that are full, and those of the owners in `flush`, as (owner, states)."""
+        """Empty the outboxes that are full, and those of the lives in `flush`, as (life, batch)."""
         batches, self._sealed = self._sealed, []
-        most = 4 * MAX_BATCH_BYTES // self._space.width * self._space.width
-        sizes = self._outboxes.sizes()
-        self.waiting_bytes = sum(sizes)
-        for slot, size in enumerate(sizes):
-            if size >= self._batch_bytes or (size and self._peers[slot] in flush):
-                states = self._outboxes.take(slot)
-                self.waiting_bytes -= size
-                batches += [(self._peers[slot], states[at : at + most]) for at in range(0, size, most)]
-        return batches
+        return batches + self._router.take_batches(flush) if self._router else batches
 
     def books(self) -> Books:
-        own = np.array(self._owners) == self._life
-        received = new_tallies(int(own.sum()))
-        for tallies in self.received.values():
-            received += tallies[own]
-        held = [received, self.kept[own], self.duplicates[own], self.expanded[own], self.placements[own]]
-        return Books.pack(self.generated, held, self._ever_generated, len(self.store))
+        cells = [cell for _, cell in sorted(self.cells.items())]
+        return Books.pack(
+            len(self._tenures),
+            [cell.generated for cell in cells],
+            [cell.held() for cell in cells],
+            sum(cell.store.books.generated.states for cell in cells),
+            self.stored,
+        )
 
-    def _count_generated(self, made: Tallies) -> None:
-        self.generated += made
-        self._ever_generated += int(made[:, 0].sum())
+    def _repay(self) -> int:
+        done = 0
+        for cell in self.cells.values():
+            while cell.debts and done < self._slice_states:
+                done += cell.repay(self.router)
+        self.owed -= done
+        return done
 
-    def _regenerate(self) -> None:
-        """Serve the ranges that are furthest behind until they catch up with the next, then all together."""
-        unpaid = self._owed_from < self._owed_to
-        position = int(self._owed_from[unpaid].min())
-        served = unpaid & (self._owed_from == position)
-        again, scratch, route = self.history[position], self._scratch, self._route_only(served)
-        self.store.expand(again.start, again.stop, scratch, scratch, scratch, route, self._outboxes)
-        self._owed_from[served] += 1
-        self.owed -= len(again)
+    def _pack_finished(self) -> None:
+        for cell in self.cells.values():
+            if not (cell.packed or cell.debts or cell.waiting) and cell.stored >= max(
+                SMALL_SLICES * self._slice_states, THIN_BORDER * cell.border_states
+            ):
+                cell.pack(self._slice_states)
 
-    def _route_only(self, ranges: NDArray[np.bool_]) -> NDArray[np.int32]:
-        return np.where(ranges, self._route, _DROP).astype(np.int32)
+    def _unpack(self, index: int) -> None:
+        """Each state that is unpacked puts off all packing by one expansion, which bounds the waste."""
+        self.cells[index].unpack()
+        self._packing_delay += self.cells[index].stored

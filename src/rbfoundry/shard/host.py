@@ -11,6 +11,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.shard.messages import (
     Assign,
     Batch,
+    Bundle,
     End,
     Gone,
     Invite,
@@ -22,20 +23,32 @@ from rbfoundry.shard.messages import (
     Timing,
     ToHost,
 )
+from rbfoundry.shard.relay import ARRIVED, Relay
 from rbfoundry.shard.shard import Shard
 
 
 class Host:
-    """`open_shard` makes a shard with a life never used before, and gives this worker's speed on the job."""
+    """`open_shard` makes a shard with a life never used before."""
 
-    def __init__(self, open_shard: Callable[[Job], tuple[Shard, float]], timing: Timing) -> None:
+    def __init__(self, open_shard: Callable[[Job], Shard], timing: Timing) -> None:
         self.shard: Shard | None = None
         self._open_shard = open_shard
         self._timing = timing
-        self._speed = 1.0
         self._directed_at = 0.0
+        self._relay = Relay()
 
     def receive(self, message: ToHost, now: float) -> Outgoing:
+        if not isinstance(message, Bundle):
+            return self._relay.gather(self._receive(message, now))
+        outgoing: Outgoing = []
+        for address, batch in message.batches:
+            if address == ARRIVED:
+                outgoing += self.receive(batch, now)
+            elif self.shard:
+                self._relay.forward(address, batch)
+        return outgoing
+
+    def _receive(self, message: Invite | Assign | Poll | End | Batch, now: float) -> Outgoing:
         shard = self.shard if self.shard and self.shard.check == message.check else None
         if isinstance(message, Invite):
             return [(message.reply_to, self._answer(message, now))]
@@ -65,12 +78,15 @@ class Host:
             self.shard = None
         if self.shard is None:
             return []
-        return (self.shard.work(now) if self.can_work(now) else []) + self.shard.tick(now)
+        outgoing = (self.shard.work(now) if self._is_directed(now) else []) + self.shard.tick(now)
+        return self._relay.gather(outgoing) + self._relay.release(now)
 
     def can_work(self, now: float) -> bool:
+        return self._is_directed(now) and self.shard is not None and self.shard.can_work
+
+    def _is_directed(self, now: float) -> bool:
         """A shard whose director has gone, perhaps for good, soon gives the processor back."""
-        directed = now - self._directed_at < 2 * self._timing.silence
-        return directed and self.shard is not None and self.shard.can_work
+        return now - self._directed_at < 2 * self._timing.silence
 
     def _answer(self, invite: Invite, now: float) -> Offer | Refusal:
         if self.shard and self.shard.check != invite.check:
@@ -81,9 +97,10 @@ class Host:
             self.shard = None
         if self.shard is None:
             try:
-                self.shard, self._speed = self._open_shard(invite.job)
+                self.shard = self._open_shard(invite.job)
+                self._relay = Relay()
             except (InputError, MemoryError) as error:
                 return Refusal(invite.check, invite.address, str(error), for_now=False)
         if self.shard.plan is None:
             self._directed_at = now
-        return Offer(invite.check, invite.address, self.shard.life, self._speed, self.shard.plan)
+        return Offer(invite.check, invite.address, self.shard.life, self.shard.plan)

@@ -15,7 +15,9 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
+from rbfoundry.shard.key import WHOLE_STATE, choose_key
 from rbfoundry.shard.messages import Job
+from rbfoundry.shard.plan import ranges_for
 
 
 def job_for(protocol: Protocol, model: Model, reduce: Reduction) -> Job:
@@ -26,6 +28,14 @@ def open_space(job: Job) -> Space:
     if job.build != build_id():
         raise InputError(f"its checker is build {build_id()}: expected {job.build}")
     return Space(parse(job.source, job.model), job.model, job.reduce)
+
+
+def key_for(job: Job, shards: int) -> bytes:
+    """A space that is refused needs no key: the workers will say what is wrong with it."""
+    try:
+        return choose_key(open_space(job), ranges_for(max(shards, 1)))
+    except InputError:
+        return WHOLE_STATE
 
 
 def verdict_of(job: Job, ending: Accounts | bytes | Stopped, states: int) -> Verdict:

@@ -17,6 +17,9 @@ class Link:
 
     def __init__(self) -> None:
         self.accepted = 0
+        self.has_lost = False
+        """Whether a batch has had to be sent twice, in either direction."""
+        self._ahead: dict[int, bytes] = {}
         self._announced = 0
         self._unacknowledged: deque[bytes] = deque()
         self._first = 0
@@ -27,6 +30,11 @@ class Link:
     @property
     def drained(self) -> bool:
         return not self._unacknowledged
+
+    @property
+    def keeps_up(self) -> bool:
+        """False from the point at which the peer would acknowledge at once, if it were not behind."""
+        return len(self._unacknowledged) < WINDOW // 2
 
     @property
     def acknowledgements_due(self) -> int:
@@ -57,19 +65,23 @@ class Link:
     def rewind_if_silent(self, now: float, seconds: float) -> None:
         """Let the whole window out again when nothing was acknowledged for `seconds`."""
         if self._in_flight and now - self._sent_at >= seconds:
-            self._in_flight = 0
+            self._in_flight, self.has_lost = 0, True
             self._sent_at = now
 
     def stalled_for(self, now: float) -> float:
         return 0.0 if self.drained else now - self._advanced_at
 
-    def accept(self, number: int) -> bool:
-        """Whether this is the next batch. After any other, the peer is told again where we stand."""
-        if number != self.accepted:
-            self._announced = min(self._announced, self.accepted - 1)
-            return False
-        self.accepted += 1
-        return True
+    def accept(self, number: int, states: bytes) -> list[bytes]:
+        """The batches whose turn has now come. After a repeat, the peer is told again where we stand."""
+        if number < self.accepted:
+            self._announced, self.has_lost = min(self._announced, self.accepted - 1), True
+        elif number < self.accepted + WINDOW:
+            self._ahead[number] = states
+        due = []
+        while self.accepted in self._ahead:
+            due.append(self._ahead.pop(self.accepted))
+            self.accepted += 1
+        return due
 
     def announce(self) -> int:
         """The acknowledgement to put in an outgoing message."""

@@ -1,6 +1,6 @@
 """What directors and shards say to each other, and the clocks that they keep.
 
-Any message may be lost, repeated or late. The director asks and shards answer; only `Batch` goes
+Any message may be lost, repeated or late. The director asks and shards answer; only batches go
 from shard to shard.
 """
 
@@ -62,7 +62,6 @@ class Offer(_Message, frozen=True):
 
     address: str
     life: int
-    speed: float
     plan: Plan | None
 
 
@@ -89,7 +88,11 @@ class Poll(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True):
-    """The answer to poll `number`. `activity` grows whenever the shard takes in or works on states."""
+    """The answer to poll `number`. `activity` grows whenever the shard takes in or works on states.
+
+    `queue` has the ranges with states waiting, in the order of their turns, each with its number of states.
+    `speed` is in states expanded a second, and `roomy` is whether the shard has memory for more ranges.
+    """
 
     life: int
     number: int
@@ -99,6 +102,11 @@ class Report(_Message, frozen=True):
     stored: int = 0
     frontier: int = 0
     owed: int = 0
+    border: int = 0
+    ranges: int = 0
+    queue: tuple[tuple[int, int], ...] = ()
+    speed: float = 0.0
+    roomy: bool = False
     unreachable: tuple[int, ...] = ()
     violation: bytes | None = None
     problem: str | None = None
@@ -116,7 +124,7 @@ class End(_Message, frozen=True):
 
 
 class Batch(_Message, frozen=True):
-    """States for their owner, and an acknowledgement. With no states it is only that."""
+    """Labelled states for their owner, and an acknowledgement. With no states it is only that."""
 
     sender: int
     life: int
@@ -126,7 +134,13 @@ class Batch(_Message, frozen=True):
     states: bytes
 
 
-ToHost = Invite | Assign | Poll | End | Batch
+class Bundle(_Message, frozen=True):
+    """Small batches that share a stretch of their way, each with the address to pass it on to, if any."""
+
+    batches: tuple[tuple[str, Batch], ...]
+
+
+ToHost = Invite | Assign | Poll | End | Batch | Bundle
 ToDirector = Offer | Refusal | Report | Gone
 Message = ToHost | ToDirector
 Outgoing = list[tuple[str, Message]]

@@ -1,14 +1,14 @@
-"""Who owns which hash range in one epoch, and how ranges move when a shard is lost.
+"""Who owns which hash range in one epoch, and how ranges change hands.
 
-A range never leaves a living shard. That one rule is why a batch from a living member is valid
-whichever of a director's plans it was sent under, and why one visited set serves all its ranges.
+Each change begins a new *tenure* of the range, which starts empty. States travel labelled with tenures, so
+one that was sent under an earlier plan is valid exactly when neither of its two ranges has changed hands.
 """
 
 from __future__ import annotations
 
-import heapq
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from itertools import cycle
 
 import msgspec
 
@@ -21,7 +21,6 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
 
     life: int
     address: str
-    speed: float = 1.0
 
 
 class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -37,17 +36,32 @@ class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True):
 
 
 class Plan(msgspec.Struct, frozen=True):
-    """The members of an epoch, and for each range the position of its owner among them."""
+    """The members of an epoch, and for each range the position of its owner among them.
+
+    A state's range is a hash of its bits under the mask `key`, or of all of them if that is empty.
+    """
 
     epoch: Epoch
     members: tuple[Member, ...]
     owners: tuple[int, ...]
+    tenures: bytes
+    key: bytes
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.owners) <= MAX_RANGES:
             raise ValueError(f"a plan has 1 to {MAX_RANGES} ranges, not {len(self.owners)}")
         if min(self.owners) < 0 or max(self.owners) >= len(self.members):
             raise ValueError("a plan gives a range to a shard that is not a member")
+        if len(self.tenures) != len(self.owners):
+            raise ValueError(f"a plan has {len(self.tenures)} tenures for {len(self.owners)} ranges")
+
+    def continues(self, earlier: Plan) -> bool:
+        """Whether every range is in a later tenure, or in the same one with the same owner and key."""
+        rows = zip(earlier.tenures, self.tenures, earlier.owner_lives(), self.owner_lives(), strict=False)
+        return len(self.owners) == len(earlier.owners) and all(
+            now > before or (now == before and owner == old_owner and self.key == earlier.key)
+            for before, now, old_owner, owner in rows
+        )
 
     def owner_lives(self) -> list[int]:
         """The life that owns each range."""
@@ -57,32 +71,30 @@ class Plan(msgspec.Struct, frozen=True):
         return [index for index, owner in enumerate(self.owner_lives()) if owner == life]
 
 
-def first_plan(epoch: Epoch, members: Sequence[Member]) -> Plan:
-    """Deal the ranges out in proportion to the members' speeds."""
-    queue = [(1 / member.speed, position, 1) for position, member in enumerate(members)]
-    heapq.heapify(queue)
-    owners = []
-    for _ in range(min(MAX_RANGES, RANGES_PER_SHARD * len(members))):
-        _, position, load = queue[0]
-        owners.append(position)
-        heapq.heapreplace(queue, ((load + 1) / members[position].speed, position, load + 1))
-    return Plan(epoch, tuple(members), tuple(owners))
+def ranges_for(shards: int) -> int:
+    return min(MAX_RANGES, RANGES_PER_SHARD * shards)
 
 
-def next_plan(plan: Plan, epoch: Epoch, members: Sequence[Member]) -> Plan:
-    """Leave the survivors their ranges, and deal out the lost ones, least loaded member first.
+def first_plan(epoch: Epoch, members: Sequence[Member], key: bytes) -> Plan:
+    ranges = ranges_for(len(members))
+    return Plan(epoch, tuple(members), tuple(at % len(members) for at in range(ranges)), bytes(ranges), key)
+
+
+def next_plan(plan: Plan, epoch: Epoch, members: Sequence[Member], moves: Mapping[int, int]) -> Plan:
+    """Give the ranges in `moves` to the lives that it names, and deal out those whose owners are lost.
 
     Each member takes one before any takes two: an adopter must catch up on all that was ever
     destined for its new ranges, so handing many to one empty newcomer would make everyone wait for it.
     """
     positions = {member.life: position for position, member in enumerate(members)}
-    lives = plan.owner_lives()
+    lives, tenures = plan.owner_lives(), bytearray(plan.tenures)
     load = Counter(lives)
-    adopters = sorted(members, key=lambda member: (load[member.life] + 1) / member.speed)
-    lost = [index for index, life in enumerate(lives) if life not in positions]
-    for turn, index in enumerate(lost):
-        lives[index] = adopters[turn % len(adopters)].life
-    return Plan(epoch, tuple(members), tuple(positions[life] for life in lives))
+    adopters = cycle(sorted(positions, key=lambda life: load[life]))
+    dealt = {index: next(adopters) for index, life in enumerate(lives) if life not in positions}
+    for index, life in {**moves, **dealt}.items():
+        lives[index] = life
+        tenures[index] += 1
+    return Plan(epoch, tuple(members), tuple(positions[life] for life in lives), bytes(tenures), plan.key)
 
 
 def name_ranges(ranges: Sequence[int]) -> str:

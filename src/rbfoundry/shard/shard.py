@@ -1,25 +1,55 @@
 """One shard: it stores the states of its ranges, expands them, and sends successors to their owners.
 
-It knows nothing of sockets or clocks, and never decides a verdict. When a range changes hands the
-shard owes the new owner every successor that it ever generated for it, and pays by expanding its
-stored states again. It does so only when it has no frontier, so that one pass serves many losses.
+It knows nothing of sockets or clocks, and never decides a verdict.
 """
 
 from __future__ import annotations
 
+import math
+
 from rbfoundry.check.space import Space
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.link import WINDOW, Link
-from rbfoundry.shard.messages import Batch, Outgoing, Poll, Report, Timing
+from rbfoundry.shard.messages import Batch, Bundle, Outgoing, Poll, Report, Timing
 from rbfoundry.shard.plan import Epoch, Plan
+from rbfoundry.shard.relay import ARRIVED, corner
 
 MAX_BACKLOG_BYTES = 128 << 20
-SECONDS_BETWEEN_FLUSHES_PER_MEMBER = 0.0005
-"""A starved shard would otherwise spend its peers' time on messages that hold a few states each."""
+MAX_RELAYED_BYTES = 16 << 10
+SECONDS_PER_SMALL_BATCH = 0.0003
+"""A shard would otherwise spend its peers' time on messages that hold a few states each."""
+SECONDS_BETWEEN_ROUNDS_PER_LINK = 0.002
+SPEED_MEMORY_SECONDS = 3.0
+
+
+class _Speedometer:
+    """States a second by the clock, while there was work to do. Recent seconds count most."""
+
+    def __init__(self) -> None:
+        self._states = self._seconds = 0.0
+        self._last: tuple[float, int] | None = None
+
+    @property
+    def speed(self) -> float:
+        return self._states / self._seconds if self._seconds else 0.0
+
+    def begin(self, now: float, states: int) -> None:
+        """A slice of that many states began now, and so the one before it is over."""
+        if self._last:
+            seconds = now - self._last[0]
+            kept = math.exp(-seconds / SPEED_MEMORY_SECONDS)
+            self._states, self._seconds = self._states * kept + self._last[1], self._seconds * kept + seconds
+        self._last = now, states
+
+    def rest(self) -> None:
+        self._last = None
 
 
 class Shard:
     """Stops expanding while `max_backlog` bytes are unsent or unacknowledged. It always takes states in."""
+
+    GRID_FROM = 16
+    """With fewer members than this, every batch goes directly."""
 
     def __init__(self, check: str, life: int, holding: Holding, timing: Timing, max_backlog: int) -> None:
         self.check = check
@@ -31,10 +61,12 @@ class Shard:
         self._max_backlog = max_backlog
         self._links: dict[int, Link] = {}
         self._addresses: dict[int, str] = {}
+        self._relays: dict[int, str] = {}
         self._fenced: set[int] = set()
         self._early: dict[tuple[int, int], Batch] = {}
         self._activity = 0
-        self._flush_at = 0.0
+        self._flush_at = self._round_at = 0.0
+        self._speedometer = _Speedometer()
         self._problem: str | None = None
 
     @classmethod
@@ -54,38 +86,32 @@ class Shard:
 
     @property
     def _held_back(self) -> bool:
-        return self.backlog + self.holding.waiting_bytes >= self._max_backlog
+        return self.backlog + self.holding.unsent_bytes >= self._max_backlog
 
     @property
     def _running(self) -> bool:
         return self.plan is not None and self._problem is None and self.holding.violation is None
 
     def can_follow(self, plan: Plan) -> bool:
-        """False when the plan fences this shard out, takes a range from it, or revives a fenced peer."""
+        """False when the plan fences this shard out, revives a fenced peer, or undoes a change of hands."""
         lives = {member.life for member in plan.members}
         if self.life not in lives or lives & self._fenced:
             return False
-        return self.plan is None or (
-            len(plan.owners) == len(self.plan.owners)
-            and all(
-                new == old or old not in lives
-                for old, new in zip(self.plan.owner_lives(), plan.owner_lives(), strict=True)
-            )
-        )
+        return self.plan is None or plan.continues(self.plan)
 
     def follow(self, plan: Plan, now: float) -> Outgoing:
         """Enter a later epoch, which `can_follow` has allowed."""
         self.plan = plan
         self._addresses = {member.life: member.address for member in plan.members if member.life != self.life}
+        self._relays = self._relays_in(plan) if len(plan.members) >= self.GRID_FROM else {}
         for life in self._links.keys() - self._addresses.keys():
             self._fenced.add(life)
             self.backlog -= self._links.pop(life).abandon()
-            self.holding.strike(life)
         for life in self._addresses.keys() - self._links.keys():
             self._links[life] = Link()
         self._activity += 1
         try:
-            self.holding.assign(plan.owner_lives())
+            self.holding.assign(plan)
         except MemoryError as error:
             self._problem = str(error)
         early, self._early = self._early, {}
@@ -104,36 +130,48 @@ class Shard:
         if link is None or self.epoch.outranks(batch.epoch):
             return []
         self.backlog -= link.acknowledge(batch.acknowledged, now)
-        if batch.states and link.accept(batch.number):
-            self._insert(batch.sender, batch.states)
+        for states in link.accept(batch.number, batch.states) if batch.states else ():
+            self._insert(states)
         return self._transmit(batch.sender, acknowledge_from=WINDOW // 2)
 
     def work(self, now: float) -> Outgoing:
         """Expand one slice of states, and send the batches that fill up."""
         if not self.can_work:
+            self._speedometer.rest()
             return []
         self._activity += 1
-        self.holding.work()
+        try:
+            self._speedometer.begin(now, self.holding.work())
+        except MemoryError as error:
+            self._problem = str(error)
         return self._ship(self.holding.take_batches(flush=()), now)
 
     def tick(self, now: float) -> Outgoing:
         """Send what has waited long enough: part-filled batches, acknowledgements and repeats."""
-        if not self._running or now < self._flush_at:
+        if not self._running:
             return []
-        starved = self._held_back or not self.holding.frontier
-        interval = SECONDS_BETWEEN_FLUSHES_PER_MEMBER * len(self._links)
-        self._flush_at = now + (interval if starved else min(8 * interval, self._timing.resend / 4))
-        # A busy peer acknowledges seldom, so this spares the slowest shard a stream of small batches.
-        ready = {self.life, *(life for life, link in self._links.items() if link.drained)}
-        outgoing = self._ship(self.holding.take_batches(flush=ready), now) if starved else []
-        for life, link in self._links.items():
-            link.rewind_if_silent(now, self._timing.resend)
-            outgoing += self._transmit(life, acknowledge_from=1)
+        outgoing = self._flush(now) if now >= self._flush_at and self.holding.unsent_bytes else []
+        if now >= self._round_at:
+            interval = SECONDS_BETWEEN_ROUNDS_PER_LINK * len(self._links)
+            self._round_at = now + min(interval, self._timing.resend / 4)
+            for life, link in self._links.items():
+                link.rewind_if_silent(now, self._timing.resend)
+                outgoing += self._transmit(life, acknowledge_from=1)
+        return outgoing
+
+    def _flush(self, now: float) -> Outgoing:
+        """Part-filled batches go when this shard runs short or they would be slow to fill, but not to a
+        peer that is behind."""
+        ready = {self.life}
+        if self._held_back or self.holding.sends_little or not self.holding.frontier:
+            ready.update(life for life, link in self._links.items() if link.keeps_up)
+        outgoing = self._ship(self.holding.take_batches(flush=ready), now)
+        self._flush_at = now + SECONDS_PER_SMALL_BATCH * max(len(outgoing), 4)
         return outgoing
 
     def report(self, poll: Poll, now: float) -> Report:
         holding = self.holding
-        idle = self._running and not (holding.has_work or holding.has_unsent or self.backlog)
+        idle = self._running and not (holding.has_work or holding.unsent_bytes or self.backlog)
         patience = 3 * self._timing.silence
         return Report(
             self.check,
@@ -143,20 +181,25 @@ class Shard:
             activity=self._activity,
             idle=idle,
             stored=holding.stored,
-            frontier=len(holding.frontier),
+            frontier=holding.frontier,
             owed=holding.owed,
+            border=holding.border,
+            ranges=len(holding.cells),
+            queue=tuple((cell.index, cell.stored) for cell in holding.queue()),
+            speed=self._speedometer.speed,
+            roomy=2 * holding.room.used < holding.room.size,
             unreachable=tuple(life for life, link in self._links.items() if link.stalled_for(now) > patience),
             violation=holding.violation,
             problem=self._problem,
             books=holding.books() if idle and poll.books_at == self._activity else None,
         )
 
-    def _insert(self, sender: int, states: bytes) -> None:
+    def _insert(self, states: bytes) -> None:
         if not self._running:
             return
         self._activity += 1
         try:
-            self.holding.insert(sender, states)
+            self.holding.insert(states)
         except MemoryError as error:
             self._problem = str(error)
 
@@ -164,7 +207,7 @@ class Shard:
         outgoing: Outgoing = []
         for life, states in batches:
             if life == self.life:
-                self._insert(life, states)
+                self._insert(states)
             else:
                 self._links[life].queue(states, now)
                 self.backlog += len(states)
@@ -177,7 +220,20 @@ class Shard:
         batches = link.release()
         if not batches and link.acknowledgements_due >= acknowledge_from:
             batches = [(-1, b"")]
-        return [
-            (self._addresses[life], Batch(self.check, self.life, life, self.epoch, link.announce(), *batch))
-            for batch in batches
-        ]
+        outgoing: Outgoing = []
+        address, relay = self._addresses[life], self._relays.get(life)
+        for number, states in batches:
+            batch = Batch(self.check, self.life, life, self.epoch, link.announce(), number, states)
+            if relay is None or link.has_lost or len(states) > MAX_RELAYED_BYTES:
+                outgoing.append((address, batch))
+            else:
+                outgoing.append(
+                    (relay, Bundle(self.check, ((ARRIVED if relay == address else address, batch),)))
+                )
+        return outgoing
+
+    def _relays_in(self, plan: Plan) -> dict[int, str]:
+        """The first stop on the way to each member."""
+        members = plan.members
+        own = [member.life for member in members].index(self.life)
+        return {to.life: members[corner(own, at, len(members))].address for at, to in enumerate(members)}

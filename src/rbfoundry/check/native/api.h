@@ -19,16 +19,33 @@ typedef struct { uint64_t states, checksum; } Tally;
 typedef struct { Tally generated, received, stored, duplicates, expanded, placements; } Books;
 typedef struct { uint8_t *bytes; size_t used, room; } Buffer;
 
-/* Where states go as they are generated: range r is tallied, then appended to outbox route[r], if any. */
-typedef struct { uint32_t ranges; Tally *generated; const int32_t *route; Buffer *outboxes; int status; } Sink;
-
-/* A visited set: the states in order of arrival, and a hash index into them. */
+/* A visited set for one range: the states in order of arrival, a hash index into them, and their books. */
 typedef struct {
     const Space *space;
     Buffer states;
-    uint32_t *slots, slot_mask;
-    uint64_t count, max_states, max_bytes;
+    uint32_t *slots, slot_mask, range;
+    uint64_t count, max_states;
+    int64_t *room; /* the bytes left to all the stores that share it */
+    Books books;
+    Tally *generated_for, *received_from; /* by range; only in a sharded search */
 } Store;
+
+/* Precedes a state that travels. A range's tenure counts how often it has changed hands. */
+typedef struct { uint16_t source; uint8_t source_tenure, tenure; } Label;
+
+/* A state's range is a hash of its bits under `key`. Range r is held in stores[r], if here, and its states
+   travel in outbox route[r], if any. */
+typedef struct {
+    uint32_t ranges;
+    const uint8_t *key, *tenures;
+    const int32_t *route;
+    Buffer *outboxes;
+    Store **stores;
+    uint64_t posted;
+} Router;
+
+/* Where successors are made. With a router they stay there only if they all have their parent's key. */
+typedef struct { Buffer made; Router *router; int status; } Sink;
 
 /* A violating run in outline. `help` bounds the faulty messages with value 0 that each node takes. */
 typedef struct { uint8_t value, rule; Nodes nodes; } Firing;
@@ -44,12 +61,14 @@ typedef struct {
 Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code, int rules,
                  const Placement *placements, uint32_t placement_count, const uint64_t *weights);
 size_t space_width(const Space *space);
-void space_seed(const Space *space, Sink *sink);
 bool space_attack(const Space *space, const uint8_t *state, Attack *attack);
 
-int store_insert(Store *store, const uint8_t *batch, size_t count, uint32_t ranges, Tally *received, Tally *stored,
-                 Tally *duplicates);
-int store_expand(const Store *store, uint64_t *next, uint64_t end, Sink *sink, Tally *expanded, Tally *placements);
-int store_search(Store *store, Buffer *stack, uint64_t quota, Books *books, uint64_t *violating);
+int store_insert(Store *store, const uint8_t *batch, size_t count);
+void store_seed(Store *store, Sink *sink);
+int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink);
+int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating);
+
+uint32_t router_range(const Router *router, const uint8_t *state, size_t width);
+int router_deliver(const Router *router, const uint8_t *batch, size_t width, size_t *next, size_t end);
 
 void free(void *memory);

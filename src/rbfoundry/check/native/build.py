@@ -14,6 +14,7 @@ FILES = (
     "decide.c",
     "literal.c",
     "store.c",
+    "search.c",
 )  # one unit, so that calls inline
 
 # The module carries a digest of what it was built from, so a stale build cannot pass for a new one.

@@ -29,9 +29,8 @@ static Counts read_counts(const uint8_t *state, Field field) {
 /* Emits the state in which `nodes`, which all hold `before` in this field, hold `after`. */
 static void emit_count(Outlook *look, Field field, Nodes nodes, int before, int after) {
     uint32_t planes = (uint32_t)(before ^ after) & ((1u << field.planes) - 1);
-    EACH(plane, planes) flip(look->state, field, plane, nodes);
-    emit(look->space, look->sink, look->state);
-    EACH(plane, planes) flip(look->state, field, plane, nodes);
+    uint8_t *successor = emit(look->space, look->sink, look->state);
+    EACH(plane, successor ? planes : 0) flip(successor, field, plane, nodes);
 }
 
 static void read_choices(const Space *space, const uint8_t *state, Choices *choices) {

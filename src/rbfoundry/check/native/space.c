@@ -148,7 +148,7 @@ Space *space_new(int n, int types, int liars, int crashes, bool uniform, int sta
 size_t space_width(const Space *space) { return space->width; }
 
 /* An initial state is a placement and nothing else. */
-void space_seed(const Space *space, Sink *sink) {
+static void emit_initial(const Space *space, Sink *sink) {
     uint8_t state[MAX_WIDTH];
     memset(state, 0, space->width + 8);
     for (uint32_t index = 0; index < space->placement_count; index++)
@@ -164,7 +164,7 @@ static bool is_initial(const Space *space, const uint8_t *state) {
 
 /* Copies a state to where it can be edited and reads its placement. A damaged state may have none. */
 static bool open_state(const Space *space, const uint8_t *packed, uint8_t *state, Choices *choices) {
-    memcpy(state, packed, space->width);
+    copy_state(state, packed, space->width);
     memset(state + space->width, 0, 8);
     uint32_t index = plane_of(state, space->placement, 0);
     if (index >= space->placement_count) return false;

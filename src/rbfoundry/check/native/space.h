@@ -75,8 +75,6 @@ typedef struct {
     Counts given[MAX_CHANNELS], allowed[MAX_CHANNELS];
 } Choices;
 
-static void emit(const Space *space, Sink *sink, const uint8_t *state);
-
 static inline Nodes only(uint32_t node) { return (Nodes)1 << node; }
 static inline int size_of(Nodes nodes) { return __builtin_popcount(nodes); }
 static inline Nodes first_of(Nodes nodes) { return nodes & -nodes; }
@@ -92,18 +90,46 @@ static inline Nodes plane_of(const uint8_t *state, Field field, uint32_t plane) 
     return (Nodes)((word_at(state + offset / 8) >> offset % 8 & ((1ull << field.bits) - 1)) << field.first);
 }
 
-static inline void flip(uint8_t *state, Field field, uint32_t plane, Nodes nodes) {
+static inline void copy_flipped(uint8_t *to, const uint8_t *from, Field field, uint32_t plane, Nodes nodes) {
     uint32_t offset = field.offset + plane * field.bits;
-    uint64_t word = word_at(state + offset / 8) ^ (uint64_t)(nodes >> field.first) << offset % 8;
-    memcpy(state + offset / 8, &word, sizeof word);
+    uint64_t word = word_at(from + offset / 8) ^ (uint64_t)(nodes >> field.first) << offset % 8;
+    memcpy(to + offset / 8, &word, sizeof word);
+}
+
+static inline void flip(uint8_t *state, Field field, uint32_t plane, Nodes nodes) {
+    copy_flipped(state, state, field, plane, nodes);
+}
+
+/* Adds `size` bytes to a buffer and returns them, or NULL. A word may be written past their end. */
+static inline uint8_t *extend(Buffer *buffer, size_t size) {
+    if (buffer->used + size + 8 > buffer->room) {
+        size_t room = buffer->room + buffer->room / 4 + size + 1024;
+        uint8_t *grown = realloc(buffer->bytes, room);
+        if (!grown) return NULL;
+        buffer->bytes = grown, buffer->room = room;
+    }
+    return buffer->bytes + (buffer->used += size) - size;
+}
+
+/* A state is at least a word wide. Its last word overlaps the one before. */
+static inline void copy_state(uint8_t *to, const uint8_t *from, size_t width) {
+    for (size_t at = 0; at + 8 < width; at += 8) memcpy(to + at, from + at, 8);
+    memcpy(to + width - 8, from + width - 8, 8);
+}
+
+/* Returns the successor's own copy, or NULL. */
+static inline uint8_t *emit(const Space *space, Sink *sink, const uint8_t *state) {
+    uint8_t *successor = sink ? extend(&sink->made, space->width) : NULL;
+    if (successor) copy_state(successor, state, space->width);
+    else if (sink) sink->status = NO_MEMORY;
+    return successor;
 }
 
 /* Emits the state that differs from this one in one plane, at these nodes. */
-static inline void emit_flipped(const Space *space, Sink *sink, uint8_t *state, Field field, uint32_t plane,
+static inline void emit_flipped(const Space *space, Sink *sink, const uint8_t *state, Field field, uint32_t plane,
                                 Nodes nodes) {
-    flip(state, field, plane, nodes);
-    emit(space, sink, state);
-    flip(state, field, plane, nodes);
+    uint8_t *successor = emit(space, sink, state);
+    if (successor) copy_flipped(successor, state, field, plane, nodes);
 }
 
 static inline Lanes lanes_at(uint32_t nodes, int amount) {

@@ -16,7 +16,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.placement import LiveCall, NodeHost
-from rbfoundry.cluster.shards.speed import measure_speed
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
@@ -24,7 +23,7 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.host import Host
-from rbfoundry.shard.job import job_for, open_space, verdict_of
+from rbfoundry.shard.job import job_for, key_for, open_space, verdict_of
 from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
 from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
@@ -38,7 +37,7 @@ _log = logging.getLogger(__name__)
 
 
 class ShardHost:
-    """`max_bytes` bounds the shard. With `weigh`, a faster processor is given more ranges."""
+    """`max_bytes` bounds the shard."""
 
     def __init__(
         self,
@@ -46,14 +45,12 @@ class ShardHost:
         *,
         max_bytes: int = DEFAULT_MAX_BYTES,
         timing: Timing | None = None,
-        weigh: bool = True,
     ) -> None:
         self.address = ""
         self.nodes: NodeHost | None = None  # live runs reach a worker at the same port
         self._credentials = credentials
         self._max_bytes = max_bytes
         self._timing = timing or Timing()
-        self._weigh = weigh
         self._machine = Host(self._open_shard, self._timing)
         self._directors: dict[str, Director] = {}
         self._server = Server(credentials, Message | LiveCall, self._dispatch)
@@ -101,7 +98,9 @@ class ShardHost:
         """
         job = job_for(protocol, model, reduce)
         current = workers if callable(workers) else lambda: workers
-        director = Director(job, self.address, time.time_ns(), current(), self._timing, max_states)
+        identity = time.time_ns()
+        key = await asyncio.to_thread(key_for, job, len(current()))
+        director = Director(job, self.address, identity, current(), self._timing, max_states, key)
         if earlier := self._directors.get(job.name):
             earlier.stop(Reason.CANCELLED, "another director has taken this check over")
         self._directors[job.name] = director
@@ -129,10 +128,8 @@ class ShardHost:
             progress(latest)
         return await asyncio.to_thread(verdict_of, job, director.ending, latest.states)
 
-    def _open_shard(self, job: Job) -> tuple[Shard, float]:
-        space = open_space(job)
-        speed = measure_speed(space) if self._weigh else 1.0
-        return Shard.within(self._max_bytes, job.name, secrets.randbits(63), space, self._timing), speed
+    def _open_shard(self, job: Job) -> Shard:
+        return Shard.within(self._max_bytes, job.name, secrets.randbits(63), open_space(job), self._timing)
 
     def _dispatch(self, message: Message | LiveCall, peer: Peer) -> Awaitable[bytes] | None:
         if not isinstance(message, LiveCall):

@@ -89,7 +89,7 @@ def local_pool(hosts: int, max_bytes: int, timing: Timing) -> Iterator[Pool]:
 
 async def _serve(listener: socket.socket, order: _Order) -> None:
     credentials = Credentials(Path(order.folder), Role.WORKER)
-    host = ShardHost(credentials, max_bytes=order.max_bytes, timing=order.timing, weigh=False)
+    host = ShardHost(credentials, max_bytes=order.max_bytes, timing=order.timing)
     await host.serve(listener, LOOPBACK)
     await asyncio.Event().wait()
 

@@ -1,0 +1,146 @@
+/* Expands stored states, counts their successors and passes them on: to the same store, or by range to others. */
+
+uint32_t router_range(const Router *router, const uint8_t *state, size_t width) {
+    return (uint32_t)((hash_of(state, router->key, width) >> 32) * router->ranges >> 32);
+}
+
+static inline void count_generated(Store *store, const uint8_t *state, uint32_t range) {
+    uint64_t hash = hash_of(state, NULL, store->space->width);
+    add_to(&store->books.generated, hash);
+    if (store->generated_for) add_to(&store->generated_for[range], hash);
+}
+
+static int post_state(Router *router, const Store *store, const uint8_t *state, uint32_t range) {
+    router->posted++;
+    if (router->route[range] < 0) return DONE;
+    Label label = {(uint16_t)store->range, router->tenures[store->range], router->tenures[range]};
+    uint8_t *record = extend(&router->outboxes[router->route[range]], sizeof label + store->space->width);
+    if (!record) return NO_MEMORY;
+    memcpy(record, &label, sizeof label);
+    copy_state(record + sizeof label, state, store->space->width);
+    return DONE;
+}
+
+/* Counts the successors of `parent`, which start at `first`. If one has another key, they all travel. */
+static inline void dispatch(Store *store, const uint8_t *parent, Sink *sink, size_t first) {
+    size_t width = store->space->width;
+    bool stay = true;
+    for (size_t at = first; sink->router && stay && at < sink->made.used; at += width)
+        stay = agree(sink->made.bytes + at, parent, sink->router->key, width);
+    for (size_t at = first; at < sink->made.used; at += width) {
+        const uint8_t *state = sink->made.bytes + at;
+        uint32_t range = stay ? store->range : router_range(sink->router, state, width);
+        count_generated(store, state, range);
+        if (!stay && post_state(sink->router, store, state, range) != DONE) sink->status = NO_MEMORY;
+    }
+    if (!stay) sink->made.used = first;
+}
+
+/* Stores a batch of labelled states from `*next` on, and leaves `*next` at one that finds no room. A state is
+   ignored if its range, or the range that made it, has changed hands since. */
+int router_deliver(const Router *router, const uint8_t *batch, size_t width, size_t *next, size_t end) {
+    struct { Store *store; const uint8_t *state; uint64_t hash; Label label; } mail[BATCH];
+    while (*next < end) {
+        size_t taken = end - *next < BATCH ? end - *next : BATCH;
+        for (size_t index = 0; index < taken; index++) {
+            const uint8_t *state = batch + (*next + index) * (sizeof(Label) + width) + sizeof(Label);
+            Label *label = memcpy(&mail[index].label, state - sizeof(Label), sizeof(Label));
+            uint32_t range = router_range(router, state, width);
+            bool current = label->source < router->ranges && label->source_tenure == router->tenures[label->source] &&
+                           label->tenure == router->tenures[range];
+            mail[index].store = current ? router->stores[range] : NULL, mail[index].state = state;
+            if (mail[index].store) mail[index].hash = look_ahead(mail[index].store, state);
+        }
+        for (size_t index = 0; index < taken; index++, ++*next) {
+            if (!mail[index].store) continue;
+            int status = admit(mail[index].store, mail[index].state, mail[index].hash, mail[index].label.source);
+            if (status != DONE) return status;
+        }
+    }
+    return DONE;
+}
+
+/* Generates the initial states of the store's range, into a sink that is empty. */
+void store_seed(Store *store, Sink *sink) {
+    size_t width = store->space->width, kept = 0;
+    emit_initial(store->space, sink);
+    for (size_t at = 0; at < sink->made.used; at += width) {
+        if (sink->router && router_range(sink->router, sink->made.bytes + at, width) != store->range) continue;
+        count_generated(store, memmove(sink->made.bytes + kept, sink->made.bytes + at, width), store->range);
+        kept += width;
+    }
+    sink->made.used = kept;
+}
+
+static int expand(const Space *space, uint8_t *state, Choices *choices, Sink *sink) {
+    if (space->stage == LITERAL) return expand_literal(space, state, choices, sink);
+    return expand_decisions(space, state, is_initial(space, state), choices, sink);
+}
+
+/* Expands the states from `*next` up to `end`. A violation leaves `*next` at the state that shows it. */
+int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
+    const Space *space = store->space;
+    uint8_t state[MAX_WIDTH];
+    Choices choices;
+    for (; *next < end && sink->status == DONE; ++*next) {
+        const uint8_t *packed = store->states.bytes + *next * space->width;
+        size_t first = sink->made.used;
+        if (!open_state(space, packed, state, &choices)) continue;
+        int goal = expand(space, state, &choices, sink);
+        dispatch(store, packed, sink, first);
+        if (goal != NOTHING) return VIOLATION;
+        add_to(&store->books.expanded, hash_of(state, NULL, space->width));
+        if (!is_initial(space, state)) continue;
+        uint64_t product = 1;
+        EACH(node, choices.faulty.crashers) product *= space->weights[2 * node];
+        EACH(node, choices.faulty.liars) product *= space->weights[2 * node + 1];
+        add_to(&store->books.placements, product);
+    }
+    return sink->status;
+}
+
+/* Searches depth first for `quota` more states. `stack` holds the positions of the frontier. */
+int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating) {
+    Sink sink = {.status = DONE};
+    int status = DONE;
+    if (!store->count) store_seed(store, &sink);
+    for (uint64_t goal = store->books.expanded.states + quota; status == DONE;) {
+        uint32_t position = (uint32_t)store->count;
+        status = store_insert(store, sink.made.bytes, sink.made.used / store->space->width);
+        if (sink.status != DONE) status = sink.status;
+        for (sink.made.used = 0; position < store->count; position++) {
+            uint32_t *top = (uint32_t *)extend(stack, sizeof position);
+            if (top) *top = position;
+            else status = NO_MEMORY;
+        }
+        if (status != DONE || !stack->used) break;
+        if (store->books.expanded.states >= goal) status = MORE;
+        /* A small search goes straight down, to a counterexample. A large one waits on memory, so takes batches. */
+        for (int taken = store->count < 100000 ? 1 : BATCH; taken && stack->used && status == DONE; taken--) {
+            stack->used -= sizeof position;
+            memcpy(&position, stack->bytes + stack->used, sizeof position);
+            *violating = position;
+            status = store_expand(store, violating, position + 1ull, &sink);
+        }
+    }
+    free(sink.made.bytes);
+    return status;
+}
+
+/* Outlines the run behind a violating state. Returns false if the state shows no violation. */
+bool space_attack(const Space *space, const uint8_t *packed, Attack *attack) {
+    uint8_t state[MAX_WIDTH];
+    Choices choices;
+    if (!open_state(space, packed, state, &choices)) return false;
+    attack->goal = expand(space, state, &choices, NULL);
+    if (attack->goal == NOTHING) return false;
+    if (attack->goal == FINAL) take_help_away(space, &choices);
+    attack->faulty = choices.faulty, attack->firings = 0, attack->channels = space->channels;
+    for (int c = 0; c < space->channels; c++) {
+        attack->channel[c].type = space->channel[c].type, attack->channel[c].senders = space->channel[c].senders;
+        memcpy(attack->channel[c].help, &choices.given[c], MAX_NODES);
+    }
+    Spread run[2];
+    run_in_order(space, &choices, run, attack);
+    return true;
+}

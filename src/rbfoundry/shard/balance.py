@@ -1,0 +1,83 @@
+"""Which ranges to move so that all shards finish together. A bad choice here costs time and nothing else.
+
+A range that moves starts again, and every shard must expand its border again for it. So ranges move only when
+borders are thin, and mostly before they are begun.
+"""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from rbfoundry.shard.messages import Report
+from rbfoundry.shard.plan import Plan
+
+MAX_MOVES_PER_RANGE = 4
+STATES_PER_BORDER_STATE = 16
+SHORT_QUEUE = 3
+MARGIN = 1.15
+LOPSIDED_STATES = 4_000_000
+
+
+@dataclass(slots=True)
+class _Load:
+    """`queue` has each range with the states that it is thought to end with, and to have left."""
+
+    life: int
+    speed: float
+    queue: list[tuple[int, float, float]]
+    roomy: bool
+    seconds: float = 0.0
+
+    def __post_init__(self) -> None:
+        self.seconds = sum(left for _, _, left in self.queue) / self.speed
+
+
+def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
+    """The new owner's life for each range that should move. `reports` are those made under this plan."""
+    stored = sum(report.stored for report in reports)
+    queued = [size for report in reports for _, size in report.queue]
+    finished = sum(report.ranges for report in reports) - len(queued)
+    speeds = [report.speed for report in reports if report.speed]
+    if stored <= STATES_PER_BORDER_STATE * sum(report.border for report in reports):
+        return {}
+    if not speeds or 4 * finished < len(plan.owners):
+        return {}
+    typical, usual_speed = (stored - sum(queued)) / finished, statistics.median(speeds)
+
+    def forecast(index: int, so_far: int) -> tuple[int, float, float]:
+        size = max(typical, 1.25 * so_far)
+        return index, size, size - so_far
+
+    loads = [
+        _Load(r.life, r.speed or usual_speed, [forecast(*cell) for cell in r.queue], r.roomy) for r in reports
+    ]
+    givers = [load for load in loads if load.queue]
+    takers = [load for load in loads if load.roomy and len(load.queue) <= SHORT_QUEUE]
+    moves = {}
+    while givers and takers:
+        giver = max(givers, key=lambda load: load.seconds)
+        index, size, left = giver.queue[-1]
+        taker = min(takers, key=lambda load: load.seconds + size / load.speed)
+        finish = taker.seconds + size / taker.speed
+        worthwhile = MARGIN * finish < giver.seconds and plan.tenures[index] < MAX_MOVES_PER_RANGE
+        if worthwhile:
+            moves[index] = taker.life
+            giver.queue.pop()
+            giver.seconds -= left / giver.speed
+            taker.seconds = finish
+        if not (worthwhile and giver.queue):
+            givers.remove(giver)
+    return moves
+
+
+def is_lopsided(plan: Plan, reports: Sequence[Report]) -> bool:
+    """Whether the key has put so much in one range that the check would do better to start again without."""
+    largest = max((size for report in reports for _, size in report.queue), default=0)
+    return (
+        bool(plan.key)
+        and largest >= LOPSIDED_STATES
+        and 2 * sum(report.idle for report in reports) >= len(plan.members)
+        and largest * len(reports) > 1.5 * sum(report.stored for report in reports)
+    )

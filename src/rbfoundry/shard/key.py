@@ -1,0 +1,115 @@
+"""Chooses the bits of a state that decide its range: those that the fewest steps change.
+
+The states that agree on them form a *region*, and a step inside a region needs no message. The choice rests
+on a small sample, and affects speed alone: under any key, equal states have the same range.
+"""
+
+from __future__ import annotations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rbfoundry.check._native import ffi, lib
+from rbfoundry.check.space import Space
+from rbfoundry.check.store import Room, Sink, Store
+
+WHOLE_STATE = b""
+REGIONS_PER_RANGE = 20
+STATES_PER_REGION = 8
+"""With fewer than this, there is little to gain."""
+_BEAM = 1280
+_SAMPLE_BYTES = 16 << 20
+_MAX_DEPTH = 400
+_RAREST = 0.03
+_MEASURABLE_BITS = 4.0
+
+_Bytes = NDArray[np.uint8]
+_Weights = NDArray[np.float64]
+
+
+def choose_key(space: Space, ranges: int, regions_per_range: int = REGIONS_PER_RANGE) -> bytes:
+    """A mask that gives each range about that many regions, or WHOLE_STATE."""
+    regions = regions_per_range * ranges
+    sample, flips, depths, size = _sample(space)
+    if size < STATES_PER_REGION * regions:
+        return WHOLE_STATE
+    chosen = _steadiest(np.unpackbits(sample, axis=1), flips, regions)
+    if not len(chosen):
+        return WHOLE_STATE
+    key, crossings = np.zeros(len(flips), np.bool_), flips[chosen].sum()
+    if STATES_PER_REGION * crossings < size:
+        # A bit that hardly varies adds no regions. But if it changes on the way to them and is left out,
+        # part of that way is hidden inside ranges, and leads to regions long after the others are done.
+        key = (flips > 0) & (flips <= crossings) & (depths <= depths[chosen].max())
+    key[chosen] = True
+    return np.packbits(key).tobytes()
+
+
+def _steadiest(bits: _Bytes, flips: _Weights, regions: int) -> NDArray[np.intp]:
+    """The bits that change least, and yet divide the sampled states into that many regions. Perhaps none.
+
+    A sample shows only a few bits of entropy at a time, so that of each run of bits is measured apart.
+    """
+    share = bits.mean(axis=0)
+    varied = np.flatnonzero((share > _RAREST) & (share < 1 - _RAREST))
+    varied = varied[np.argsort(flips[varied], kind="stable")]
+    banked, classes = 0.0, np.zeros(len(bits), np.int64)
+    for bit, following in zip(varied, [*flips[varied[1:]], np.inf], strict=False):
+        _, classes, counts = np.unique(2 * classes + bits[:, bit], return_inverse=True, return_counts=True)
+        entropy = -np.log2(np.square(counts / len(bits)).sum())
+        if banked + entropy >= np.log2(regions):
+            return varied[: np.count_nonzero(flips[varied] <= flips[bit])]
+        if entropy >= _MEASURABLE_BITS and flips[bit] < following:  # the answers to one question go together
+            banked, classes = banked + entropy, np.zeros_like(classes)
+    return varied[:0]
+
+
+def _sample(space: Space) -> tuple[_Bytes, _Weights, _Weights, float]:
+    """Estimates: typical states, how many steps change each bit and at what depth, and the space's size.
+
+    It follows a random beam of states down the space. Each stands for those that were left out at its depth.
+    """
+    dice, sink = np.random.default_rng(0), Sink()
+    Store(space, Room(0)).seed(sink)
+    level = np.frombuffer(sink.take(), np.uint8).reshape(-1, space.width)
+    levels: list[_Bytes] = []
+    weights: list[_Weights] = []
+    flips, depths = np.zeros((2, 8 * space.width))
+    weight, made = 1.0, 0
+    while len(level) and made < _SAMPLE_BYTES and len(levels) < _MAX_DEPTH and weight < 1e200:
+        beam = (
+            level if len(level) <= _BEAM else level[np.unique(_spread_out(np.ones(len(level)), _BEAM, dice))]
+        )
+        weight *= len(level) / len(beam)
+        beam, level, counts = _successors(space, beam, sink)
+        changed = np.unpackbits(level ^ np.repeat(beam, counts, axis=0), axis=1)
+        here = weight * changed.sum(axis=0, dtype=np.uint32)
+        flips += here
+        depths += len(levels) * here
+        levels.append(beam)
+        weights.append(np.full(len(beam), weight))
+        made += level.size
+    states, each = np.concatenate(levels), np.concatenate(weights)
+    return states[_spread_out(each, 4 * _BEAM, dice)], flips, depths / np.maximum(flips, 1), float(each.sum())
+
+
+def _spread_out(weights: _Weights, count: int, dice: np.random.Generator) -> NDArray[np.intp]:
+    """One position from each of `count` equal stretches. Relatives lie together, so few families are lost."""
+    points = (np.arange(count) + dice.random(count)) * (weights.sum() / count)
+    return np.asarray(np.searchsorted(np.cumsum(weights)[:-1], points))
+
+
+def _successors(space: Space, states: _Bytes, sink: Sink) -> tuple[_Bytes, _Bytes, NDArray[np.int64]]:
+    """The distinct states, their successors, and how many each has."""
+    store = Store(space, Room(1 << 62))
+    store.insert(states.tobytes())
+    position, made, ends = ffi.new("uint64_t *"), sink.native.made, [0]
+    for index in range(len(store)):
+        position[0] = index
+        lib.store_expand(store.native, position, index + 1, sink.native)
+        ends.append(made.used)
+    parents, successors = (
+        np.frombuffer(data, np.uint8).reshape(-1, space.width)
+        for data in (store.states(0, len(store)), sink.take())
+    )
+    return parents, successors, np.diff(ends) // space.width

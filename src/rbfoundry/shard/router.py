@@ -1,0 +1,99 @@
+"""Which range a state belongs to, and the outboxes in which successors wait for their ranges' owners.
+
+A router serves one plan. It knows nothing of links, or of which states to expand.
+"""
+
+from __future__ import annotations
+
+import weakref
+from collections.abc import Callable, Container, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rbfoundry.check._native import ffi, lib
+from rbfoundry.check.store import Sink, Store, drain
+from rbfoundry.shard.plan import Plan
+
+LABEL_BYTES: int = ffi.sizeof("Label")
+"""Each state in a batch follows a label: the range that made it, that range's tenure, and its own range's."""
+MIN_BATCH_BYTES = 64 << 10
+MAX_BATCH_BYTES = 256 << 10
+OUTBOX_BYTES = 8 << 20
+_DROP = -1
+
+
+class Router:
+    """`stores` holds the ranges that are here."""
+
+    def __init__(self, plan: Plan, width: int, stores: Mapping[int, Store]) -> None:
+        if len(plan.key) not in (0, width):
+            raise ValueError(f"a key of {len(plan.key)} bytes: expected {width}, or none")
+        self._width, self._stores = width, dict(stores)
+        self._lives = [member.life for member in plan.members]
+        self._batch_bytes = min(max(OUTBOX_BYTES // len(self._lives), MIN_BATCH_BYTES), MAX_BATCH_BYTES)
+        self._owners = np.array(plan.owners, np.int32)
+        self._route = self._owners.copy()
+        self._served: int | None = None
+        self._outboxes = ffi.new("Buffer[]", len(self._lives))
+        weakref.finalize(self, _free_buffers, self._outboxes).atexit = False
+        self.sizes: NDArray[np.uintp] = np.frombuffer(ffi.buffer(self._outboxes), np.uintp)[1::3]
+        """The bytes that wait for each member."""
+        self._parts = {
+            "key": ffi.from_buffer("uint8_t[]", plan.key) if plan.key else ffi.NULL,
+            "tenures": ffi.from_buffer("uint8_t[]", plan.tenures),
+            "route": ffi.from_buffer("int32_t[]", self._route),
+            "outboxes": self._outboxes,
+            "stores": ffi.new("Store *[]", len(plan.owners)),
+        }
+        for index, store in stores.items():
+            self._parts["stores"][index] = store.native
+        self._native = ffi.new("Router *", {"ranges": len(plan.owners), **self._parts})
+        self.sink = Sink(self._native)
+
+    @property
+    def posted(self) -> int:
+        """How many successors have gone by way of an outbox."""
+        return int(self._native.posted)
+
+    def range_of(self, state: bytes) -> int:
+        return int(lib.router_range(self._native, state, self._width))
+
+    def serve(self, ranges: int | None) -> None:
+        """From now on drop the successors outside `ranges`, which has a bit for each. None is all of them."""
+        if ranges == self._served:
+            return
+        self._served, self._route[:] = ranges, self._owners
+        if ranges is not None:
+            bits = np.frombuffer(ranges.to_bytes(len(self._route) // 8 + 1, "little"), np.uint8)
+            self._route[np.unpackbits(bits, count=len(self._route), bitorder="little") == 0] = _DROP
+
+    def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
+        """Empty the outboxes that are full, and those of the lives in `flush`, as (life, batch)."""
+        batches = []
+        most = 4 * MAX_BATCH_BYTES // (LABEL_BYTES + self._width) * (LABEL_BYTES + self._width)
+        for slot in np.flatnonzero(self.sizes >= (1 if flush else self._batch_bytes)).tolist():
+            life, outbox = self._lives[slot], self._outboxes[slot]
+            if outbox.used >= self._batch_bytes or (flush and life in flush):
+                records = drain(outbox)
+                batches += [(life, records[at : at + most]) for at in range(0, len(records), most)]
+        return batches
+
+    def deliver(self, batch: bytes, reopen: Callable[[int], None]) -> None:
+        """Store each state with its range. One that is new to a closed store has `reopen` called first."""
+        size = LABEL_BYTES + self._width
+        count, rest = divmod(len(batch), size)
+        if rest:
+            raise ValueError(f"a batch of {len(batch)} bytes: expected labelled states of {size} each")
+        done = ffi.new("size_t *")
+        while (status := lib.router_deliver(self._native, batch, self._width, done, count)) != lib.DONE:
+            index = self.range_of(batch[done[0] * size + LABEL_BYTES : (done[0] + 1) * size])
+            if status != lib.STATE_LIMIT:
+                self._stores[index].raise_if_full(status)
+            reopen(index)
+
+
+def _free_buffers(buffers: Any) -> None:
+    for buffer in buffers:
+        lib.free(buffer.bytes)

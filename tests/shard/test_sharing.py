@@ -1,0 +1,152 @@
+"""What makes a check fast or small: keys, relays, moves and packing. None of them may change a tally."""
+
+import math
+from collections import Counter
+
+import pytest
+import zstandard
+
+from rbfoundry.core.verdict import Reason
+from rbfoundry.shard import balance
+from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.job import key_for, open_space
+from rbfoundry.shard.key import WHOLE_STATE, choose_key
+from rbfoundry.shard.messages import Batch, Bundle
+from rbfoundry.shard.relay import corner
+from rbfoundry.shard.shard import Shard
+from tests.known import source
+from tests.shard.simulator import Relaying, World
+from tests.shard.spaces import GRAPH, TREE, job_of, key_of
+from tests.shard.test_simulation import assert_like_one_process, half_way
+
+LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
+
+
+def keyed_world(workers=4, **options):
+    key = choose_key(open_space(LARGER), 16 * workers, regions_per_range=4)
+    return World(LARGER, workers, slice_states=128, key=key, **options)
+
+
+def holdings(world):
+    return [shard.holding for shard in world.shards.values()]
+
+
+class Counting(Holding):
+    expansions = 0
+
+    def work(self):
+        done = super().work()
+        self.expansions += done
+        return done
+
+
+def test_a_key_keeps_most_steps_at_home_and_finished_ranges_are_packed():
+    world = keyed_world()
+    verdict = assert_like_one_process(world)
+    assert sum(holding.border for holding in holdings(world)) < verdict.states / 50
+    assert max(account.stored.states for account in verdict.accounts.ranges) < verdict.states / 16
+    assert sum(holding.room.used for holding in holdings(world)) < 8 * verdict.states
+
+
+def test_a_small_or_refused_space_gets_no_key():
+    assert key_for(TREE, 32) == WHOLE_STATE
+    assert key_for(job_of(source("bracha"), 32, "byzantine:2", "none"), 4) == WHOLE_STATE
+
+
+def test_a_slow_shard_hands_its_ranges_to_the_others():
+    class Slow(Shard):
+        turns = 0
+
+        def work(self, now):
+            self.turns += 1
+            return super().work(now) if self is not world.shards["worker-0"] or self.turns % 5 == 0 else []
+
+    even, world = keyed_world(), keyed_world(shard_class=Slow)
+    assert assert_like_one_process(world).accounts == even.run().accounts
+    assert world.now < 1.5 * even.now, "a fixed split would take five times as long, and the best 1.25"
+
+
+def test_a_late_loss_costs_little_more_than_the_lost_share():
+    world = keyed_world(10, holding_class=Counting)
+    calm = keyed_world(10).run()
+    world.when(lambda: world.stored > 0.9 * calm.states, lambda: world.kill("worker-3"))
+    assert world.run().accounts == calm.accounts
+    assert sum(holding.expansions for holding in holdings(world)) < 1.25 * calm.states
+
+
+def test_a_lopsided_key_is_given_up(monkeypatch):
+    monkeypatch.setattr(balance, "LOPSIDED_STATES", 200)
+    world = World(GRAPH, 4, slice_states=4, key=bytes(open_space(GRAPH).width))
+    verdict = assert_like_one_process(world)
+    assert world.director.plan.key == WHOLE_STATE
+    assert all(account.stored.states for account in verdict.accounts.ranges)
+
+
+def packed_cell():
+    """A finished check, one of its packed cells, and a batch with a state from inside that cell."""
+    world = keyed_world(1)
+    world.run()
+    (holding,) = holdings(world)
+    cell = next(cell for cell in holding.cells.values() if cell.packed)
+    return holding, cell, bytes(4) + zstandard.decompress(cell.packed[0])[: holding.space.width]
+
+
+def test_a_packed_state_is_still_a_duplicate():
+    holding, cell, batch = packed_cell()
+    before, used = cell.store.books, holding.room.used - sum(map(len, cell.packed)) - cell.store.bytes_used
+    holding.insert(batch)
+    assert (cell.store.books.stored, cell.store.books.duplicates.states) == (before.stored, 1)
+    assert (len(cell.store), cell.waiting) == (before.stored.states, 0)
+    assert holding.room.used == used + cell.store.bytes_used
+
+
+def test_damage_to_a_packed_range_is_noticed():
+    holding, cell, batch = packed_cell()
+    states = bytearray(zstandard.decompress(cell.packed[-1]))
+    states[-1] ^= 1
+    cell.packed[-1] = zstandard.compress(states)
+    with pytest.raises(ValueError, match=f"range {cell.index} unpacked to"):
+        holding.insert(batch)
+
+
+def test_a_keyed_check_that_runs_out_of_memory_is_inconclusive():
+    verdict = keyed_world(max_bytes=200_000).run()
+    assert verdict.reason is Reason.MEMORY_LIMIT
+    assert "range" in verdict.detail
+
+
+def test_a_range_that_keeps_changing_hands_is_inconclusive():
+    world = World(GRAPH, 2, slice_states=1)
+    half_way(world, lambda: [world.move({5: world.director.plan.members[0].life}) for _ in range(41)])
+    verdict = world.run()
+    assert (verdict.reason, verdict.detail) == (Reason.LOST, "range 5 changed hands more than 40 times")
+
+
+@pytest.mark.parametrize("members", [2, 3, 16, 17, 200, 211])
+def test_the_grid_joins_every_pair_through_few_neighbours(members):
+    columns = math.ceil(math.sqrt(members))
+    for sender in range(members):
+        for receiver in set(range(members)) - {sender}:
+            turn = corner(sender, receiver, members)
+            assert turn != sender and 0 <= turn < members
+            for one, other in ((sender, turn), (turn, receiver)):
+                assert one // columns == other // columns or one % columns == other % columns
+
+
+def test_many_shards_talk_to_few():
+    world, peers = World(GRAPH, 36), set()
+
+    def note(sender, address, message):
+        peers.update([(sender, address)] if isinstance(message, Batch | Bundle) else [])
+        return [message]
+
+    world.intercept = note
+    assert_like_one_process(world)
+    assert max(Counter(sender for sender, _ in peers).values()) <= 12
+
+
+def test_links_go_round_relays_that_lose_everything():
+    world = World(GRAPH, 9, key=key_of(GRAPH), shard_class=Relaying)
+    world.intercept = lambda _, __, message: [] if isinstance(message, Bundle) else [message]
+    assert_like_one_process(world)
+    assert world.director.progress().fenced == 0
