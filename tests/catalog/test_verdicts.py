@@ -166,3 +166,22 @@ def test_followers_wait_only_while_there_is_nothing_new(bench):
     assert (waits(changes), waits(feed)) == (True, False)
     bench.submit("r")
     assert not waits(changes)
+
+
+def test_every_page_is_the_same_however_batches_fall_into_rows(bench):
+    records = [altered(FAILURE, key=f"{number:03x}".ljust(64, "0")) for number in range(150)]
+    again = altered(records[3], build="another")
+    for batch in (records[:1], [*records[:110], again, records[109]], records[110:]):
+        bench.save(*batch)
+    trusted = list(enumerate([*records[:110], again, *records[110:]]))
+    for start in range(len(trusted) + 2):
+        for limit in (0, 1, 47, 100):
+            page, expected = (
+                bench.ask(c.ReadVerdicts(start, limit, "trusted")),
+                trusted[start : start + limit],
+            )
+            assert (page.verdicts, page.next) == (expected, start + len(expected))
+    assert bench.feed() == [record.key for record in records]
+    for record in records:
+        assert bench.ask(c.ShowKey(record.key)) == bench.ask(c.ShowKey(record.key[:8]))
+        assert bench.ask(c.ShowKey(record.key)).verdicts[0].verdict["key"] == record.key

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import islice
-from typing import assert_never
+from typing import Union, assert_never, get_args
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -13,12 +13,19 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.disputes import MAX_LISTED
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, decode, encode, scope_of, text_digest
 from rbfoundry.catalog.requests import Requests
+from rbfoundry.catalog.sequence import Sealed
 from rbfoundry.catalog.tables import CHANGES_KEPT, META_KEY, VERSION_KEY, Tables, place
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
+
+class _VettedBatch(c.SaveVerdicts, frozen=True, tag=c.SaveVerdicts.__name__):
+    verdicts: tuple[Sealed, ...]  # type: ignore[assignment]
+
+
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
+_VETTED = Union[_VettedBatch, *(kind for kind in get_args(_COMMANDS) if kind is not c.SaveVerdicts)]  # type: ignore[valid-type]
 _PROBLEMS = list[str | None]
 _BATCH = tuple[str, Raw, list[Raw]]
 _VETTED_TOGETHER = 32
@@ -45,10 +52,10 @@ class Catalog:
             return []
         if name != c.SaveVerdicts.__name__:
             return []
-        return [
-            encode((name, stamp, batch[at : at + _VETTED_TOGETHER]))
-            for at in range(0, len(batch), _VETTED_TOGETHER)
-        ]
+        if len(batch) <= 2 * _VETTED_TOGETHER:
+            return [command]
+        starts = range(0, len(batch), _VETTED_TOGETHER)
+        return [encode((name, stamp, batch[at : at + _VETTED_TOGETHER])) for at in starts]
 
     def join(self, findings: list[bytes]) -> bytes:
         return encode([problem for part in findings for problem in decode(part, _PROBLEMS)])
@@ -57,7 +64,7 @@ class Catalog:
         with _rejecting():
             tables = Tables(store, context.time)
             generation = tables.meta.generation
-            message = decode(command, _COMMANDS)
+            message = decode(command, _VETTED)
             result: object
             if context.role == "worker" and isinstance(message, c.WorkerCommand):
                 result = _from_worker(tables, message, context.findings)

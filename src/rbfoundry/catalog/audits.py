@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import verdicts
+from rbfoundry.catalog import sequence, verdicts
 from rbfoundry.catalog.commands import SaveAudit
 from rbfoundry.catalog.disputes import MAX_LISTED, dispute, is_disputed
 from rbfoundry.catalog.records import BACKGROUND_AUDIT
@@ -46,7 +46,7 @@ def save(tables: Tables, command: SaveAudit) -> None:
         raise InputError(f"positions {command.start} to {command.end} are outside audit {audit.id}")
     disputed, undecided = dict.fromkeys(audit.disputed), 0
     for finding in command.findings:
-        verdict = tables.verdicts[place(finding.position)].verdict
+        verdict, _ = sequence.saved_at(tables, finding.position)
         if finding.problem is not None:
             evidence = {"position": finding.position, "build": verdict.build}
             dispute(tables, verdict.key, "audit", finding.problem, evidence)

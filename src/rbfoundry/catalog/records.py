@@ -59,15 +59,7 @@ class VerdictRecord(Record, frozen=True):
     note: bytes | None = None
 
 
-class Saved(Record, frozen=True):
-    """A verdict at its place in the ledger. It is `later` if its key already had a verdict."""
-
-    verdict: VerdictRecord
-    worker: str
-    later: bool
-
-
-class KeyEntry(Record, frozen=True):
+class KeyEntry(Record, frozen=True, gc=False):
     """Where one of a key's verdicts is, with what is needed to judge a new one without loading it."""
 
     position: int

@@ -15,7 +15,6 @@ from rbfoundry.catalog.records import (
     Meta,
     RecheckRecord,
     RequestRecord,
-    Saved,
     Text,
     decode,
     encode,
@@ -99,8 +98,7 @@ class _Declared(Generic[T]):
 class Tables:
     """The catalog as one command or query sees it. `now` is the time that the log gave the command."""
 
-    # Only ever added to.
-    verdicts = _Declared[Saved]("v")  # by position
+    # Only ever added to, like the verdicts themselves, which `sequence` keeps under "v".
     keys = _Declared[list[KeyEntry]]("k")
     rechecks = _Declared[list[RecheckRecord]]("recheck")  # by key
     live = _Declared[list[api.LiveRun]]("live")  # by key

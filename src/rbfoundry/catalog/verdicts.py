@@ -6,14 +6,16 @@ A verdict is appended once and never changed. Whatever contradicts it opens a di
 from collections import Counter
 from collections.abc import Sequence
 from itertools import islice
+from typing import cast
 
 import msgspec
 
 from rbfoundry import api
-from rbfoundry.catalog import admission
+from rbfoundry.catalog import admission, sequence
 from rbfoundry.catalog.commands import Page, ReadVerdicts, Receipt
 from rbfoundry.catalog.disputes import dispute, is_disputed
-from rbfoundry.catalog.records import KeyEntry, RecheckRecord, Saved, VerdictRecord, text_digest, unpack_body
+from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, text_digest, unpack_body
+from rbfoundry.catalog.sequence import Sealed
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.core.errors import InputError
 
@@ -21,14 +23,15 @@ MAX_PAGE = 2048
 MAX_PAGE_BYTES = 4 << 20
 SHORTEST_PREFIX = 8
 
+AnyVerdict = VerdictRecord | Sealed
+
 
 def save(
-    tables: Tables, worker: str, verdicts: Sequence[VerdictRecord], problems: Sequence[str | None]
+    tables: Tables, worker: str, verdicts: Sequence[AnyVerdict], problems: Sequence[str | None]
 ) -> Receipt:
     """`problems` holds what `admission.problem_with` said of each verdict."""
     counts, withdrawn = tables.counts, tables.meta.withdrawn
-    repeated, refusals = [], []
-    saved: dict[str, Saved] = {}
+    first, saved, later, repeated, refusals = counts.verdicts, [], [], [], []
     indexed: dict[str, list[KeyEntry]] = {}
     stored = tables.keys.get_many([verdict.key for verdict in verdicts])
     for verdict, problem, stored_entries in zip(verdicts, problems, stored, strict=True):
@@ -42,36 +45,34 @@ def save(
             counts.refused += 1
             refusals.append(f"{verdict.key[:64]}: {problem}")
         else:
-            for entry in entries:
-                _dispute_if_contradicted(tables, entry, verdict)
-            saved[place(counts.verdicts)] = Saved(verdict, worker, later=bool(entries))
+            if entries:
+                later.append(counts.verdicts)
+                _dispute_if_contradicted(tables, entries, verdict)
+            saved.append(verdict)
             entry = KeyEntry(counts.verdicts, verdict.outcome, verdict.build, verdict.note is not None)
             indexed[verdict.key] = [*entries, entry]
             counts.verdicts += 1
-    tables.verdicts.put_many(saved)
+    sequence.append(tables, sequence.Row(first, cast(list[Sealed], saved), worker, later))
     tables.keys.put_many(indexed)
-    for (build, outcome), count in Counter(
-        (s.verdict.build, s.verdict.outcome) for s in saved.values()
-    ).items():
+    for (build, outcome), count in Counter([(one.build, one.outcome) for one in saved]).items():
         setattr(counts, outcome, getattr(counts, outcome) + count)
         _credit(tables, build, verdicts=count)
     return Receipt(tuple(repeated), tuple(refusals))
 
 
-def _repeats(verdict: VerdictRecord, entry: KeyEntry) -> bool:
+def _repeats(verdict: AnyVerdict, entry: KeyEntry) -> bool:
     return verdict.build == entry.build and verdict.outcome in (entry.outcome, "inconclusive")
 
 
-def _dispute_if_contradicted(tables: Tables, entry: KeyEntry, verdict: VerdictRecord) -> None:
-    if {entry.outcome, verdict.outcome} == {
-        "verified",
-        "failed",
-    } and entry.build not in tables.meta.withdrawn:
-        message = (
-            f"build {entry.build} said {entry.outcome}, and build {verdict.build} says {verdict.outcome}"
-        )
-        positions = [entry.position, tables.counts.verdicts]
-        dispute(tables, verdict.key, "conflict", message, {"positions": positions})
+def _dispute_if_contradicted(tables: Tables, entries: list[KeyEntry], verdict: AnyVerdict) -> None:
+    for entry in entries:
+        contradicts = {entry.outcome, verdict.outcome} == {"verified", "failed"}
+        if contradicts and entry.build not in tables.meta.withdrawn:
+            message = (
+                f"build {entry.build} said {entry.outcome}, and build {verdict.build} says {verdict.outcome}"
+            )
+            evidence = {"positions": [entry.position, tables.counts.verdicts]}
+            dispute(tables, verdict.key, "conflict", message, evidence)
 
 
 def save_recheck(tables: Tables, verdict: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind) -> bool:
@@ -105,19 +106,24 @@ def _credit(tables: Tables, build: str, verdicts: int = 0, rechecks: int = 0) ->
 
 
 def read(tables: Tables, query: ReadVerdicts) -> Page:
-    kept: list[tuple[int, VerdictRecord]] = []
-    position, size = query.start, 0
-    for saved in islice(tables.verdicts.values(start=place(query.start)), min(query.limit, MAX_PAGE)):
-        if _stands(tables, saved.verdict) and (query.keep == "trusted" or _teaches(tables, position, saved)):
-            kept.append((position, saved.verdict))
-            size += len(saved.verdict.body) + len(saved.verdict.source)
-        position += 1
-        if size > MAX_PAGE_BYTES:
+    kept: list[tuple[int, Sealed]] = []
+    if query.start < 0 or query.limit < 0:
+        raise InputError(f"{query.limit} verdicts from position {query.start}: expected neither below 0")
+    position, stop, size = query.start, query.start + min(query.limit, MAX_PAGE), 0
+    trusted = query.keep == "trusted"
+    for row in sequence.rows(tables, query.start):
+        for verdict in row.verdicts[position - row.first : stop - row.first]:
+            if _stands(tables, verdict) and (trusted or _teaches(tables, verdict, position, row)):
+                kept.append((position, verdict))
+                size += len(verdict.body) + len(verdict.source)
+            position += 1
+        if position >= stop or size > MAX_PAGE_BYTES:
             break
-    return Page(kept, query.start, position, tables.counts.verdicts, tables.meta.lineage)
+    verdicts = cast(list[tuple[int, VerdictRecord]], kept)
+    return Page(verdicts, query.start, position, tables.counts.verdicts, tables.meta.lineage)
 
 
-def _stands(tables: Tables, verdict: VerdictRecord) -> bool:
+def _stands(tables: Tables, verdict: Sealed) -> bool:
     return (
         verdict.outcome != "inconclusive"
         and verdict.build not in tables.meta.withdrawn
@@ -125,16 +131,16 @@ def _stands(tables: Tables, verdict: VerdictRecord) -> bool:
     )
 
 
-def _teaches(tables: Tables, position: int, saved: Saved) -> bool:
+def _teaches(tables: Tables, verdict: Sealed, position: int, row: sequence.Row) -> bool:
     """Of the search's own verdicts for a key, the learner gets the first that stands."""
-    if saved.verdict.note is None or not saved.later:
-        return saved.verdict.note is not None
+    if verdict.note is None or position not in row.later:
+        return verdict.note is not None
     return not any(
         entry.position < position
         and entry.discovered
         and entry.outcome != "inconclusive"
         and entry.build not in tables.meta.withdrawn
-        for entry in tables.keys[saved.verdict.key]
+        for entry in tables.keys[verdict.key]
     )
 
 
@@ -143,9 +149,9 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
     withdrawn = tables.meta.withdrawn
     # What stands comes first, so that the report's text is the one its first trace speaks of.
     entries.sort(key=lambda entry: (entry.build in withdrawn, entry.outcome == "inconclusive"))
-    saved = [tables.verdicts[place(entry.position)] for entry in entries]
+    saved = [sequence.saved_at(tables, entry.position) for entry in entries]
     rechecks = tables.rechecks.get(key) or []
-    first = saved[0].verdict
+    first, _ = saved[0]
     source, standing = _standing(tables, first, rechecks)
     return api.KeyReport(
         key=key,
@@ -154,10 +160,8 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
         source=source,
         standing=standing,
         verdicts=tuple(
-            api.SavedVerdict(
-                one.verdict.build, one.worker, unpack_body(one.verdict.body), one.verdict.build in withdrawn
-            )
-            for one in saved
+            api.SavedVerdict(one.build, worker, unpack_body(one.body), one.build in withdrawn)
+            for one, worker in saved
         ),
         rechecks=tuple(
             api.SavedRecheck(r.outcome, text_digest(r.source), r.build, r.build in withdrawn)

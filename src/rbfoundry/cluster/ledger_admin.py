@@ -89,7 +89,7 @@ async def _copy(client: LedgerClient, folder: Path) -> int:
         raise LedgerUnavailable(health.explanation)
     # Three recovered replicas follow this leader, and it acknowledges a command only after applying it.
     channel = client.channels[health.leader - 1]
-    borrow = wire.Borrow(max(r.applied for r in health.replicas if r.recovered))
+    borrow = wire.Borrow(max(r.applied for r in health.replicas if r.recovered), layout.FORMAT_VERSION)
     loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False))
     layout.state_folder(folder, label).mkdir()

@@ -57,6 +57,8 @@ class Borrow(_Wire, frozen=True):
     """From a replica or an operator. Answered with a Loan of a snapshot that includes op `through`."""
 
     through: Count = 0
+    format: int = 1
+    """The latest format that the borrower reads."""
 
 
 class Loan(_Wire, frozen=True):

@@ -25,6 +25,7 @@ from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.state import Command, Outcome, State
+from rbfoundry.ledger.storage.folder import FORMAT_VERSION
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
 
@@ -126,6 +127,8 @@ class Life:
         raise Refused(problem if not self.failure.done() else "the replica's disk failed")
 
     def lend(self, borrow: wire.Borrow) -> wire.Loan:
+        if borrow.format < FORMAT_VERSION:
+            raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self.failure.done():
             with self._step():
@@ -268,7 +271,7 @@ class Life:
         # A connection of its own keeps heartbeats from queueing behind the files.
         channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA)
         try:
-            borrow = wire.Borrow(self.machine.commit + 1)
+            borrow = wire.Borrow(self.machine.commit + 1, FORMAT_VERSION)
             loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
             folder = self._volume.incoming_folder()
             await download(channel, loan, folder)

@@ -18,7 +18,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.storage.segments import sync_path
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Format 1 is a part of format 2, which adds rows of several verdicts. Opening a folder raises its format."""
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 ASIDE_PREFIX = "set-aside-"
@@ -60,11 +61,11 @@ def read_label(folder: Path) -> Label | None:
         raise DiskUnusable(f"its {META_FILE} file fails its checksum")
     try:
         version = msgspec.json.decode(content, type=_Version).format
-        if version == FORMAT_VERSION:
+        if 1 <= version <= FORMAT_VERSION:
             return msgspec.json.decode(content, type=Label)
     except msgspec.DecodeError as error:
         raise DiskUnusable(f"its {META_FILE} file is malformed: {error}") from error
-    raise InputError(f"{folder}: the data has format {version}, and this release reads {FORMAT_VERSION}")
+    raise InputError(f"{folder}: the data has format {version}, and this release reads 1 to {FORMAT_VERSION}")
 
 
 def write_label(folder: Path, label: Label) -> None:

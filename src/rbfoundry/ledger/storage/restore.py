@@ -19,7 +19,7 @@ def verify(folder: Path) -> int:
     """Test every checksum in a folder that nothing is using. Returns its last op. Raises DiskUnusable."""
     volume = Volume(folder)
     try:
-        while volume.scrub(keys=VERIFIED_AT_OPEN):
+        while volume.scrub(size=VERIFIED_AT_OPEN):
             pass
         return volume.log.last.op
     finally:

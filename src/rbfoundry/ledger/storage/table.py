@@ -18,6 +18,8 @@ from rbfoundry.ledger.disk import DiskUnusable
 
 CACHE_BYTES = 512 << 20
 MEMTABLE_BYTES = 64 << 20
+_STEP_BYTES = 400
+"""Stepping to the next key takes about as long as reading this much."""
 
 _DAMAGE = re.compile(
     r"^(Corruption|NotFound|Invalid argument|Not implemented)|No such file or directory|(Is|Not) a directory"
@@ -123,16 +125,15 @@ class RocksTable:
         with _translating():
             self._db.write(batch, self._writing)
 
-    def verify(self, start: bytes, keys: int) -> bytes | None:
-        """Read this many keys from `start`, which tests their blocks' checksums. Returns the next, if any."""
+    def verify(self, start: bytes, size: int) -> bytes | None:
+        """Read about `size` bytes from `start`, which tests their checksums. Returns the next key, if any."""
         reading: Any = rocksdict.ReadOptions()
         reading.fill_cache(False)
         with _translating():
             cursor = self._db.iter(reading)
             cursor.seek(start)
-            for _ in range(keys):
-                if not cursor.valid():
-                    break
+            while size > 0 and cursor.valid():
+                size -= _STEP_BYTES + len(cursor.value())
                 cursor.next()
             cursor.status()
             return bytes(cursor.key()) if cursor.valid() else None

@@ -16,9 +16,9 @@ from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.segments import SegmentLog, sync_path
 from rbfoundry.ledger.storage.table import RocksTable
 
-VERIFIED_AT_OPEN = 200_000
-"""Keys checked before a table is used. `scrub` checks the rest."""
-SCRUB_KEYS = 250
+VERIFIED_AT_OPEN = 96 << 20
+"""Bytes checked before a table is used. `scrub` checks the rest."""
+SCRUB_BYTES = 128 << 10
 """About half a millisecond of work, since queries wait behind it."""
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
@@ -47,6 +47,8 @@ class Volume:
         elif not (folder / layout.FLOOR_FILE).exists():
             raise DiskUnusable(f"its {layout.FLOOR_FILE} file is missing")
         self._label = label
+        if label.format != layout.FORMAT_VERSION:  # So that an earlier release refuses what it cannot read.
+            self._relabel(replace(label, format=layout.FORMAT_VERSION))
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_RDWR)
         undo.callback(os.close, self._floor_file)
         floor = layout.checked(os.pread(self._floor_file, len(layout.floor_record(0)), 0)) or b""
@@ -92,12 +94,12 @@ class Volume:
         self.log.trim(min(self._durable, needed_after), keep)
         self.log.trim(self._durable, MAX_PINNED_LOG_BYTES)
 
-    def scrub(self, *, restart: bool = False, keys: int = SCRUB_KEYS) -> bool:
+    def scrub(self, *, restart: bool = False, size: int = SCRUB_BYTES) -> bool:
         """Verify a little more of the table. Returns whether any is left."""
         if restart and self._scrub_from is None:
             self._scrub_from = b""
         if self._scrub_from is not None:
-            self._scrub_from = self.table.verify(self._scrub_from, keys)
+            self._scrub_from = self.table.verify(self._scrub_from, size)
         return self._scrub_from is not None
 
     def incoming_folder(self) -> Path:
