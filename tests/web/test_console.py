@@ -137,6 +137,15 @@ def test_a_doubtful_pass_is_never_called_verified(console, service, standing):
     expect(console.locator("#page")).not_to_contain_text("verified")
 
 
+def test_a_disputed_key_opens_though_its_trace_does_not_replay(console, service):
+    key = service.save_verdict(source("wrong-single-value"), 4, "byzantine:1", "disputed")
+    service.keys[key].verdicts[0].verdict["trace"]["liars"] = []
+    console.evaluate("key => location.hash = `#/keys/${key}`", key)
+    expect(console.locator("h1")).to_contain_text("disputed")
+    expect(console.locator("#page")).to_contain_text("Its trace does not replay")
+    expect(console.locator(".frame")).to_have_count(0)
+
+
 def test_health_and_alarms(console, service):
     replicas = (api.ReplicaStatus("replica-1", "127.0.0.1:1", "unreachable"),)
     workers = (api.WorkerStatus("worker-1", "idle", 1, 30.0, 5),)

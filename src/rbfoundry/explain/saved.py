@@ -1,6 +1,7 @@
 """What is saved under a key, in words, with its counterexample replayed before it is shown."""
 
-from typing import NamedTuple
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.core.model import Model
@@ -37,17 +38,23 @@ def replayed(protocol: Protocol, model: Model, trace: Trace, claimed: object) ->
     return Counterexample(trace, str(claimed or shown[0]))
 
 
+def counterexample_of(verdict: dict[str, Any], protocol: Protocol, model: Model) -> Counterexample | None:
+    """From a verdict in its JSON form, if it has a trace. Raises TraceError unless that replays."""
+    if not verdict.get("trace"):
+        return None
+    return replayed(protocol, model, Trace.from_json(verdict["trace"]), verdict["violation"])
+
+
 def saved_counterexample(report: KeyReport, protocol: Protocol, model: Model) -> Counterexample | None:
-    """`protocol` is the report's canonical text, parsed."""
+    """The first that replays; `records` names any that does not. `protocol` is the report's text, parsed."""
     for saved in sorted(report.verdicts, key=lambda saved: saved.withdrawn):
-        if saved.verdict.get("trace"):
-            return replayed(
-                protocol, model, Trace.from_json(saved.verdict["trace"]), saved.verdict["violation"]
-            )
+        with suppress(TraceError):
+            if found := counterexample_of(saved.verdict, protocol, model):
+                return found
     return None
 
 
-def records(report: KeyReport) -> list[str]:
+def records(report: KeyReport, protocol: Protocol, model: Model) -> list[str]:
     """A sentence for each record under the key."""
     lines = []
     for saved in report.verdicts:
@@ -61,6 +68,10 @@ def records(report: KeyReport) -> list[str]:
             f"{counted(verdict['messages'], 'message')}, {steps}; "
             f"{_build(saved.build, saved.withdrawn)} on {saved.worker}."
         )
+        try:
+            counterexample_of(verdict, protocol, model)
+        except TraceError as error:
+            lines[-1] += f" Its trace does not replay, so it shows nothing: {error}."
     lines += [f"Independent re-check: {r.outcome}; {_build(r.build, r.withdrawn)}." for r in report.rechecks]
     lines += [
         f"Live run: {r.outcome}, {moment(r.at)}; logs in {r.folder} on {r.worker}." for r in report.live

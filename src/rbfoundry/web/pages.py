@@ -3,12 +3,17 @@
 from rbfoundry import api
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.trace import Trace
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.pages import environment
-from rbfoundry.explain.saved import STANDINGS, Counterexample, records, replayed, saved_counterexample
+from rbfoundry.explain.saved import (
+    STANDINGS,
+    Counterexample,
+    counterexample_of,
+    records,
+    saved_counterexample,
+)
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
@@ -47,7 +52,7 @@ def key(report: api.KeyReport) -> str:
         title=f"Protocol {report.key[:12]}",
         source=report.source,
         key=report.key,
-        records=records(report),
+        records=records(report, protocol, model),
         check=None,
     )
 
@@ -60,9 +65,6 @@ def check(shown: api.Check) -> str:
     model = Model.parse(shown.question.n, shown.question.fault)
     protocol = parse(shown.question.source, model)
     verdict = shown.verdict or {}
-    broken = None
-    if verdict.get("trace"):
-        broken = replayed(protocol, model, Trace.from_json(verdict["trace"]), verdict["violation"])
     notes = [verdict.get("detail"), *slips(protocol, model)]
     if verdict.get("steps") is not None:
         notes.append(
@@ -72,7 +74,7 @@ def check(shown: api.Check) -> str:
         protocol,
         model,
         verdict.get("verdict", shown.state),
-        broken,
+        counterexample_of(verdict, protocol, model),
         title=f"Protocol {protocol.name}",
         source=shown.question.source,
         key=verdict.get("key"),

@@ -108,5 +108,5 @@ def _from_ledger(key: str, cluster: str | None, data: Path | None) -> tuple[str,
     protocol = parse(report.source, model)
     broken = saved_counterexample(report, protocol, model)
     if broken is None:
-        raise InputError(f"{report.key[:12]} is {report.standing}, so it has no counterexample; try `show`")
+        raise InputError(f"{report.key[:12]} is {report.standing}, and has no counterexample; try `show`")
     return report.source, (protocol, model, broken)

@@ -43,5 +43,5 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
         bullets("What is proven", claims.proven(model))
         bullets("What is assumed", claims.assumed(model))
         bullets("Easy to miss", facts(protocol, [model]))
-    bullets("On record", saved.records(report))
+    bullets("On record", saved.records(report, protocol, model))
     click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}")
