@@ -60,6 +60,7 @@ def row(result: Result) -> dict[str, Cell]:
         "Protocol file": f"protocols/{protocol_id(winner)}.rbp" if winner else None,
         "Keys": " ".join(proof.key for proof in winner.proofs) if winner else None,
         "Why not": result.why_not,
+        "Most steps": group.max_steps,
     }
 
 

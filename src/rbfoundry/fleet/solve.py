@@ -56,7 +56,8 @@ class Result:
             return None if self.winner else self.answer.reason
         if self.answer.protocols:
             return "What was found for it has since been disputed or withdrawn. Ask again."
-        return " ".join(answers.none_found(self.request))
+        asked = answers.question_in_words(replace(self.request.question, budget=_budget(self.group)))
+        return " ".join([f"Nothing was found for {asked}.", *answers.none_found(self.request)])
 
 
 @dataclass

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from rbfoundry.fleet.solve import Result
 
 _NOTES_SHOWN = 12
-_ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "Why not")
+_ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "Why not", "Most steps")
 
 
 def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, str]:
