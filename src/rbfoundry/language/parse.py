@@ -22,6 +22,7 @@ MAX_SOURCE = 256 * 1024  # characters
 MAX_DEPTH = 32  # of parentheses
 MAX_NUMBER = 10**9
 
+_ACTIONS = {action.name.lower(): action for action in Action}
 _HEADER = re.compile(r"\s*protocol\s+([A-Za-z][A-Za-z0-9_-]*)")
 _NEWLINE = re.compile(r"\r\n?|\n")
 
@@ -45,14 +46,14 @@ def parse(text: str, model: Model) -> Protocol:
     if len(text) > MAX_SOURCE:
         raise SourceError(f"the protocol is longer than the limit of {MAX_SOURCE:,} characters")
     numbered = (Line(number, line) for number, line in enumerate(_NEWLINE.split(text), 1))
-    lines = [line for line in numbered if line.tokens]
+    lines = [line for line in numbered if line.token]
     if not lines:
         raise SourceError("line 1: the file is empty: expected 'protocol NAME'")
     header = _HEADER.fullmatch(lines[0].text)
     if header is None:
         lines[0].expect("protocol")
         lines[0].fail("expected the protocol's name alone: a letter, then letters, digits, '_' or '-'")
-    first_rule = next((i for i in range(1, len(lines)) if lines[i].peek() != "role"), len(lines))
+    first_rule = next((i for i in range(1, len(lines)) if lines[i].token != "role"), len(lines))
     reader = _Reader(model)
     roles = reader.read_roles(lines[1:first_rule])
     for line in lines[first_rule:]:
@@ -97,9 +98,9 @@ class _Reader:
         return tuple(roles)
 
     def read_rule(self, line: Line) -> None:
-        if line.peek() == "role":
+        if line.token == "role":
             line.fail("role lines must come before the rules")
-        if line.peek() not in ("at", "on"):
+        if line.token not in ("at", "on"):
             line.unexpected("a rule, which starts with 'at' or 'on'")
         at = self._set(line) if line.accept("at") else None
         line.expect("on")
@@ -125,20 +126,20 @@ class _Reader:
     def _test(self, line: Line) -> Test:
         kind = self._type(line)
         line.expect("from")
-        counted = line.peek() and line.peek() not in self.sets and not is_name(line.peek())
+        counted = line.token and line.token not in self.sets and not is_name(line.token)
         count = self._count(line) if counted else 1
         return Test(kind, count, self._set(line))
 
     def _action(self, line: Line, at: int, tests: tuple[Test, ...]) -> Rule:
-        word = line.accept("send", "relay", "deliver")
-        if not word:
+        if line.token not in _ACTIONS:
             line.unexpected("'send', 'relay' or 'deliver'")
-        if word == "deliver":
-            return Rule(at, tests, Action.DELIVER)
+        action = _ACTIONS[line.take()]
+        if action is Action.DELIVER:
+            return Rule(at, tests, action)
         kind = self._type(line)
         line.expect("to")
         neighbours = self._count(line) if line.accept("next") else 0
-        return Rule(at, tests, Action[word.upper()], kind, self._set(line), neighbours)
+        return Rule(at, tests, action, kind, self._set(line), neighbours)
 
     def _type(self, line: Line) -> int:
         kind = self.types.setdefault(line.name("a message type"), len(self.types))
@@ -149,13 +150,13 @@ class _Reader:
     def _set(self, line: Line) -> int:
         members = 0
         while True:
-            name = line.peek()
+            name = line.token
             if name not in self.sets:
                 known = ", ".join(self.sets)
                 if is_name(name):
                     line.fail(f"unknown role {name[:40]!r}: expected one of {known}")
                 line.unexpected(f"a role ({known})")
-            members |= self.sets[line.accept(name)]
+            members |= self.sets[line.take()]
             if not line.accept("+"):
                 return members
 
@@ -171,14 +172,16 @@ class _Reader:
 
     def _sum(self, line: Line, depth: int = 0) -> int:
         value = self._product(line, depth)
-        while sign := line.accept("+", "-"):
+        while line.token in ("+", "-"):
+            sign = line.take()
             term = self._product(line, depth)
             value += term if sign == "+" else -term
         return value
 
     def _product(self, line: Line, depth: int) -> int:
         value = self._factor(line, depth)
-        while sign := line.accept("*", "/"):
+        while line.token in ("*", "/"):
+            sign = line.take()
             start = line.position
             factor = self._factor(line, depth)
             if sign == "/" and factor == 0:
@@ -189,13 +192,13 @@ class _Reader:
         return value
 
     def _factor(self, line: Line, depth: int) -> int:
-        token = line.peek()
+        token = line.token
         if token.isascii() and token.isdigit():
             if len(token) > 20 or int(token) > MAX_NUMBER:
                 line.fail(f"the number is past the limit of {MAX_NUMBER:,}")
-            return int(line.accept(token))
-        if line.accept("n", "f"):
-            return self.model.n if token == "n" else self.model.f
+            return int(line.take())
+        if token in ("n", "f"):
+            return self.model.n if line.take() == "n" else self.model.f
         if token != "(":
             line.unexpected("a number, n, f or '('")
         if depth == MAX_DEPTH:

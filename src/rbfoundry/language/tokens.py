@@ -1,6 +1,7 @@
 """One line of a protocol file as a stream of tokens, with errors that point at a column."""
 
 import re
+import string
 from typing import NoReturn
 
 from rbfoundry.core.errors import InputError
@@ -11,6 +12,7 @@ KEYWORDS = frozenset(
 )
 _TOKEN = re.compile(r"[A-Za-z][A-Za-z0-9_]*|[0-9]+|\S")
 _NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]*")
+_LETTERS = frozenset(string.ascii_letters)
 _EXCERPT = 100
 
 
@@ -24,42 +26,45 @@ def is_name(word: str) -> bool:
 
 
 class Line:
+    """`token` is the next token, or "" at the end of the line, and `position` is its index."""
+
+    __slots__ = ("number", "position", "text", "token", "tokens")
+
     def __init__(self, number: int, text: str) -> None:
         self.number = number
         self.text = text.partition("#")[0].rstrip()
         self.tokens: list[str] = _TOKEN.findall(self.text)
-        self.position = 0
+        self.tokens.append("")
+        self.token, self.position = self.tokens[0], 0
 
-    def peek(self) -> str:
-        """The next token, or "" at the end of the line."""
-        return self.tokens[self.position] if self.position < len(self.tokens) else ""
-
-    def accept(self, *words: str) -> str:
-        """Take the next token if it is one of `words`."""
-        token = self.peek()
-        if token not in words:
-            return ""
+    def take(self) -> str:
+        token = self.token
         self.position += 1
+        self.token = self.tokens[self.position]
         return token
 
+    def accept(self, word: str) -> bool:
+        """Take the next token if it is `word`."""
+        return self.token == word and self.take() == word
+
     def expect(self, word: str) -> None:
-        if not self.accept(word):
+        if self.token != word:
             self.unexpected(repr(word))
+        self.take()
 
     def name(self, what: str) -> str:
-        token = self.peek()
-        if token in KEYWORDS:
-            self.fail(f"expected {what}, found the reserved word {token!r}")
-        if not is_name(token):
+        if self.token in KEYWORDS:
+            self.fail(f"expected {what}, found the reserved word {self.token!r}")
+        if self.token[:1] not in _LETTERS:
             self.unexpected(what)
-        return self.accept(token)
+        return self.take()
 
     def end(self, wanted: str = "the end of the line") -> None:
-        if self.peek():
+        if self.token:
             self.unexpected(wanted)
 
     def unexpected(self, wanted: str) -> NoReturn:
-        found = repr(self.peek()[:40]) if self.peek() else "the end of the line"
+        found = repr(self.token[:40]) if self.token else "the end of the line"
         self.fail(f"expected {wanted}, found {found}")
 
     def fail(self, cause: str, position: int | None = None) -> NoReturn:
