@@ -252,6 +252,14 @@ def test_one_name_in_two_places_is_not_taken_for_one_group(read, text):
     assert read(text, columns={"region": "none"}).groups[0].problem is None
 
 
+def test_a_region_that_is_merged_or_partly_left_out(read):
+    merged = by_place("Region", ("N", "G1", "a"), ("", "G1", "bc"), ("S", "G1", "d"), ("", "G1", "ef"))
+    assert read(merged).groups[0].n is None
+    assert [group.n for group in read(merged, columns={"region": "A"}).groups] == [3, 3]
+    patchy = by_place("Region", ("N", "G1", "abc"), ("", "G2", "de"), ("S", "G2", "fg"))
+    assert [group.n for group in read(patchy).groups] == [3, 4]
+
+
 def test_a_group_may_span_substations(read):
     for parts in (("abc", "def"), "abcdef"):
         text = by_place("Substation", *((f"S{names}", "G", names) for names in parts))
@@ -316,6 +324,13 @@ def test_two_sheets_are_joined_only_on_request(read):
     with pytest.raises(InputError, match='--sheet "Needs"'):
         read(workbook(Members=members, Needs=needs))
     assert values(read(workbook(Members=members, Needs=needs), sheets=("members", "needs"))) == CLEAN
+
+
+def test_one_name_on_two_regions_sheets_is_not_taken_for_one_group(read):
+    book = workbook(East=CONTROLLERS, West=CONTROLLERS.replace(",C0", ",D0").replace("Harbour", "Quay"))
+    north, _, harbour, quay = read(book, sheets=("east", "west")).groups
+    assert (north.n, harbour.n, quay.n) == (None, 5, 5)
+    assert 'sheet "West", row 2' in north.problem
 
 
 @pytest.mark.parametrize(

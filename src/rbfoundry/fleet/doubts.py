@@ -20,6 +20,7 @@ def cast_doubts(listings: list[Listing], notes: list[str]) -> None:
     _lookalikes(counted)
     _several_in_one_cell(counted)
     _misspellings(counted)
+    _on_several_sheets(counted)
     _reused_names(listings, notes)
 
 
@@ -66,17 +67,25 @@ def _several_in_one_cell(listings: dict[str, Listing]) -> None:
                 listings[part].doubts.append(f"{_cited(listing)} names several groups; give each its own row")
 
 
+def _on_several_sheets(listings: dict[str, Listing]) -> None:
+    """Sheets are joined by name, but a sheet for each region may have a "Group 1" of its own."""
+    for listing in listings.values():
+        first, *rest = (entry for entry in listing.entries if entry["controller"])
+        if other := next((entry for entry in rest if entry.layout.sheet is not first.layout.sheet), None):
+            listing.doubts.append(
+                f"it has controllers in {first.place} and in {other.place}; "
+                "move them to one sheet, or if these are two groups, read each sheet alone"
+            )
+
+
 def _reused_names(listings: list[Listing], notes: list[str]) -> None:
     """A group may span regions, but two regions may also each have a "Group 1"."""
     for listing in listings:
-        first = listing.entries[0]
-        if not first["region"] or "region" in first.layout.overrides:
-            continue
-        rows = [entry for entry in listing.entries if entry.has_column("region")]
+        rows = [entry for entry in listing.entries if entry["region"]]
         blocks = [list(block) for _, block in groupby(rows, lambda entry: fold(entry["region"]))]
-        if len(blocks) == 1:
+        if len(blocks) < 2 or "region" in rows[0].layout.overrides:
             continue
-        column = first.layout.chosen()["region"]
+        column = rows[0].layout.chosen()["region"]
         advice = f'pass --column region="{column}" if these are two groups, or --column region=none if one'
         # A group often spans substations, and seldom regions.
         if _are_separate_groups(blocks, must_stand_apart=not re.match(REGION, fold(column))):

@@ -78,10 +78,14 @@ def _entries(layout: Layout, prefix: str, notes: list[str]) -> list[Entry]:
 
 def _fill_from_above(entries: list[Entry]) -> None:
     """Ditto marks, and the blanks that a region's merged cell leaves in a CSV file."""
+    repeats = any(
+        above["region"] and above["region"] == entry["region"] for above, entry in pairwise(entries)
+    )
     for above, entry in pairwise(entries):
         if not _DITTO.isdisjoint(entry.row.cells):
             entry.update({role: above[role] for role, cell in entry.items() if cell in _DITTO})
-        entry["region"] = entry["region"] or above["region"]
+        if not entry["region"] and (not repeats or "region" in entry.layout.overrides):
+            entry["region"] = above["region"]
 
 
 def _data_entries(entries: list[Entry], notes: list[str]) -> list[Entry]:
