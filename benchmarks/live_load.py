@@ -2,6 +2,7 @@
 
     python -m benchmarks.live_load --rate 500 --seconds 10         delay at a steady rate
     python -m benchmarks.live_load --rate 0 --alarms 100000        the most that the group carries
+    python -m benchmarks.live_load --liars restart                 the faulty nodes are killed in turn instead
     python -m benchmarks.live_load --protocol tests/data/protocols/bracha.rbp ...
 
 Half of the alarms come from one node, at random times. A delay runs from when an alarm was due until a node's
@@ -12,6 +13,7 @@ with what each origin sent, in order. Without --protocol, the search finds one f
 import argparse
 import asyncio
 import gc
+import itertools
 import json
 import multiprocessing
 import random
@@ -40,6 +42,7 @@ DUE = struct.Struct("d")
 HALF = int("01" * 16, 2)
 START_SECONDS = 1.5
 MEMORY_SAMPLES = 10
+RESTART_SECONDS = 1.0
 
 
 class Conflicting(Runtime):
@@ -80,7 +83,14 @@ class Silent(Runtime):
         pass
 
 
-LIARS = {"conflict": Conflicting, "flood": Flooding, "spam": Spamming, "silent": Silent, "honest": Runtime}
+LIARS = {
+    "conflict": Conflicting,
+    "flood": Flooding,
+    "spam": Spamming,
+    "silent": Silent,
+    "honest": Runtime,
+    "restart": Runtime,
+}
 
 
 class Liar(Controller):
@@ -120,7 +130,7 @@ async def receive(node, total):
             return delays, checksums, memory, time.monotonic()
 
 
-async def member(index, setting, pipe):
+async def member(index, setting, pipe, first_start):
     options, bundle, group, keys, sockets, folder, counts, start = setting
     Liar.kind = LIARS[options.liars]
     kind = Controller if index in counts else Liar
@@ -130,7 +140,7 @@ async def member(index, setting, pipe):
         group,
         keys[index],
         folder / str(index),
-        first_start=True,
+        first_start=first_start,
         listening=sockets[index],
         limits=limits,
     )
@@ -170,15 +180,27 @@ def measure(options, path, folder):
     counts[0] = options.alarms - sum(counts.values())
     start = time.monotonic() + START_SECONDS
     setting = options, bundle, group, keys, sockets, folder, counts, start
-    context, pipes, processes = multiprocessing.get_context("fork"), [], []
-    for index in range(model.n):
-        ours, theirs = context.Pipe()
-        pipes.append(ours)
-        processes.append(context.Process(target=run_member, args=(index, setting, theirs), daemon=True))
-        processes[-1].start()
+    context, pipes, processes = multiprocessing.get_context("fork"), {}, {}
+
+    def launch(index, first_start):
+        pipes[index], theirs = context.Pipe()
+        arguments = index, setting, theirs, first_start
+        processes[index] = context.Process(target=run_member, args=arguments, daemon=True)
+        processes[index].start()
         theirs.close()
+
+    for index in range(model.n):
+        launch(index, True)
+    time.sleep(START_SECONDS)
+    for index in itertools.cycle(liars) if options.liars == "restart" else ():
+        if pipes[0].poll(RESTART_SECONDS / 2):
+            break
+        processes[index].kill()
+        processes[index].join()
+        time.sleep(RESTART_SECONDS / 2)
+        launch(index, False)
     results = {index: pipes[index].recv() for index in counts}
-    for process in processes:
+    for process in processes.values():
         process.kill()
         process.join()
     sent = {f"n{index}": result[0] for index, result in results.items() if counts[index]}

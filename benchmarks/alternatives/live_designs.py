@@ -8,16 +8,21 @@ saved-locks   every lock is on disk before its message leaves, so that a restart
               (only the cost while running is built, not the recovery)
 inline-sync   the event loop waits for the disk itself, and saves the hand-over to a thread
 no-batching   each message is sealed and written as a frame of its own
+database-only every commit is SQLite's, with no redo file
+always-hold   every value waits until f + liars + 1 nodes report it, so that no restart could split the group
 """
 
-import asyncio
 import os
 import sys
 from hashlib import sha256
 
 from benchmarks import live_load
 from rbfoundry.live import runtime, wire
+from rbfoundry.live.catchup import CatchUp
 from rbfoundry.live.engine import Engine
+from rbfoundry.live.order import Order
+from rbfoundry.live.redo import Redo
+from rbfoundry.live.syncer import Syncer
 
 
 def saved_locks():
@@ -51,22 +56,20 @@ def saved_locks():
 
 
 def inline_sync():
-    class WithoutThreads:
-        def __getattr__(self, name):
-            return getattr(asyncio.get_running_loop(), name)
+    def start(self):
+        self._history.sync()
+        self._loop.call_soon(self._done, None)
 
-        def run_in_executor(self, _, function):
-            done = self.create_future()
-            done.set_result(function())
-            return done
+    Syncer.start = start
 
-    start = runtime.Runtime.start
 
-    async def start_without_threads(self, listening):
-        self._loop = WithoutThreads()
-        await start(self, listening)
+def database_only():
+    Redo.append = lambda self, record: False
 
-    runtime.Runtime.start = start_without_threads
+
+def always_hold():
+    Order._all_may_vote = lambda self, stream: False
+    CatchUp.wanted = property(lambda self: True, lambda self, value: None)
 
 
 def no_batching():
@@ -74,7 +77,13 @@ def no_batching():
     runtime.frames = lambda pieces: (wire.encode([piece.data]) for piece in pieces)
 
 
-DESIGNS = {"saved-locks": saved_locks, "inline-sync": inline_sync, "no-batching": no_batching}
+DESIGNS = {
+    "saved-locks": saved_locks,
+    "inline-sync": inline_sync,
+    "no-batching": no_batching,
+    "database-only": database_only,
+    "always-hold": always_hold,
+}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:

@@ -100,6 +100,24 @@ async def test_a_clean_stop_is_believed_only_if_no_life_came_after_it(tmp_path, 
         assert rig.payloads("b", kind=Replayed) == [b"unread", b"in flight"] * put_back
 
 
+async def test_a_repeat_of_what_the_history_no_longer_holds_is_not_delivered_again(tmp_path):
+    async with Rig(tmp_path, history_bytes=20_000) as rig:
+        await rig.settle()
+        rig.runtime("a").origin.tick = lambda now: None  # it never learns that the others have it
+        await rig.send("a", [b"once"])
+        await rig.settle()
+        await rig.stop("a")
+        for payload in numbered(40, size=1000):
+            await rig.send("b", [payload])
+        await rig.settle()
+        await rig.stop("c")
+        await rig.start("c")
+        await rig.start("a")
+        await rig.send("a", [b"new"])
+        await rig.settle()
+        assert [rig.payloads(name, "a") for name in "bcd"] == [[b"once", b"new"]] * 3
+
+
 async def test_the_files_and_folders_of_version_0_1_0_open_whole(tmp_path):
     """There, d stopped before b's broadcast, and a's last one was accepted with nobody left to confirm it."""
     with tarfile.open(Path(__file__).parent / "data/format-1.tar.gz") as archive:

@@ -16,7 +16,18 @@ from rbfoundry.live.instances import Instances
 from rbfoundry.live.links import Links
 from rbfoundry.live.order import Counts, Order
 from rbfoundry.live.scratch import Scratch
-from rbfoundry.live.wire import FRAME_BYTES, FRAME_ITEMS, Ask, Progress, Section, Want, Witness, read_head
+from rbfoundry.live.wire import (
+    FRAME_BYTES,
+    FRAME_ITEMS,
+    Ask,
+    Piece,
+    Progress,
+    Section,
+    Want,
+    Witness,
+    piece,
+    read_head,
+)
 
 _WITNESS = -1  # counted in an instance like a message type that no rule tests
 _PAGE = 128  # streams in one report
@@ -44,7 +55,7 @@ class CatchUp:
         order: Order,
         links: Links,
         doubt: Doubt,
-        send: Callable[[int, Section], None],
+        send: Callable[[int, Section | Piece], None],
     ) -> None:
         self.wanted = False
         self._ask_again = False
@@ -127,14 +138,17 @@ class CatchUp:
             self.ask_everyone()
         news = [(stream, origin, count) for stream, (origin, count) in self._unreported.items()]
         self._unreported = {}
+        pages = [
+            piece(Progress(news[start : start + _PAGE], mark, False)) for start in range(0, len(news), _PAGE)
+        ]
         synced = False
         for peer in self._links.connected():
             state = self._peers[peer]
             if state.ask:
                 state.ask = False
                 self._send(peer, Ask())
-            for start in range(0, len(news), _PAGE):
-                self._send(peer, Progress(news[start : start + _PAGE], mark, complete=False))
+            for page in pages:
+                self._send(peer, page)
             if state.heard:
                 self._want(peer)
             if state.owed:

@@ -117,6 +117,7 @@ class Controller:
             self._save()
 
     def _save(self) -> None:
+        self._history.hurry()
         self._history.commit()
         self.on_commit()
         self._history.sync()
@@ -220,11 +221,11 @@ class Controller:
         events: list[Event] = []
         size = 0
         for count, entry in enumerate(self._history.entries(position, self._durable), 1):
-            if entry.position > position + 1:
-                events.append(Missed(entry.position - 1, None, entry.position - position - 1))
+            if (gap := entry[0] - position - 1) > 0:
+                events.append(Missed(position + gap, None, gap))
             if event := event_of(entry):
                 events.append(event)
-            position, size = entry.position, size + len(entry.payload)
+            position, size = entry[0], size + len(entry[-1])
             if size > _READ_BYTES or count == _READ_ENTRIES:
                 break
         return events, position

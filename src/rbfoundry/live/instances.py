@@ -18,6 +18,8 @@ from rbfoundry.live.wire import FIRST_LIFE, Malformed, encode, read_head, stream
 _SMALL_VALUE_BYTES = 1024  # also the unit of an instance's weight in the cache
 _EVICTIONS = 32  # at least this many at a time
 _PAUSE_SECONDS = 0.0005  # for each value
+_PACE_SECONDS = 0.00005  # the same, from much earlier: it spreads out the start of a flood
+_UNPACED_VALUES = 256
 
 _Masks = dict[tuple[int, int], int]
 _decode_state = msgspec.msgpack.Decoder(
@@ -198,6 +200,8 @@ class Instances:
         if undecided > limits.unhurried_values:
             # Every honest node may pass an origin's flood on, so an origin's pause is n times as long.
             self.pauses[sender] += _PAUSE_SECONDS * (self._config.n if sender == stream.origin else 1)
+        elif undecided > _UNPACED_VALUES:
+            self.pauses[sender] += _PACE_SECONDS
         return undecided >= limits.undecided_values
 
     def _add(self, stream: Stream, seq: int, instance: Instance) -> Instance:

@@ -140,8 +140,10 @@ class Order:
             self._highest[origin] = self._history.highest_tag(origin)
         if tag > self._highest[origin]:
             self._highest[origin], kind = tag, Kind.DELIVERY
+        elif self._history.holds(origin, tag, payload):
+            kind = Kind.REPEAT
         else:
-            kind = Kind.REPEAT if self._history.holds(origin, tag, payload) else Kind.LATE
+            kind = Kind.REPLAYED if self._history.may_have_pruned(origin, tag) else Kind.LATE
         self._append(stream, self._lives.doubt.judge(stream.head, stream.delivered, tag, kind), tag, payload)
 
     def _append(self, stream: Stream, kind: Kind, tag: bytes, payload: bytes) -> None:

@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 from operator import itemgetter
 from typing import Protocol
 
@@ -19,9 +20,10 @@ from rbfoundry.live.history import History
 from rbfoundry.live.instances import Instance, Instances, Stream
 from rbfoundry.live.links import Links
 from rbfoundry.live.lives import Lives
-from rbfoundry.live.order import Order
+from rbfoundry.live.order import Counts, Order
 from rbfoundry.live.origin import Origin
 from rbfoundry.live.scratch import Scratch
+from rbfoundry.live.syncer import Syncer
 from rbfoundry.live.wire import (
     FIRST_LIFE,
     Ask,
@@ -81,7 +83,10 @@ class Runtime:
         self._over: set[tuple[int, int]] = set()
         self._durable = history.position
         self._flush_due = self._stopped = False
-        self._syncing: asyncio.Future[None] | None = None
+        self._syncing: tuple[int, int, Counts] | None = (
+            None  # the position, broadcasts and counts that it saves
+        )
+        self._syncer = Syncer(history, partial(self._guarded, self._on_synced))
         self._timer: asyncio.TimerHandle | None = None
         self._marks_due: float | None = None
 
@@ -104,8 +109,7 @@ class Runtime:
 
     async def stop(self) -> None:
         self.halt()
-        if self._syncing is not None:
-            await asyncio.wait([self._syncing])
+        await self._syncer.close()
 
     def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
         """A node that cannot write, or that meets a bug, must crash and not limp on."""
@@ -145,13 +149,14 @@ class Runtime:
             if isinstance(section, Batch):
                 self.messages_received += len(section.items)
             self._guarded(self.on_section, peer, section)
+        if self.engine.outgoing or (self._history.dirty and self._syncing is None):
+            self.flush_soon()
         if peer in self.instances.pauses and (channel := self.links.by_peer[peer].channel):
             channel.pause_seconds = min(
                 self.instances.pauses.pop(peer), self.config.limits.silence_seconds / 3
             )
 
     def on_section(self, peer: int, section: Section) -> None:
-        self.flush_soon()
         if isinstance(section, Batch):
             self.engine.receive(peer, section)
         elif isinstance(section, Progress):
@@ -181,8 +186,8 @@ class Runtime:
                 "that cannot be delivered: the rest is dropped, and fetched if the others deliver it"
             )
 
-    def send(self, peer: int, section: Section) -> None:
-        self._pieces[peer].append(piece(section))
+    def send(self, peer: int, section: Section | Piece) -> None:
+        self._pieces[peer].append(section if isinstance(section, Piece) else piece(section))
         self.flush_soon()
 
     def flush_soon(self) -> None:
@@ -220,24 +225,24 @@ class Runtime:
         self.links.send(peer, frame)
 
     def _commit(self) -> None:
-        position, accepted, advanced = self._history.position, self.origin.accepted, self.order.advanced
+        self._syncing = self._history.position, self.origin.accepted, self.order.advanced
         self.order.advanced = {}
         self.instances.forget(self._history.prune(self.config.limits.history_bytes, self._durable))
         self._history.commit()
         self._supervisor.on_commit()
+        self._syncer.start()
 
-        def finish(sync: asyncio.Future[None]) -> None:
-            sync.result()
-            self._syncing, self._durable = None, position
-            self.catch_up.on_durable(advanced)
-            own = [(stream, origin, count) for stream, (origin, count) in advanced.items()]
-            self.origin.on_progress(self.config.me, own, complete=False)
-            self.origin.on_saved(accepted)
-            self._supervisor.on_durable(position)
-            self.flush_soon()
-
-        self._syncing = self._loop.run_in_executor(None, self._history.sync)
-        self._syncing.add_done_callback(lambda sync: self._guarded(finish, sync))
+    def _on_synced(self, error: Exception | None) -> None:
+        if error is not None or self._syncing is None:
+            raise error or RuntimeError("a sync has ended that was never begun")
+        (self._durable, accepted, advanced), self._syncing = self._syncing, None
+        self.catch_up.on_durable(advanced)
+        own = [(stream, origin, count) for stream, (origin, count) in advanced.items()]
+        self.origin.on_progress(self.config.me, own, complete=False)
+        self.origin.on_saved(accepted)
+        self._supervisor.on_durable(self._durable)
+        if self.engine.outgoing or self._history.dirty:
+            self._flush()
 
     def _tick(self) -> None:
         now = time.monotonic()
@@ -251,6 +256,7 @@ class Runtime:
         if self._marks_due is not None and now > self._marks_due:
             self._marks_due = None
             self._lives.save_marks()
+        self._history.tick(now)
         self._flush()
         self.links.tick(now)
         for peer, link in self.links.by_peer.items():
