@@ -1,19 +1,27 @@
+import json
+from pathlib import Path
+
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from rbfoundry.cluster.learner import load_student
 from rbfoundry.core.errors import InputError
-from rbfoundry.search import edits, rows
+from rbfoundry.core.trace import Trace
+from rbfoundry.search import rows, weights
 from rbfoundry.search.features import family_of
 from rbfoundry.search.learner import Learner
-from rbfoundry.search.policy import EDITS
+from rbfoundry.search.notes import read_note
+from rbfoundry.search.policy import EDITS, NAMES
 from rbfoundry.search.rows import NEXT, Kind
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.weights import Weights
 from tests.search.support import gather, goal_for, screened, shop_for
 
-GOAL = goal_for(8, "byzantine:2", 30)
+GOAL = goal_for(8, "byzantine:2", 90)
+FORMAT_1 = Path(__file__).parents[1] / "data/learner-format-1"
 CHAIN = (
     "protocol p\non broadcast: send A to all\non A from origin: send B to all\non B from {} of all: deliver\n"
 )
@@ -21,12 +29,16 @@ CHAIN = (
 
 @pytest.fixture(scope="module")
 def feed():
-    checked = gather(Searcher(GOAL, 1), lambda total: len(total.checked) >= 200).checked
+    return feed_of(GOAL, 1, 200)
+
+
+def feed_of(goal, seed, least):
+    checked = gather(Searcher(goal, seed), lambda total: total.found and len(total.checked) >= least).checked
     return [(one.note, one.verdict.trace is None, one.verdict.trace) for one in checked]
 
 
-def trained(feed, weights=None):
-    learner = Learner(weights)
+def trained(feed, saved=None):
+    learner = Learner(saved)
     for item in feed:
         learner.learn(*item)
     return learner
@@ -40,9 +52,48 @@ def test_a_checkpoint_carries_on_exactly(feed):
 
 def test_passes_give_credit_and_traces_give_blame(feed):
     for verified in (True, False):
-        weights = Weights.from_bytes(trained([item for item in feed if item[1] == verified]).weights())
-        uses, blames = weights.rule_counts(family_of(GOAL.models))
-        assert (weights.edit_wins.any(), uses.any(), blames.any()) == (verified, verified, not verified)
+        learned = Weights.from_bytes(trained([item for item in feed if item[1] == verified]).weights())
+        family = family_of(GOAL.models)
+        uses, blames = learned.rule_verdicts[family]
+        assert learned.edit_counts(family).any() == learned.rule_answers.any() == uses.any() == verified
+        assert blames.any() != verified
+
+
+def test_a_would_be_answer_that_fails_earns_nothing(feed):
+    notes = [note for note, _, _ in feed if read_note(note).story]
+    assert notes
+    assert not Weights.from_bytes(trained([(note, False, None) for note in notes]).weights()).counts.any()
+
+
+@pytest.mark.parametrize("change", [{"vocabulary": 1}, {"trail": [65_535]}])
+def test_the_choices_of_another_policy_teach_nothing(feed, change):
+    note = next(note for note in (read_note(item[0]) for item in feed) if note.story)
+    foreign = msgspec.structs.replace(note, story=msgspec.structs.replace(note.story, **change))
+    learned = Weights.from_bytes(trained([(foreign.to_bytes(), True, None)]).weights())
+    assert learned.rule_answers.any()
+    assert not learned.edit_counts(note.family).any()
+
+
+def test_weights_of_another_policy_keep_their_rules(feed, monkeypatch):
+    today = Weights.from_bytes(trained(feed).weights())
+    with monkeypatch.context() as patch:
+        patch.setattr(weights, "VOCABULARY", 1)
+        saved = today.to_bytes()
+    opened = Weights.from_bytes(saved)
+    assert (opened.rule_answers == today.rule_answers).all()
+    assert not opened.edit_counts(family_of(GOAL.models)).any()
+
+
+def test_a_format_1_folder_opens_as_if_its_ledger_were_read_again():
+    """Version 0.1 wrote the checkpoint, after reading the verdicts beside it."""
+    lines = [json.loads(line) for line in (FORMAT_1 / "feed.jsonl").read_text().splitlines()]
+    again = trained(
+        (bytes.fromhex(line["note"]), not line["trace"], line["trace"] and Trace.from_json(line["trace"]))
+        for line in lines
+    )
+    opened = load_student(FORMAT_1 / "checkpoint").checkpoint()
+    assert (opened.position, opened.learned, opened.weights) == (len(lines), len(lines), again.weights())
+    assert Weights.from_bytes(opened.weights).rule_verdicts.any(axis=(0, 2)).all()
 
 
 def test_counts_fade_and_the_weights_stay_small(feed):
@@ -59,7 +110,7 @@ def test_a_foreign_note_is_counted_and_teaches_nothing(note):
 
 
 @pytest.mark.parametrize(
-    "damage", [lambda w: w[:5], lambda w: w[:-9], lambda w: b"\x02" + w[1:], lambda w: w[::-1]]
+    "damage", [lambda w: w[:5], lambda w: w[:-9], lambda w: b"\x03" + w[1:], lambda w: w[::-1]]
 )
 def test_damaged_weights_are_refused(feed, damage):
     with pytest.raises(InputError, match="weights"):
@@ -71,7 +122,7 @@ def test_the_policy_learns_a_different_edit_for_each_counterexample():
     forgeable, starved = (screened(shop, CHAIN.format(count)) for count in (2, 6))
     assert (forgeable["kind"], starved["kind"]) == (Kind.INTEGRITY, Kind.VALIDITY)
     batch = rows.take(rows.join(forgeable, starved), np.arange(1000) % 2)
-    right = np.array([edits.NAMES.index("count +1"), edits.NAMES.index("count -1")])[np.arange(1000) % 2]
+    right = np.array([NAMES.index("count +1"), NAMES.index("count -1")])[np.arange(1000) % 2]
     shares = []
     for _ in range(12):
         slots, choices = shop.descending.choose(batch)
@@ -83,12 +134,24 @@ def test_the_policy_learns_a_different_edit_for_each_counterexample():
     assert shares[-1] > 0.15  # the policy keeps most of its tries for exploring
 
 
-def test_weights_from_one_size_shift_the_rules_drawn_for_another():
-    checked = gather(
-        Searcher(goal_for(9, "crash:2", 24, 1), 2), lambda total: len(total.checked) >= 300
-    ).checked
-    learner = trained([(one.note, one.verdict.trace is None, one.verdict.trace) for one in checked])
-    shop = shop_for(15, "crash:2")
-    before = (shop.sampler.lines(5000)[:, NEXT] > 0).mean()
-    shop.adopt(Weights.from_bytes(learner.weights()))
-    assert (shop.sampler.lines(5000)[:, NEXT] > 0).mean() > 1.3 * before
+@pytest.mark.parametrize(("n", "faults"), [(15, "crash:2"), (12, "crash:3")])
+def test_answers_at_one_size_shift_the_rules_drawn_for_another(n, faults):
+    feed = [item for seed in range(6) for item in feed_of(goal_for(9, "crash:2", 24, 1), seed, 1)]
+    shop = shop_for(n, faults)
+    before = (shop.sampler.lines(5000)[:, NEXT] == shop.goal.models[0].f).mean()
+    shop.adopt(Weights.from_bytes(trained(feed).weights()))
+    assert (shop.sampler.lines(5000)[:, NEXT] == shop.goal.models[0].f).mean() > 1.3 * before
+
+
+def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
+    trail = {
+        choice % EDITS
+        for note, verified, _ in feed
+        if verified and (story := read_note(note).story)
+        for choice in story.trail
+    }
+    shop = shop_for(11, "byzantine:2")
+    batch = rows.take(screened(shop, CHAIN.format(7)), np.zeros(5000, int))
+    before = np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean()
+    shop.adopt(Weights.from_bytes(trained(feed * 3).weights()))
+    assert np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean() > 1.2 * before

@@ -75,6 +75,7 @@ class Climb:
         shop, choices = self._shop, children["choice"][:edited]
         shop.climbing.observe(choices)
         shop.climbing.reward(choices[rose[:edited]], 1.0)
+        shop.climbing.mark(children, np.flatnonzero(rose[:edited]))
         if not shop.settings.learn_rules:
             return
         good = np.flatnonzero(rose & (children["level"] >= shop.screens.top_level - _NEARLY))

@@ -123,8 +123,11 @@ class Descent:
 
     def _reward(self, winners: Entries, gains: Floats) -> None:
         """Credit the edit that made each winner, and the one that began its repair."""
+        repaired = winners["opening"] != winners["choice"]
         self._shop.descending.reward(winners["choice"], gains)
-        self._shop.descending.reward(winners["opening"], gains * (winners["opening"] != winners["choice"]))
+        self._shop.descending.reward(winners["opening"], gains * repaired)
+        self._shop.descending.mark(winners, np.flatnonzero(repaired & (gains > 1)), "opening")
+        self._shop.descending.mark(winners, np.flatnonzero(gains > 1))
 
     def _keep_near_misses(self, children: Entries, tried: Ints, levels_before: Ints) -> None:
         shop, levels, top = self._shop, children["level"][tried], self._shop.screens.top_level

@@ -1,41 +1,72 @@
 """Picks the next edit for each candidate from how its rules fared in its counterexample.
 
 It is a contextual bandit. A rule's context is the trial that the candidate failed, the rule's fate in that
-run, and the rule's shape. An edit is drawn in proportion to the gain that it has brought in that context.
+run, and the rule's shape. An edit is drawn by the gain that it has brought in that context: first on the way
+to the ledger's answers, and then in this search.
 """
 
-import numpy as np
+import zlib
+from enum import IntEnum
 
-from rbfoundry.search import edits
+import numpy as np
+from numpy.typing import NDArray
+
+from rbfoundry.search import edits, repairs
 from rbfoundry.search.rows import ACTION, DELIVER, FATES, OFF, TESTED, Dice, Entries, Floats, Ints, Kind
 from rbfoundry.search.settings import Settings
 
-_SHAPES = 4  # sends or delivers, on a test or on broadcast
-_TABLE = (len(Kind), FATES * _SHAPES, len(edits.NAMES))
-EDITS = len(edits.NAMES)
+NAMES = repairs.NAMES + edits.NAMES
+EDITS = len(NAMES)
+_SHAPES = 3  # runs on broadcast, sends on a test, delivers on a test
+_TABLE = (len(Kind), FATES, _SHAPES, EDITS)
 CHOICES = len(Kind) * FATES * _SHAPES * EDITS
-_REFIT_AFTER = 1500  # observations
-_SAVED_TRUST = 400  # saved gains at which the ledger's counts weigh as much as a uniform choice
+VOCABULARY = zlib.crc32(repr((_TABLE, NAMES)).encode())
+"""Tells numberings of the choices apart, since what was saved under one means nothing under another."""
+
+_FATE, _SHAPE, _EDIT = 1, 2, 3
+_POOLINGS = ((_FATE, _SHAPE), (_EDIT,), (_FATE,), (_SHAPE,))
+_REFIT_AFTER = 1000  # observations
+_SAVED_TRUST = 1.0
+
+_Table = NDArray[np.float32]
+
+
+class Stage(IntEnum):
+    CLIMB = 0
+    DESCENT = 1
+
+
+def _advantages(tries: Ints, gains: Ints, prior: _Table, trust: float) -> _Table:
+    """Each choice's gain a try, as a multiple of the usual one among candidates that failed the same trial.
+
+    Gains are too rare to judge each choice alone, so the prior is corrected by one factor for each pooling.
+    A factor stays near 1 until it rests on `trust` gains.
+    """
+    tries, gains, everything = tries.reshape(_TABLE), gains.reshape(_TABLE), (_FATE, _SHAPE, _EDIT)
+    usual = (gains.sum(everything, keepdims=True) + 0.1) / (
+        (tries * prior).sum(everything, keepdims=True) + 10
+    )
+    due, odds = tries * usual, prior.copy()
+    for axes in _POOLINGS:
+        odds *= (gains.sum(axes, keepdims=True) + trust) / ((due * odds).sum(axes, keepdims=True) + trust)
+    return odds
 
 
 class EditPolicy:
     """A choice is one number for a context and an edit."""
 
-    def __init__(self, settings: Settings, dice: Dice) -> None:
-        self._settings, self._dice = settings, dice
-        self._tries, self._gains = np.zeros(CHOICES), np.zeros(CHOICES)
-        self._prior: Floats | float = 1.0
+    def __init__(self, stage: Stage, settings: Settings, dice: Dice) -> None:
+        self._stage, self._settings, self._dice = stage, settings, dice
+        self._tries, self._gains = np.zeros((2, CHOICES), np.float32)
+        self._prior = np.ones(_TABLE, np.float32)
         self._unfitted = _REFIT_AFTER
 
-    def adopt(self, wins: Ints) -> None:
-        """Start from the ledger's counts, as odds against a uniform choice in the same context."""
-        if not self._settings.learn_edits:
-            return
-        table = wins.reshape(_TABLE).astype(float)
-        pooled = table.sum(axis=1, keepdims=True) + _SAVED_TRUST / EDITS
-        table += _SAVED_TRUST * pooled / pooled.sum(axis=2, keepdims=True)
-        self._prior = EDITS * table / table.sum(axis=2, keepdims=True)
-        self._unfitted = _REFIT_AFTER
+    def adopt(self, tries: Ints, wins: Ints) -> None:
+        """Start from the ledger's counts, which are given for both stages."""
+        if self._settings.learn_edits:
+            uniform = np.ones(_TABLE, np.float32)
+            self._prior = _advantages(tries[self._stage], wins[self._stage], uniform, _SAVED_TRUST)
+            self._unfitted = _REFIT_AFTER
 
     def choose(self, entries: Entries) -> tuple[Ints, Ints]:
         """For each screened entry, a rule's slot and a choice."""
@@ -43,7 +74,7 @@ class EditPolicy:
             self._refit()
         pruned = entries["pruned"]
         actions = pruned[:, :, ACTION]
-        contexts = (actions == DELIVER) * 2 + (pruned[:, :, TESTED] == 0)
+        contexts = (pruned[:, :, TESTED] > 0) * (1 + (actions == DELIVER))
         if self._settings.traces:
             contexts += (entries["kind"].astype(np.intp)[:, None] * FATES + entries["fates"]) * _SHAPES
         running = (self._context_odds.take(contexts) * (actions != OFF)).cumsum(axis=1)
@@ -52,27 +83,37 @@ class EditPolicy:
         context = contexts[np.arange(len(entries)), slots]
         return slots, np.minimum(self._running.searchsorted(context + draws[1]), (context + 1) * EDITS - 1)
 
-    def odds(self, choice: int) -> float:
-        """How much likelier than uniform this choice now is, in its context."""
-        return EDITS * float(self._running[choice] - (self._running[choice - 1] if choice else 0))
-
     def observe(self, choices: Ints) -> None:
         if self._settings.learn_edits:
-            np.add.at(self._tries, choices, 1.0)
+            np.add.at(self._tries, choices, np.float32(1))
             self._unfitted += len(choices)
 
     def reward(self, choices: Ints, gains: Floats | float) -> None:
-        np.add.at(self._gains, choices, gains)
+        np.add.at(self._gains, choices, np.asarray(gains, np.float32))
+
+    def mark(self, entries: Entries, index: Ints, field: str = "choice") -> None:
+        """Add the choice in `field` to the trails of the entries that made progress by it."""
+        trails = entries["trail"]
+        trails[index, 1:] = trails[index, :-1]
+        trails[index, 0] = 1 + self._stage * CHOICES + entries[field][index]
+
+    def sample_tries(self, count: int) -> list[int]:
+        """A fair sample of the choices made so far, numbered as in `trail_of`."""
+        running = self._tries.cumsum(dtype=float)
+        drawn = running.searchsorted(self._dice.generator.random(count) * running[-1], side="right")
+        return [self._stage * CHOICES + choice for choice in drawn.tolist() if choice < CHOICES]
 
     def _refit(self) -> None:
-        """Estimate each choice's gain a try, leaning on the same edit's in other contexts while it is new."""
-        settings, trust = self._settings, self._settings.smoothing
-        tries, gains = self._tries.reshape(_TABLE), self._gains.reshape(_TABLE)
-        edit_tries, edit_gains = tries.sum(axis=1, keepdims=True), gains.sum(axis=1, keepdims=True)
-        usual = (edit_gains.sum(axis=2, keepdims=True) + 0.1) / (edit_tries.sum(axis=2, keepdims=True) + 10)
-        pooled = (edit_gains + trust) / (edit_tries + trust / usual)
-        rates = (gains + trust) / (tries + trust / (pooled * self._prior))
-        odds = (rates / usual + settings.exploration).reshape(-1, EDITS)
-        self._context_odds = odds.sum(axis=1)
-        self._running = (odds / self._context_odds[:, None]).cumsum()
+        settings = self._settings
+        odds = _advantages(self._tries, self._gains, self._prior, settings.smoothing)
+        odds = odds**settings.sharpness + settings.exploration
+        odds[Kind.PASSED, :, :, : len(repairs.NAMES)] = 0  # there is no counterexample to repair from
+        by_context = odds.reshape(-1, EDITS).astype(float)
+        self._context_odds = by_context.sum(axis=1)
+        self._running = (by_context / self._context_odds[:, None]).cumsum()
         self._unfitted = 0
+
+
+def trail_of(entry: Entries) -> list[int]:
+    """The choices by which one entry's ancestors made progress. The descent's come after the climb's."""
+    return [mark - 1 for mark in entry["trail"][0].tolist() if mark]

@@ -11,14 +11,15 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.printer import render
 from rbfoundry.search import codec, features
 from rbfoundry.search.goal import HINT_DIGITS, Checked, Found, Harvest
-from rbfoundry.search.notes import Note
+from rbfoundry.search.notes import FORMAT, Note, Story
+from rbfoundry.search.policy import VOCABULARY, trail_of
 from rbfoundry.search.rows import Entries
 from rbfoundry.search.workshop import Workshop
 
 _KNOWN_LIMIT = 100_000  # keys remembered; the older half is then forgotten
 _CHECK_SECONDS = 0.5
 _STATES_A_PLACEMENT = 16  # what listing and costing one placement of the faults takes, in states
-_CREDIT_SCALE = 4
+_TRIES_TOLD = 64  # by each stage, in the story of an answer
 
 
 class Ruling(Enum):
@@ -129,11 +130,10 @@ class Referee:
             self._shop.screens.learn(form.trace_from_canonical(verdict.trace), model, codec.TYPE_NUMBERS)
 
     def _note(self, entry: Entries, form: Canonical, gain: float) -> bytes:
-        policy = self._shop.descending
-        choices = sorted({int(entry["choice"][0]), int(entry["opening"][0])}) if gain else []
-        credits = [
-            (choice, min(round(_CREDIT_SCALE * gain / policy.odds(choice)), 255)) for choice in choices
-        ]
+        shop, story = self._shop, None
+        if self.wanted(int(entry["messages"][0]), int(entry["steps"][0])):
+            tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
+            story = Story(VOCABULARY, trail_of(entry), tries)
         names = {
             codec.TYPE_NUMBERS[old]: new for old, new in zip(form.old_types, form.protocol.types, strict=True)
         }
@@ -142,7 +142,7 @@ class Referee:
             (names.get(kind, ""), bytes(row))
             for kind, row in zip(tested.tolist(), values.tolist(), strict=True)
         ]
-        return Note(1, self._shop.family, credits, rules).to_bytes()
+        return Note(FORMAT, shop.family, [], rules, story).to_bytes()
 
 
 def _beaten(messages: int, steps: int, points: dict[str, tuple[int, int]]) -> bool:

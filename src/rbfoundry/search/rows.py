@@ -59,9 +59,13 @@ ENTRY = np.dtype(
         ("ringed", np.int16),
         ("digest", np.uint32),
         ("fates", np.int8, RULES),
+        ("gaps", np.int8, RULES),
+        ("starved", np.int8, RULES),
+        ("heard", np.int8, (ROLES, 8)),
         ("choice", np.int32),  # the policy's choice that made this entry
         ("opening", np.int32),  # its first choice since the last ancestor that passed
         ("bar", np.int32),  # that ancestor's price
+        ("trail", np.uint16, 24),  # the last choices by which its ancestors made progress
     ]
 )
 _OPAQUE = np.dtype((np.void, ENTRY.itemsize))

@@ -58,9 +58,9 @@ class Sampler:
         """Count the rules of candidates that did well in the screens."""
         self._observed += weight * np.bincount(features.describe(entries)[0].ravel(), minlength=RULE_VALUES)
 
-    def adopt(self, uses: Ints, blames: Ints) -> None:
-        """Take the ledger's counts. A value that counterexamples keep blaming is worth less."""
-        self._saved = uses * (uses / (1.0 + uses + blames))
+    def adopt(self, evidence: Floats) -> None:
+        """Take the ledger's counts."""
+        self._saved = evidence
 
     def refit(self) -> None:
         self._bank = np.concatenate([self._draw_rules(SEND), self._draw_rules(DELIVER)])

@@ -34,8 +34,9 @@ class Settings:
     # Learning.
     learn_edits: bool = True
     learn_rules: bool = True
-    smoothing: float = 1.0  # successes' worth of trust in the pooled rate
-    exploration: float = 0.1
+    smoothing: float = 3.0  # gains' worth of trust in the ledger's odds, or in even ones
+    sharpness: float = 1.3  # an edit's odds are its advantage to this power
+    exploration: float = 0.05
     neutral_gain: float = 0.1
     saving_gain: float = 10.0
 

@@ -8,13 +8,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.features import FAMILIES, RULE_VALUES
-from rbfoundry.search.policy import CHOICES
+from rbfoundry.search.features import FAMILIES, RULE_VALUES, carry, has_liars
+from rbfoundry.search.policy import CHOICES, VOCABULARY, Stage
+from rbfoundry.search.rows import Floats
 
-FORMAT = 1
+Counts = NDArray[np.uint16]
+
+FORMAT = 2
 _HEADER = struct.Struct("<BQ")
+_VOCABULARY = struct.Struct("<I")
 _COUNT = np.dtype("<u2")
-_TOTAL = CHOICES + 2 * FAMILIES * RULE_VALUES
+_RULES = FAMILIES * RULE_VALUES
+_TOTAL = 3 * _RULES + 2 * 2 * len(Stage) * CHOICES
+_MOST_BYTES = 1 << 20
+_KINSHIP = 0.2  # what an answer under other faults is worth
 
 
 @dataclass(slots=True)
@@ -22,34 +29,57 @@ class Weights:
     """All zeros is the untrained policy."""
 
     verdicts: int = 0
-    counts: NDArray[np.uint16] = field(default_factory=lambda: np.zeros(_TOTAL, _COUNT))
+    counts: Counts = field(default_factory=lambda: np.zeros(_TOTAL, _COUNT))
 
     @property
-    def edit_wins(self) -> NDArray[np.uint16]:
-        """For each choice of the edit policy, the progress that it made towards verified candidates."""
-        return self.counts[:CHOICES]
+    def rule_verdicts(self) -> Counts:
+        """By family, for each value of a rule's features: uses in verified candidates, blames in traces."""
+        return self.counts[: 2 * _RULES].reshape(FAMILIES, 2, RULE_VALUES)
 
-    def rule_counts(self, family: int) -> NDArray[np.uint16]:
-        """For each value of a rule's features: uses in verified candidates, and blames in counterexamples."""
-        counts: NDArray[np.uint16] = self.counts[CHOICES:].reshape(FAMILIES, 2, RULE_VALUES)[family]
+    @property
+    def rule_answers(self) -> Counts:
+        """By family, for each value of a rule's features: uses in answers."""
+        return self.counts[2 * _RULES : 3 * _RULES].reshape(FAMILIES, RULE_VALUES)
+
+    def rule_evidence(self, family: int) -> Floats:
+        """What the answers of this family and of its kin say of rules, less the share that traces blame."""
+        uses, blames = self.rule_verdicts.astype(float).swapaxes(0, 1)
+        worth = self.rule_answers * (1 + uses) / (1 + uses + blames)
+        evidence: Floats = worth[family]
+        for kin in np.flatnonzero(self.rule_answers.any(axis=1)).tolist():
+            if kin != family and has_liars(kin) == has_liars(family):
+                evidence += _KINSHIP * carry(worth[kin], kin, family)
+        return evidence
+
+    def edit_counts(self, family: int) -> Counts:
+        """By stage, for each choice: tries, and wins on the way to an answer. Liars have a table apart."""
+        counts: Counts = self.counts[3 * _RULES :].reshape(2, 2, len(Stage), CHOICES)[int(has_liars(family))]
         return counts
 
     def to_bytes(self) -> bytes:
-        return _HEADER.pack(FORMAT, self.verdicts) + zlib.compress(self.counts.tobytes())
+        body = _VOCABULARY.pack(VOCABULARY) + self.counts.tobytes()
+        return _HEADER.pack(FORMAT, self.verdicts) + zlib.compress(body)
 
     @classmethod
     def from_bytes(cls, data: bytes | None) -> "Weights":
-        """Raises InputError on anything that `to_bytes` could not have written."""
+        """Raises InputError on damage. An earlier policy's choices are dropped, as they are from its notes."""
         if not data:
             return cls()
-        size = _TOTAL * _COUNT.itemsize
         try:
             version, verdicts = _HEADER.unpack_from(data)
-            counts = zlib.decompressobj().decompress(data[_HEADER.size :], size + 1)
+            inflater = zlib.decompressobj()
+            body = inflater.decompress(data[_HEADER.size :], _MOST_BYTES)
         except (struct.error, zlib.error) as error:
             raise InputError(f"the policy's weights are damaged: {error}") from None
-        if version != FORMAT or len(counts) != size:
-            raise InputError(
-                f"the weights have format {version} and {len(counts)} bytes: expected {FORMAT} and {size}"
-            )
-        return cls(verdicts, np.frombuffer(counts, _COUNT).copy())
+        if version not in (1, FORMAT):
+            raise InputError(f"the policy's weights have format {version}: expected 1 to {FORMAT}")
+        if version == 1:
+            kept, body = 2 * _RULES, body[-2 * _RULES * _COUNT.itemsize :]
+        else:
+            kept = _TOTAL if body.startswith(_VOCABULARY.pack(VOCABULARY)) else 3 * _RULES
+            body = body[_VOCABULARY.size :]
+        if not inflater.eof or len(body) < kept * _COUNT.itemsize:
+            raise InputError("the policy's weights are damaged: they are cut short")
+        weights = cls(verdicts)
+        weights.counts[:kept] = np.frombuffer(body, _COUNT, kept)
+        return weights

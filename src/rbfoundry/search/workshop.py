@@ -4,10 +4,10 @@ import numpy as np
 
 from rbfoundry.check.placements import MAX_PLACEMENTS
 from rbfoundry.core.accounts import tally_placements
-from rbfoundry.search import edits, rows
+from rbfoundry.search import edits, repairs, rows
 from rbfoundry.search.features import family_of
 from rbfoundry.search.goal import Goal
-from rbfoundry.search.policy import EDITS, EditPolicy
+from rbfoundry.search.policy import EDITS, EditPolicy, Stage
 from rbfoundry.search.rows import Dice, Entries
 from rbfoundry.search.sampler import Sampler
 from rbfoundry.search.screens import Screens, trials_for
@@ -21,7 +21,8 @@ class Workshop:
         self.family = family_of(goal.models)
         self.dice = Dice(seed)
         self.sampler = Sampler(goal.n, max(model.f for model in goal.models), self.dice)
-        self.climbing, self.descending = EditPolicy(settings, self.dice), EditPolicy(settings, self.dice)
+        self._liars = max(model.liars for model in goal.models)
+        self.climbing, self.descending = (EditPolicy(stage, settings, self.dice) for stage in Stage)
         # With `next`, no two nodes are alike, and the checker has to try every placement of the faults.
         alone = tuple(1 << rank for rank in range(goal.n))
         self.ring_placements = max(
@@ -36,16 +37,17 @@ class Workshop:
         )
 
     def adopt(self, weights: Weights) -> None:
-        self.descending.adopt(weights.edit_wins)
+        for policy in (self.climbing, self.descending):
+            policy.adopt(*weights.edit_counts(self.family))
         if self.settings.learn_rules:
-            uses, blames = weights.rule_counts(self.family)
-            self.sampler.adopt(uses, blames)
+            self.sampler.adopt(weights.rule_evidence(self.family))
             self.sampler.refit()
 
     def edit(self, entries: Entries, policy: EditPolicy) -> None:
         """Make one edit of the policy's choice to each screened entry, in place."""
         slots, choices = policy.choose(entries)
-        edits.apply(entries, slots, choices % EDITS, self.dice, self.sampler)
+        edits.apply(entries, slots, choices % EDITS - len(repairs.NAMES), self.dice, self.sampler)
+        repairs.apply(entries, slots, choices % EDITS, self.dice, self._liars)
         entries["choice"] = choices
 
     def survivors(self, entries: Entries, effort: int) -> Entries:

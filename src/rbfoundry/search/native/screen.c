@@ -37,7 +37,8 @@ static int report_starved(Hearing *hearing, Nodes correct, Links open) {
     const Spread *spread = &hearing->spread;
     for (int index = 0; index < candidate->rule_count; index++) {
         const Rule *rule = &candidate->rules[index];
-        int fate = FIRED;
+        int fate = FIRED, least = 0;
+        Nodes nearest = correct & ~spread->acted[0];
         EACH(node, rule->at & correct & ~spread->acted[rule->type]) {
             int gap = 0, needed = 0;
             for (const Test *test = rule->tests; test < rule->tests + rule->test_count; test++) {
@@ -49,8 +50,17 @@ static int report_starved(Hearing *hearing, Nodes correct, Links open) {
                        : gap > 1                                ? FAR_SHORT
                                                                 : ONE_SHORT;
             if (fate == FIRED || here < fate) fate = here;
+            if (here != LOCKED && (!least || gap < least)) least = gap, nearest = only(node);
         }
+        hearing->report->gaps[rule->slot] = -least;
+        hearing->report->starved[rule->slot] = role_of(candidate, nearest);
         hearing->report->fates[rule->slot] = fate + (spread->helped >> index & 1) * HELPED;
+    }
+    for (int role = 0; role < ROLES; role++) {
+        Nodes pool = candidate->roles[role] & correct, waiting = pool & ~spread->acted[0];
+        EACH(node, highest(waiting ? waiting : pool))
+            for (int type = 1; type < TYPES; type++)
+                hearing->report->heard[role][type] = size_of(spread->inbox[type][node] & correct);
     }
     hearing->report->victim = role_of(candidate, correct & ~spread->acted[0]);
     hearing->report->witness = role_of(candidate, spread->acted[0]);
@@ -63,6 +73,9 @@ static int report_forged(Hearing *hearing, Nodes liars) {
     for (int index = 0; index < candidate->rule_count; index++) {
         const Rule *rule = &candidate->rules[index];
         int alone = rule->test_count && size_of(rule->tests[0].senders & liars) >= rule->tests[0].count;
+        int8_t *gap = &hearing->report->gaps[rule->slot];
+        EACH(node, rule->test_count ? hearing->spread.fired[index] : 0)
+            *gap = clamp(1 - missing(&hearing->spread, rule->tests, NULL, node), *gap, NODES);
         hearing->report->fates[rule->slot] = hearing->spread.fired[index] ? FIRED + alone * HELPED : UNHEARD;
     }
     hearing->report->victim = role_of(candidate, hearing->spread.acted[0]);

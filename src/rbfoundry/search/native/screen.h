@@ -33,10 +33,13 @@ typedef struct {
     int16_t ringed; /* whether a rule with a test uses `next` */
     uint32_t digest; /* equal for rows that express the same rules in the same slots */
     int8_t fates[RULES];
+    int8_t gaps[RULES];     /* what to add to a rule's first count for it to fare otherwise */
+    int8_t starved[RULES];  /* the role of the node that came nearest to firing it */
+    int8_t heard[ROLES][8]; /* by type, the correct senders that reached a starved node of each role */
 } Report;
 
 /* `pruned` is `genes` as expressed: no dead parts, counts in the offsets and set sizes in the anchors. */
-typedef struct { Row genes, pruned; Report report; int32_t lineage[3]; /* the policy's own */ } Entry;
+typedef struct { Row genes, pruned; Report report; int32_t lineage[15]; /* the policy's own */ } Entry;
 
 /* A grading trial is weaker than a later one. It only tells a near miss from a far one. */
 typedef struct { int kind, liars, crashes, uniform, grading; } Trial;

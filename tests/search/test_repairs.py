@@ -1,0 +1,56 @@
+import numpy as np
+import pytest
+
+from rbfoundry.search import repairs, rows
+from rbfoundry.search.policy import EDITS
+from rbfoundry.search.rows import COUNT, Kind
+from tests.search.support import screened, shop_for
+
+CHAIN = (
+    "protocol p\non broadcast: send A to all\non A from origin: send B to all\non B from {} of all: deliver\n"
+)
+
+
+def repaired(shop, entry, slot, name):
+    entry = entry.copy()
+    repairs.apply(entry, np.array([slot]), np.array([repairs.NAMES.index(name)]), shop.dice, 2)
+    shop.screens.cost(entry)
+    shop.survivors(entry, 6)
+    return entry
+
+
+@pytest.mark.parametrize(("count", "kind", "fitted"), [(1, Kind.INTEGRITY, 3), (10, Kind.VALIDITY, 8)])
+def test_a_count_moves_by_just_what_the_counterexample_asks(count, kind, fitted):
+    shop = shop_for(10, "byzantine:2")
+    before = screened(shop, CHAIN.format(count))
+    after = repaired(shop, before, 2, "fit the count")
+    assert (before["kind"], after["pruned"][0, 2, COUNT]) == (kind, fitted)
+    assert after["kind"] == Kind.TOTALITY
+
+
+def test_a_starved_node_falls_back_on_what_it_heard():
+    shop = shop_for(10, "byzantine:2")
+    before = screened(
+        shop,
+        "protocol p\non broadcast: send A to all\non A from origin: send B to all\n"
+        "on B from 7 of all: send C to all\non C from 7 of all: deliver\n",
+    )
+    assert before["kind"] == Kind.TOTALITY
+    after = repaired(shop, before, 2, "fall back on more than the liars of the sent type at the rule's nodes")
+    assert after["level"] == shop.screens.top_level
+
+
+def test_no_rule_is_added_that_liars_could_fire_alone():
+    shop = shop_for(10, "byzantine:2")
+    before = screened(shop, CHAIN.format(3))
+    assert before["kind"] == Kind.TOTALITY
+    for name in repairs.NAMES:
+        assert repaired(shop, before, 2, name)["kind"] != Kind.INTEGRITY
+
+
+def test_a_candidate_that_passed_is_never_repaired():
+    shop = shop_for(6, "crash:1")
+    flood = screened(shop, "protocol p\non broadcast: send A to all\non A from all: send A to all, deliver\n")
+    assert flood["kind"] == Kind.PASSED
+    _, choices = shop.descending.choose(rows.take(flood, np.zeros(2000, int)))
+    assert (choices % EDITS).min() == len(repairs.NAMES)
