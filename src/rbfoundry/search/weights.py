@@ -62,7 +62,7 @@ class Weights:
 
     @classmethod
     def from_bytes(cls, data: bytes | None) -> "Weights":
-        """Raises InputError on damage. An earlier policy's choices are dropped, as they are from its notes."""
+        """Raises InputError on damage. An earlier policy's choices are dropped, as from its notes."""
         if not data:
             return cls()
         try:
