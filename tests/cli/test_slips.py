@@ -37,3 +37,13 @@ def test_no_ledger_is_made_inside_a_replicas_folder(tmp_path, words):
     result = run(*words, "--data", replica)
     assert result.returncode == 2 and "ledger restore" in result.stderr
     assert sorted(replica.iterdir()) == before
+
+
+def test_search_saves_its_answer_once_and_overwrites_nothing(tmp_path):
+    words = "search", *EASY, "--data", tmp_path, "--workers", 1, "--out", tmp_path / "found.rbp"
+    assert run(*words).returncode == 0
+    saved = (tmp_path / "found.rbp").read_text()
+    assert run("check", tmp_path / "found.rbp", *EASY[:4]).returncode == 0
+    again = run(*words)
+    assert again.returncode == 2 and "exists" in again.stderr
+    assert (tmp_path / "found.rbp").read_text() == saved

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import click
@@ -9,6 +10,7 @@ import click
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import faults_option, n_option
 from rbfoundry.cli.terminal import bullets, heading, listing, paragraph, print_json, printable, status_line
+from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
     from rbfoundry.api import Found, Question, Request
@@ -30,6 +32,12 @@ seconds_option = click.option(
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")
+out_option = click.option(
+    "--out",
+    metavar="FILE",
+    type=click.Path(path_type=Path),
+    help="Also save the cheapest protocol to a new file.",
+)
 _QUESTION_OPTIONS = (
     n_option,
     faults_option,
@@ -78,11 +86,17 @@ def wait_for(client: "Client", first_call: Callable[[], "Request"]) -> "Request"
         return request
 
 
-def finish(request: "Request", as_json: bool) -> NoReturn:
-    """Print the answer, and exit with its code."""
+def finish(request: "Request", as_json: bool, out: Path | None = None) -> NoReturn:
+    """Print the answer, save its cheapest protocol in `out`, and exit with its code."""
     from rbfoundry.explain.answers import answer_json, final_answer
 
     answer = final_answer(request)
+    if out and answer and answer.protocols:
+        try:
+            with out.open("x", encoding="utf-8") as file:
+                file.write(answer.protocols[0].source)
+        except OSError as error:
+            raise InputError(f"cannot create {out}: {error.strerror}") from error
     if as_json:
         print_json(answer_json(request))
     else:

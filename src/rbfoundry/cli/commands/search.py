@@ -6,9 +6,10 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from rbfoundry.cli.asking import finish, question_options, read_question, wait_for
+from rbfoundry.cli.asking import finish, out_option, question_options, read_question, wait_for
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
+from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
     from rbfoundry.api import Request
@@ -16,11 +17,17 @@ if TYPE_CHECKING:
 
 @click.command()
 @question_options
+@out_option
 @cluster_options
 @workers_option
 @json_option
 def command(
-    cluster: str | None, data: Path | None, workers: int | None, as_json: bool, **fields: Any
+    out: Path | None,
+    cluster: str | None,
+    data: Path | None,
+    workers: int | None,
+    as_json: bool,
+    **fields: Any,
 ) -> None:
     """Find proven protocols within a message budget.
 
@@ -31,6 +38,8 @@ def command(
     from rbfoundry.language.theorems import impossible_together
 
     question = read_question(fields)
+    if out and out.exists():
+        raise InputError(f"{out} exists: expected the name of a new file")
     if reason := impossible_together(question.models(), question.budget, question.max_steps):
         answer = api.Answer("impossible", reason=reason)
         finish(api.Request("", "", question, "done", submitted=0, answer=answer), as_json)
@@ -44,7 +53,7 @@ def command(
             with suppress(api.NotFound, api.Unavailable):
                 _say_what_is_kept(client.cancel(request_id))
             raise
-        finish(request, as_json)
+        finish(request, as_json, out)
 
 
 def _say_what_is_kept(cancelled: "Request") -> None:
