@@ -15,9 +15,9 @@ from rbfoundry.shard.messages import Batch, Bundle
 from rbfoundry.shard.relay import corner
 from rbfoundry.shard.shard import Shard
 from tests.known import source
-from tests.shard.simulator import Relaying, World
+from tests.shard.simulator import TIMING, Relaying, World
 from tests.shard.spaces import GRAPH, TREE, job_of, key_of
-from tests.shard.test_simulation import assert_like_one_process, half_way
+from tests.shard.test_simulation import alone, assert_like_one_process, half_way
 
 LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
 
@@ -150,3 +150,15 @@ def test_links_go_round_relays_that_lose_everything():
     world.intercept = lambda _, __, message: [] if isinstance(message, Bundle) else [message]
     assert_like_one_process(world)
     assert world.director.progress().fenced == 0
+
+
+def test_a_loss_that_alone_holds_the_check_up_is_fenced_early():
+    world, times = keyed_world(), []
+
+    def note(action=lambda: None):
+        return lambda: (times.append(world.now), action())
+
+    world.when(lambda: world.stored > 0.99 * alone(LARGER).states, note(lambda: world.kill("worker-3")))
+    world.when(lambda: world.director.progress().fenced, note())
+    assert_like_one_process(world)
+    assert times[1] - times[0] < TIMING.silence / 2

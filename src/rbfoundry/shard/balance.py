@@ -34,15 +34,18 @@ class _Load:
         self.seconds = sum(left for _, _, left in self.queue) / self.speed
 
 
+def borders_are_thin(reports: Sequence[Report]) -> bool:
+    """Whether a range can start again at little more than the cost of its own states."""
+    return sum(report.stored - STATES_PER_BORDER_STATE * report.border for report in reports) > 0
+
+
 def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
     """The new owner's life for each range that should move. `reports` are those made under this plan."""
     stored = sum(report.stored for report in reports)
     queued = [size for report in reports for _, size in report.queue]
     finished = sum(report.ranges for report in reports) - len(queued)
     speeds = [report.speed for report in reports if report.speed]
-    if stored <= STATES_PER_BORDER_STATE * sum(report.border for report in reports):
-        return {}
-    if not speeds or 4 * finished < len(plan.owners):
+    if not borders_are_thin(reports) or not speeds or 4 * finished < len(plan.owners):
         return {}
     typical, usual_speed = (stored - sum(queued)) / finished, statistics.median(speeds)
 

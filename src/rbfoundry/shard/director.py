@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from rbfoundry.check.conclude import Stopped
 from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
-from rbfoundry.shard.balance import choose_moves, is_lopsided
+from rbfoundry.shard.balance import borders_are_thin, choose_moves, is_lopsided
 from rbfoundry.shard.books import Books, add_up
 from rbfoundry.shard.key import WHOLE_STATE
 from rbfoundry.shard.messages import (
@@ -218,17 +218,25 @@ class Director:
         self._fenced |= lost
         return self._announce(survivors + newcomers, outcasts)
 
+    @property
+    def _reports(self) -> list[Report]:
+        """Those made under the present plan."""
+        return [w.report for w in self._watches.values() if w.report and w.report.epoch == self._epoch]
+
     def _rebalance(self, plan: Plan) -> Outgoing:
-        reports = [w.report for w in self._watches.values() if w.report and w.report.epoch == self._epoch]
         if self._clock < self._move_at:
             return []
+        reports = self._reports
         if is_lopsided(plan, reports):
             self.plan = replace(plan, key=WHOLE_STATE)
             return self.move(dict(enumerate(plan.owner_lives())))
         return self.move(choose_moves(plan, reports))
 
     def _silent(self) -> set[int]:
-        """When most shards fall silent together, the director is the likelier one to be cut off."""
+        """When most shards fall silent together, the director is the likelier one to be cut off.
+
+        When all the others are waiting for a few whose ranges are cheap to fill again, it waits less.
+        """
 
         def silent_for(seconds: float) -> set[int]:
             return {
@@ -238,7 +246,16 @@ class Director:
             }
 
         most = 2 * len(silent_for(self._timing.silence / 2)) > len(self._watches)
-        silent = silent_for(self._timing.silence * (4 if most else 1))
+        silent, quiet = (
+            silent_for(self._timing.silence * (4 if most else 1)),
+            silent_for(self._timing.silence / 4),
+        )
+        if (
+            quiet
+            and 2 * len(quiet) < len(self._watches)
+            and all(map(self._is_idle, self._watches.keys() - quiet))
+        ):
+            silent = quiet if borders_are_thin(self._reports) else silent
         return set() if len(silent) == len(self._watches) else silent
 
     def _cut_off(self) -> set[int]:

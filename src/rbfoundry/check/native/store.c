@@ -47,6 +47,17 @@ static inline uint64_t look_ahead(const Store *store, const uint8_t *state) {
     return hash;
 }
 
+/* Where most states are duplicates, starts to fetch the one that this will be compared with. */
+static inline void look_further(const Store *store, uint64_t hash) {
+    if (store->books.duplicates.states <= store->count || !store->slots) return;
+    for (uint32_t at = (uint32_t)hash, slot; (slot = store->slots[at & store->slot_mask]); at++)
+        if ((slot & ~store->slot_mask) == tag_of(store, hash)) {
+            const uint8_t *end = store->states.bytes + (slot & store->slot_mask) * store->space->width;
+            __builtin_prefetch(end - store->space->width), __builtin_prefetch(end - 1);
+            return;
+        }
+}
+
 /* Doubles the index. The old one goes before the new is used. */
 static bool grow_index(Store *store) {
     size_t width = store->space->width;
@@ -91,10 +102,7 @@ int store_insert(Store *store, const uint8_t *batch, size_t count) {
     for (uint64_t hashes[BATCH]; count;) {
         size_t taken = count < BATCH ? count : BATCH;
         for (size_t index = 0; index < taken; index++) hashes[index] = look_ahead(store, batch + index * width);
-        for (size_t index = 0; index < taken && store->books.duplicates.states > store->count; index++) {
-            uint32_t position = store->slots ? store->slots[hashes[index] & store->slot_mask] & store->slot_mask : 0;
-            if (position) __builtin_prefetch(store->states.bytes + (position - 1) * width); /* most are duplicates */
-        }
+        for (size_t index = 0; index < taken; index++) look_further(store, hashes[index]);
         for (size_t index = 0; index < taken; index++, batch += width, count--) {
             int status = admit(store, batch, hashes[index], store->range);
             if (status != DONE) return status;
