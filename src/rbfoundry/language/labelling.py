@@ -18,6 +18,9 @@ def canonical_labels(first: Sequence[Any], signatures: Signatures, certificate: 
     `first` has a sortable colour for each vertex, and the numbers keep that order. `signatures` describes
     each vertex in terms of colours alone. `certificate` writes the whole structure under a numbering.
     """
+    refined = _refine(numbered(first), signatures)
+    if max(refined) == len(refined) - 1:  # The usual case: no ties, so nothing to compare.
+        return refined
     leaves: dict[Any, tuple[list[int], Colours]] = {}
     automorphisms: list[list[int]] = []
 
@@ -42,7 +45,7 @@ def canonical_labels(first: Sequence[Any], signatures: Signatures, certificate: 
                 return depth
         return len(path)
 
-    visit(numbered(first), [])
+    visit(refined, [])
     return leaves[min(leaves)][1]
 
 
