@@ -27,7 +27,7 @@ def test_getting_started(tmp_path):
     run = subprocess.run(["bash", "-eu", "-c", script], cwd=tmp_path, env=env, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
     outcomes = re.findall(r"^(FOUND|VERIFIED|FAILED|confirmed|violated)\b", run.stdout, re.MULTILINE)
-    assert outcomes == ["FOUND", "VERIFIED", "confirmed", "VERIFIED", "FAILED", "violated"]
+    assert outcomes == ["FOUND", "FOUND", "VERIFIED", "confirmed", "VERIFIED", "FAILED", "violated"]
     assert list((tmp_path / "evidence").glob("*.pml"))
 
 
