@@ -134,7 +134,7 @@ def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], c
     def apply(payload: bytes) -> bytes:
         op = state.applied.op
         command = Command(b"preload", op, op, 0.0, "worker", payload, encode([None] * PRELOAD_BATCH))
-        return state.apply(Entry(0, msgspec.msgpack.encode(command)))[0].unwrap()
+        return state.apply(Entry(0, msgspec.msgpack.encode(command)))[0][0].unwrap()
 
     stamp = decode(apply(encode(commands.Join("preload", "life"))), Stamp)
     writers = [f"preload-{number}" for number in range(count // PRELOAD_SHARE)]

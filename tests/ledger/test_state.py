@@ -11,7 +11,7 @@ from rbfoundry.ledger.state import Command, MemoryLedger, MemoryTable, State
 
 def apply(state: State, number: int, oldest_open: int):
     command = Command(b"client", number, oldest_open, 0.0, "worker", b"")
-    return state.apply(Entry(1, msgspec.msgpack.encode(command)))[0]
+    return state.apply(Entry(1, msgspec.msgpack.encode(command)))[0][0]
 
 
 def test_a_repeat_gets_the_first_answer_until_the_client_moves_on():

@@ -73,8 +73,9 @@ def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_p
             await applied.acquire()
 
         calls = [asyncio.create_task(intake.admit(bytes(size + more), save)) for more in range(6)]
-        for _ in range(100):
-            await asyncio.sleep(0)
+        while len(logged) < 2:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(5 * replica_vetting.WAVE_SECONDS)
         calls.pop(3).cancel()
         calls.append(asyncio.create_task(intake.admit(b"urgent", save)))
         await asyncio.sleep(0)

@@ -54,6 +54,8 @@ class Credentials:
     def _context(self, side: int) -> ssl.SSLContext:
         context = ssl.SSLContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The certificates' own curve. Where the system prefers P-384, a handshake costs four times as much.
+        context.set_ecdh_curve("prime256v1")
         context.check_hostname = False  # A peer is known by its role, which the transport checks.
         context.verify_mode = ssl.CERT_REQUIRED
         try:

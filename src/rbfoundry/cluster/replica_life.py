@@ -6,10 +6,13 @@ Owns no rule of the protocol. A disk error ends the life, and `replica.py` start
 import asyncio
 import contextlib
 import logging
+import queue
 import secrets
 import shutil
+import threading
 import time
 from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 from rbfoundry.cluster import ledger_wire as wire
@@ -26,6 +29,7 @@ from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.state import Command, Outcome, State
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION
+from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
 
@@ -67,6 +71,8 @@ class Life:
         self._turn_due = self._syncing = self._fetching = False
         self._leader_known = asyncio.Event()
         self._shown: tuple[str, int] | None = None
+        self._sync_jobs: queue.SimpleQueue[SyncJob | None] = queue.SimpleQueue()
+        threading.Thread(target=self._run_syncs, daemon=True).start()
         self._spawn(self._tick())
         self._ask_for_turn()
 
@@ -158,6 +164,7 @@ class Life:
 
     async def close(self) -> None:
         self._ended = True
+        self._sync_jobs.put(None)
         self._service.dismiss()
         for channel in self._channels:
             channel.close()
@@ -195,17 +202,21 @@ class Life:
             return
         machine = self.machine
         try:
-            for receiver, message in machine.flush():
+            messages = machine.flush()
+            for receiver, message in messages:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:
                 self._syncing = True
-                self._spawn(self._sync())
+                self._sync_jobs.put(self._volume.log.begin_sync())
             if not self._fetching and machine.snapshot_source is not None:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
             self._volume.note_commit(machine.commit)
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
-            self._loop.call_soon(self._apply)
+            if messages:
+                self._loop.call_soon(self._apply)
+            else:
+                self._apply()
         except Exception as error:
             self._fail(error)
         (self._leader_known.clear if machine.leader is None else self._leader_known.set)()
@@ -236,13 +247,21 @@ class Life:
             respond(None)
         return await answer or self._redirect()
 
-    async def _sync(self) -> None:
-        log = self._volume.log
-        job = log.begin_sync()
-        await self._loop.run_in_executor(None, job.run)
+    def _run_syncs(self) -> None:
+        """On a thread of its own."""
+        while (job := self._sync_jobs.get()) is not None:
+            try:
+                job.run()
+                news = partial(self._synced, job)
+            except Exception as error:
+                news = partial(self._fail, error)
+            with contextlib.suppress(RuntimeError):  # The loop has been closed meanwhile.
+                self._loop.call_soon_threadsafe(news)
+
+    def _synced(self, job: SyncJob) -> None:
         self._syncing = False
-        with self._step():
-            log.end_sync(job)
+        self._volume.log.end_sync(job)
+        self._turn()
 
     async def _tick(self) -> None:
         ticks = 0

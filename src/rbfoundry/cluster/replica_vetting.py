@@ -28,9 +28,11 @@ SMALL_BYTES = 512
 """Vetting a command this small takes less time than handing it over would."""
 WINDOW_BYTES = 512 << 10
 """How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
+WAVE_SECONDS = 0.008
+"""The least time between two waves of bulk. The commands of a wave share their messages and their syncs."""
 MAX_WAITING_BYTES = 256 << 20
-BUSY_SHARE = 0.25
-BUSY_SECONDS = 0.4
+BUSY_SHARE = 0.1
+BUSY_SECONDS = 0.25
 MAX_ASSISTANTS = 12
 ANSWER_SECONDS = 10.0
 IDLE_SECONDS = 300.0
@@ -75,23 +77,38 @@ class Intake:
 
 
 class _Window:
-    """Lets commands in, in order, whenever fewer than WINDOW_BYTES of those before them are still inside."""
+    """Lets commands in by waves, in order, while fewer than WINDOW_BYTES of those before them are inside."""
 
     def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
         self._entered = self._left = 0
         self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._resting = False
 
-    async def enter(self, size: int) -> None:
-        ahead, self._entered = self._entered, self._entered + size
-        if ahead - self._left >= WINDOW_BYTES:
-            self._queue.append((ahead, turn := asyncio.get_running_loop().create_future()))
-            await turn
+    def enter(self, size: int) -> asyncio.Future[None]:
+        """Call `leave` afterwards, even if the wait was cancelled."""
+        self._queue.append((self._entered, turn := self._loop.create_future()))
+        self._entered += size
+        self._wave()
+        return turn
 
     def leave(self, size: int) -> None:
         self._left += size
+        self._wave()
+
+    def _wave(self) -> None:
+        if self._resting:
+            return
         while self._queue and self._queue[0][0] - self._left < WINDOW_BYTES:
+            self._resting = True
             if not (turn := self._queue.popleft()[1]).done():
                 turn.set_result(None)
+        if self._resting:
+            self._loop.call_later(WAVE_SECONDS, self._rested)
+
+    def _rested(self) -> None:
+        self._resting = False
+        self._wave()
 
 
 class Vetter:

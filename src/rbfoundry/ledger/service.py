@@ -15,8 +15,8 @@ from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.state import Command, Outcome, State
 
-APPLY_BYTES = 256 << 10
-"""How much log one call of `advance` applies, so that heartbeats are not held up."""
+APPLY_BYTES = 128 << 10
+"""How much log one call of `advance` applies, so that heartbeats and queries are not held up."""
 
 Respond = Callable[[Outcome | None], None]
 """Gets None when this replica does not lead, and the client must try again."""
@@ -65,15 +65,13 @@ class Service:
         """Apply some committed entries and answer whoever can be. Returns whether more are waiting."""
         leadership = self._current_leadership()
         machine, state = self.machine, self.state
-        woken: dict[Read, None] = {}
         if state.applied.op < machine.commit:
-            for entry in machine.log.read(state.applied.op + 1, machine.commit, APPLY_BYTES):
-                outcome, changed = state.apply(entry)
-                if (respond := self._commands.pop(state.applied.op, None)) is not None:
+            first = state.applied.op + 1
+            outcomes, changed = state.apply(*machine.log.read(first, machine.commit, APPLY_BYTES))
+            for op, outcome in enumerate(outcomes, first):
+                if (respond := self._commands.pop(op, None)) is not None:
                     respond(outcome)
-                self._wake(changed, woken)
-        for read in woken:
-            self._run(read)
+            self._wake(changed)
         # Whatever a client has been told, a leader had applied: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat = leadership.confirmed_beat()
@@ -86,10 +84,9 @@ class Service:
     def backlog(self) -> int:
         return len(self._commands) + len(self._reads)
 
-    def _wake(self, changed: Collection[bytes], woken: dict[Read, None]) -> None:
-        if self._watchers:
-            for key in filter(self._watchers.__contains__, changed):
-                woken.update(self._watchers[key])
+    def _wake(self, changed: Collection[bytes]) -> None:
+        for read in {read: None for key, reads in self._watchers.items() if key in changed for read in reads}:
+            self._run(read)
 
     def _run(self, read: Read) -> None:
         result = self.state.query(read.query, read.role)

@@ -77,7 +77,7 @@ def in_range(key: bytes, prefix: bytes, start: bytes | None, reverse: bool) -> b
 
 
 class Transaction:
-    """A table with one command's writes laid over it."""
+    """A table with some writes laid over it."""
 
     def __init__(self, table: Reader) -> None:
         self._table = table
@@ -93,9 +93,12 @@ class Transaction:
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        changed = {key: value for key, value in self.changes.items() if in_range(key, prefix, start, reverse)}
-        written = sorted(((k, value) for k, value in changed.items() if value is not None), reverse=reverse)
         stored = self._table.scan(prefix, start=start, reverse=reverse)
+        near = [key for key in self.changes if key.startswith(prefix)]
+        changed = {key: self.changes[key] for key in near if in_range(key, prefix, start, reverse)}
+        if not changed:
+            return stored
+        written = sorted(((k, value) for k, value in changed.items() if value is not None), reverse=reverse)
         return heapq.merge(written, (pair for pair in stored if pair[0] not in changed), reverse=reverse)
 
     def put(self, key: bytes, value: bytes) -> None:
@@ -121,15 +124,18 @@ class State:
         self._application = application
         self.applied = applied_position(table)
 
-    def apply(self, entry: Entry) -> tuple[Outcome, Collection[bytes]]:
-        """Apply the entry after `applied`. Returns its outcome and the keys that it changed."""
-        position = Position(entry.view, self.applied.op + 1)
-        changes: dict[bytes, bytes | None] = {}
-        outcome = self._once(_decode_command(entry.body), position.op, changes) if entry.body else Outcome()
-        changes[_POSITION_KEY] = _encode(position)
-        self._table.write(changes)
+    def apply(self, *entries: Entry) -> tuple[list[Outcome], Collection[bytes]]:
+        """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
+        batch = Transaction(self._table)
+        outcomes = [
+            self._once(_decode_command(entry.body), op, batch) if entry.body else Outcome()
+            for op, entry in enumerate(entries, self.applied.op + 1)
+        ]
+        position = Position(entries[-1].view, self.applied.op + len(entries))
+        batch.put(_POSITION_KEY, _encode(position))
+        self._table.write(batch.changes)
         self.applied = position
-        return outcome, changes.keys()
+        return outcomes, batch.changes.keys()
 
     def query(self, query: bytes, role: str) -> Outcome | Wait:
         try:
@@ -140,39 +146,43 @@ class State:
             return _rejection(error)
         return answer if isinstance(answer, Wait) else Outcome(answer)
 
-    def _once(self, command: Command, op: int, changes: dict[bytes, bytes | None]) -> Outcome:
+    def _once(self, command: Command, op: int, batch: Transaction) -> Outcome:
         """Run a command unless its client's session, which holds the outcomes still awaited, has seen it."""
         session = _SESSION_PREFIX + command.client
         slot = session + _NUMBER.pack(command.number)
-        stored_oldest, earlier = self._table.get_many([session, slot])
+        stored_oldest, earlier = batch.get(session), batch.get(slot)
         oldest = 0 if stored_oldest is None else _NUMBER.unpack(stored_oldest)[0]
         if earlier is not None:
             return _decode_outcome(earlier)
         if command.number < oldest:
             return Outcome(rejection="the client had already stopped waiting for this command")
         if command.oldest_open > oldest:
-            changes[session] = _NUMBER.pack(command.oldest_open)
-            changes.update(dict.fromkeys(self._slots(session, range(oldest, command.oldest_open))))
+            batch.put(session, _NUMBER.pack(command.oldest_open))
+            for key in _slots(batch, session, range(oldest, command.oldest_open)):
+                batch.delete(key)
 
-        transaction = Transaction(self._table)
+        transaction = Transaction(batch)
         try:
             context = Context(op, command.time, command.role, command.findings)
             outcome = Outcome(bytes(self._application.apply(transaction, command.payload, context)))
             transaction.validate()
-            changes.update(transaction.changes)
+            batch.changes.update(transaction.changes)
         except MACHINE_FAILURES:
             raise
         except Exception as error:
             outcome = _rejection(error)
-        changes[slot] = _encode(outcome)
+        batch.put(slot, _encode(outcome))
         return outcome
 
-    def _slots(self, session: bytes, numbers: range) -> Iterable[bytes]:
-        """The keys under which these commands' outcomes may be. A scan seeks in every level of a table."""
-        if numbers.stop - numbers.start <= _FEW_SLOTS:
-            return [session + _NUMBER.pack(number) for number in numbers]
-        stored = self._table.scan(session, start=session + _NUMBER.pack(numbers.start))
-        return itertools.takewhile((session + _NUMBER.pack(numbers.stop)).__gt__, (key for key, _ in stored))
+
+def _slots(table: Reader, session: bytes, numbers: range) -> list[bytes]:
+    """The keys under which these commands' outcomes may be. A scan would seek in every level of a table."""
+    if numbers.stop - numbers.start <= _FEW_SLOTS:
+        return [session + _NUMBER.pack(number) for number in numbers]
+    stored = table.scan(session, start=session + _NUMBER.pack(numbers.start))
+    return list(
+        itertools.takewhile((session + _NUMBER.pack(numbers.stop)).__gt__, (key for key, _ in stored))
+    )
 
 
 def vet(application: Vetting | None, command: bytes) -> Outcome:
@@ -227,7 +237,7 @@ class MemoryLedger:
         number = self._state.applied.op
         findings = vet(self._vetting, command).unwrap()
         body = _encode(Command(b"memory", number, number, time, role, command, findings))
-        return self._state.apply(Entry(1, body))[0].unwrap()
+        return self._state.apply(Entry(1, body))[0][0].unwrap()
 
     def query(self, query: bytes, role: str) -> bytes | Wait:
         result = self._state.query(query, role)
