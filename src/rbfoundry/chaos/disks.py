@@ -38,12 +38,12 @@ def _note(notes: Path, file: os.stat_result) -> None:
 
 
 class Disk:
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder
-        self.notes = folder.with_suffix(".syncs")
-        self.conditions = folder.with_suffix(".conditions")
+    def __init__(self, place: Path, folder: Path | None = None) -> None:
+        """The process's `folder` is at `place` unless it is given. The test's own files lie beside that."""
+        self.folder = folder or place
+        self.notes, self.conditions = place.with_suffix(".syncs"), place.with_suffix(".conditions")
+        self._copy, self._before = place.with_suffix(".old"), place.with_suffix(".before")
         set_conditions(self.conditions)
-        self._copy = folder.with_suffix(".old")
         self._count_as_synced()
 
     def lose_unsynced(self, spared: int = 0) -> None:
@@ -66,14 +66,14 @@ class Disk:
 
     def put_copy_back(self) -> None:
         self.empty()
-        self._copy.rename(self.folder)
+        shutil.move(self._copy, self.folder)
         self._count_as_synced()
 
     def swap_for(self, other: Path) -> None:
         """What the disk held is kept beside it."""
         if self.folder.exists():
-            self.folder.rename(self.folder.with_suffix(".before"))
-        other.rename(self.folder)
+            shutil.move(self.folder, self._before)
+        shutil.move(other, self.folder)
         self._count_as_synced()
 
     def rot(self, random: Random) -> None:

@@ -115,7 +115,9 @@ class Striker:
         await self._stop("kill", order[:1])  # It checks its files at a start, so no damage is left unseen.
 
     async def full_disks(self, order: list[str]) -> None:
-        with self._rig.without_room(self._struck("full disk", order[: self._random.randint(1, 5)])):
+        with self._rig.without_room(
+            self._struck("full disk", order[: self._random.randint(1, 5)]), self._random
+        ):
             await self._outage()
 
     async def slow_disks(self, order: list[str]) -> None:
@@ -293,7 +295,7 @@ class Striker:
                 sides = random.sample([victims, others], 2)
                 await undo.enter_async_context(rig.network.cut(*sides, one_way=kind.endswith("one way")))
             elif kind == "full disk":
-                undo.enter_context(rig.without_room(victims))
+                undo.enter_context(rig.without_room(victims, random))
             elif kind == "clock jump":
                 undo.enter_context(rig.under(victims, clock_ahead=random.choice(CLOCK_JUMPS)))
             else:

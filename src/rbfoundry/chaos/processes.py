@@ -10,26 +10,36 @@ import subprocess
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from random import Random
 from typing import IO
 
 import psutil
 
 from rbfoundry.chaos.conditions import set_conditions
 from rbfoundry.chaos.disks import Disk
+from rbfoundry.chaos.images import ImageDisk
 from rbfoundry.chaos.network import LOOPBACK, Network
 from rbfoundry.cluster.layout import Address
 
+ROOM_LEFT = (0, 0, 1 << 20, 32 << 20)
+
 
 class Processes:
-    """Each has a log and a disk under `folder`."""
+    """Each has a log and a disk under `folder`. With `images`, each disk is a file system of its own."""
 
-    def __init__(self, folder: Path, names: Iterable[str], cleanup: contextlib.ExitStack) -> None:
+    def __init__(
+        self, folder: Path, names: Iterable[str], cleanup: contextlib.ExitStack, images: bool
+    ) -> None:
         for part in ("logs", "data"):
             (folder / part).mkdir(exist_ok=True)
         self.folder = folder
         self.network = Network()
         cleanup.callback(self.network.close)
-        self.disks = {name: Disk(folder / "data" / name) for name in names}
+        self.disks = {
+            name: ImageDisk(folder / "data" / name, cleanup) if images else Disk(folder / "data" / name)
+            for name in names
+        }
+        self.images = images
         self._cleanup = cleanup
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -70,13 +80,16 @@ class Processes:
                 set_conditions(self.disks[name].conditions)
 
     @contextlib.contextmanager
-    def without_room(self, names: Sequence[str]) -> Iterator[None]:
-        """Meanwhile every write to a file fails: native code's too, and those to the process's own log."""
-        self._limit_files(names, 0)
-        try:
+    def without_room(self, names: Sequence[str], random: Random) -> Iterator[None]:
+        """An image is filled, or nearly. Elsewhere every write to a file fails, even to the process's log."""
+        with contextlib.ExitStack() as undo:
+            for name in names:
+                if isinstance(disk := self.disks[name], ImageDisk):
+                    undo.enter_context(disk.full(random.choice(ROOM_LEFT)))
+            if not self.images:
+                self._limit_files(names, 0)
+                undo.callback(self._limit_files, names, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
             yield
-        finally:
-            self._limit_files(names, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
 
     def _limit_files(self, names: Sequence[str], size: int) -> None:
         limits = size, resource.getrlimit(resource.RLIMIT_FSIZE)[1]

@@ -25,11 +25,11 @@ RECORDER = "recorder"
 class Rig(Processes):
     """Made by `running`. The recorder's own links are never cut, so it hears both sides of a partition."""
 
-    def __init__(self, folder: Path, workers: int, cleanup: contextlib.ExitStack) -> None:
+    def __init__(self, folder: Path, workers: int, cleanup: contextlib.ExitStack, images: bool) -> None:
         self.workers = tuple(f"worker-{number + 1}" for number in range(workers))
         self.everyone = (*REPLICAS, *COORDINATORS, LEARNER, *self.workers)
         format_ledger(folder / "data")
-        super().__init__(folder, (*self.everyone, RECORDER), cleanup)
+        super().__init__(folder, (*self.everyone, RECORDER), cleanup, images)
         self._commands: dict[str, list[str]] = {}
         self._addresses = {name: self._reserve() for name in (*REPLICAS, *COORDINATORS)}
         self._sites = {name: self._reserve() for name in COORDINATORS}
@@ -81,9 +81,9 @@ class Rig(Processes):
 
 
 @contextlib.asynccontextmanager
-async def running(folder: Path, workers: int) -> AsyncIterator[Rig]:
+async def running(folder: Path, workers: int, images: bool) -> AsyncIterator[Rig]:
     with contextlib.ExitStack() as cleanup:
-        rig = Rig(folder, workers, cleanup)
+        rig = Rig(folder, workers, cleanup, images)
         cleanup.callback(rig.ledger.close)
         try:
             await rig.wire()

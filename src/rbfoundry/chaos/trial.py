@@ -18,11 +18,13 @@ class RecorderFailed(Exception):
     """The test itself broke down, which says nothing of the cluster."""
 
 
-async def run_trial(folder: Path, load: Load, workers: int, faults: Sequence[str], rounds: int) -> list[Path]:
+async def run_trial(
+    folder: Path, load: Load, workers: int, faults: Sequence[str], rounds: int, images: bool
+) -> list[Path]:
     """Returns the files of the history: the clients' calls, and the faults."""
     calls, strikes = folder / "history.jsonl", folder / "faults.jsonl"
     with contextlib.closing(Recorder(strikes, load.seed)) as log:
-        async with rigs.running(folder, workers) as rig:
+        async with rigs.running(folder, workers, images) as rig:
             options = f"--seed={load.seed}", f"--rate={load.rate}", f"--patience={load.patience}"
             recorder = rig.start_recorder(str(calls), *options)
             try:

@@ -29,10 +29,16 @@ class _Pipes:
 
 class Group(Processes):
     def __init__(
-        self, folder: Path, protocol: Path, model: Model, history: Recorder, cleanup: contextlib.ExitStack
+        self,
+        folder: Path,
+        protocol: Path,
+        model: Model,
+        history: Recorder,
+        cleanup: contextlib.ExitStack,
+        images: bool,
     ) -> None:
         self.names = [f"node-{number + 1}" for number in range(model.n)]
-        super().__init__(folder, self.names, cleanup)
+        super().__init__(folder, self.names, cleanup, images)
         self.programs = {name: Program(name, index % 2 == 0) for index, name in enumerate(self.names)}
         self.next_disks: dict[str, DiskState] = dict.fromkeys(self.names, "new")
         self.epoch = 0

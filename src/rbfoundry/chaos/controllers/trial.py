@@ -14,20 +14,27 @@ from random import Random
 
 from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS
-from rbfoundry.chaos.faults import NotRecovering
+from rbfoundry.chaos.faults import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.record import Load
 from rbfoundry.core.model import Model
 
-FAULTS = ("kill", "kill all", "stop", "pause", "cut off", "empty disk", "old disk", "new epoch", "storm")
+FAULTS = (
+    *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "new epoch", "storm"),
+    *("empty disk", "old disk", "barely old disk", "full disk"),
+)
+POWER_LOSSES = ("power loss", "power loss of all")
+"""These need images: a controller overwrites its files in place, and syncs them in native code."""
 STORM_FAULTS = 6
 
 
-async def run_group(folder: Path, protocol: Path, model: Model, load: Load, rounds: int) -> Path:
+async def run_group(
+    folder: Path, protocol: Path, model: Model, load: Load, rounds: int, images: bool
+) -> Path:
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
-        group = Group(folder, protocol, model, history, cleanup)
+        group = Group(folder, protocol, model, history, cleanup, images)
         await group.wire()
         group.make_epoch()
         try:
@@ -44,12 +51,13 @@ class _Striker:
         self._random = Random(load.seed)
 
     async def run(self, rounds: int) -> None:
+        faults = (*FAULTS, *(POWER_LOSSES if self._group.images else ()))
         async with asyncio.TaskGroup() as tasks:
             listening = tasks.create_task(self._group.listen())
             feeding = tasks.create_task(self._group.feed(self._load.rate))
             try:
                 for _ in range(rounds):
-                    for fault in self._random.sample(FAULTS, len(FAULTS)):
+                    for fault in self._random.sample(faults, len(faults)):
                         await self._caught_up()
                         await self._strike(fault)
                 await self._caught_up()
@@ -70,40 +78,61 @@ class _Striker:
         group, random = self._group, self._random
         if fault == "storm":
             for _ in range(STORM_FAULTS):
-                await self._strike(random.choice(["kill", "kill", "pause", "cut off"]))
+                await self._strike(
+                    random.choice(["kill", "power loss" if group.images else "kill", "pause", "cut off"])
+                )
                 await asyncio.sleep(random.uniform(0.0, 1.5))
             return
-        most = self._f if fault.endswith("disk") else len(group.names) - 1
-        everyone = fault in ("kill all", "new epoch")
+        most = self._f if fault.endswith(("empty disk", "old disk")) else len(group.names) - 1
+        everyone = fault in ("kill all", "power loss of all", "new epoch")
         victims = random.sample(group.names, len(group.names) if everyone else random.randint(1, most))
         seconds = random.uniform(0.0, 2.0)
         self._history.add(Struck(time.monotonic(), fault, ("node",), tuple(victims)))
         if fault == "pause":
             with group.paused(victims):
                 await asyncio.sleep(seconds)
-        elif fault == "cut off":
-            async with group.network.cut(victims, set(group.names) - set(victims)):
+        elif fault.startswith("cut off"):
+            async with group.network.cut(
+                victims, set(group.names) - set(victims), one_way=fault != "cut off"
+            ):
                 await asyncio.sleep(seconds)
         elif fault == "new epoch":
             group.make_epoch()
             for name in victims:
                 group.reload(name)
                 await asyncio.sleep(seconds / len(victims))
-        else:
-            if fault == "old disk":
-                await group.copy_disks(victims)
+        elif fault.startswith("clock"):
+            jump = random.choice(CLOCK_JUMPS)
+            with group.under(victims, clock_ahead=-abs(jump) if "back" in fault else jump):
+                await self._restart(fault.rpartition(", ")[2], victims, seconds)
                 await self._caught_up()
-                await asyncio.sleep(QUIET_SECONDS)
-            await group.kill(victims, signal.SIGTERM if fault == "stop" else signal.SIGKILL)
-            for name in victims:
-                if fault == "old disk":
-                    group.disks[name].put_copy_back()
-                    group.next_disks[name] = "old"
-                elif fault == "empty disk":
-                    group.disks[name].empty()
-                    group.next_disks[name] = "empty"
-            await asyncio.sleep(seconds)
+        elif fault == "full disk":
+            with group.without_room(victims, random):
+                await asyncio.sleep(seconds)
+                await group.kill(victims)  # Those that needed room have stopped by themselves.
             group.start(victims)
+        else:
+            await self._restart(fault, victims, seconds)
+
+    async def _restart(self, fault: str, victims: list[str], seconds: float) -> None:
+        group = self._group
+        if fault.endswith("old disk"):
+            await group.copy_disks(victims)
+            if fault == "old disk":
+                await self._caught_up()
+            await asyncio.sleep(QUIET_SECONDS if fault == "old disk" else self._random.uniform(0.0, 0.05))
+        await group.kill(victims, signal.SIGTERM if fault == "stop" else signal.SIGKILL)
+        for name in victims:
+            if fault.endswith("old disk"):
+                group.disks[name].put_copy_back()
+                group.next_disks[name] = "old"
+            elif fault == "empty disk":
+                group.disks[name].empty()
+                group.next_disks[name] = "empty"
+            elif fault in POWER_LOSSES:
+                group.disks[name].lose_unsynced(self._random.randrange(2))
+        await asyncio.sleep(seconds)
+        group.start(victims)
 
     async def _caught_up(self) -> None:
         """Wait until all see each other, and have the latest broadcast that each has accepted."""

@@ -42,6 +42,11 @@ _folder_option = click.option(
     type=click.Path(path_type=Path, file_okay=False),
     help="A new folder for the history, logs and disks.  [default: a temporary one, kept unless all holds]",
 )
+_images_option = click.option(
+    "--images",
+    is_flag=True,
+    help="Give each process an ext4 image, so that the kernel loses power and fills up. Needs root.",
+)
 
 
 def _load_options(command: Command) -> Command:
@@ -63,6 +68,7 @@ def _load_options(command: Command) -> Command:
 )
 @click.option("--workers", type=click.IntRange(2, 64), default=3, show_default=True)
 @_folder_option
+@_images_option
 @json_option
 @click.pass_context
 def command(
@@ -74,6 +80,7 @@ def command(
     only: tuple[str, ...],
     workers: int,
     folder: Path | None,
+    images: bool,
     as_json: bool,
 ) -> None:
     """Test a new cluster's promises under load and faults.
@@ -93,7 +100,7 @@ def command(
     load = Load(seed, None, rate, patience)
     with _run_folder(folder) as place:
         try:
-            files = uvloop.run(run_trial(place, load, workers, only or list(LEDGER_FAULTS), rounds))
+            files = uvloop.run(run_trial(place, load, workers, only or list(LEDGER_FAULTS), rounds, images))
         except RecorderFailed as error:
             raise click.ClickException(str(error)) from error
         _report(files, as_json)
@@ -106,6 +113,7 @@ def command(
 @_load_options
 @_rounds_option
 @_folder_option
+@_images_option
 @json_option
 def controllers(
     file: Path,
@@ -116,6 +124,7 @@ def controllers(
     patience: int,
     rounds: int,
     folder: Path | None,
+    images: bool,
     as_json: bool,
 ) -> None:
     """Test the promises of a group of `rbfoundry node` processes that run the protocol in FILE."""
@@ -132,7 +141,8 @@ def controllers(
     prove_bundle(file, [model])
     with _run_folder(folder) as place:
         _report(
-            [uvloop.run(run_group(place, file, model, Load(seed, None, rate, patience), rounds))], as_json
+            [uvloop.run(run_group(place, file, model, Load(seed, None, rate, patience), rounds, images))],
+            as_json,
         )
 
 
