@@ -78,6 +78,20 @@ class Spamming(Flooding):
         super()._tick()
 
 
+class Fickle(Conflicting):
+    """Tells each peer that it has another life, so that every value is held until enough nodes report it."""
+
+    async def start(self, listening):
+        greeting = self.links.greeting
+
+        def lie(channel):
+            self.links._life = channel.peer.encode()
+            return greeting(channel)
+
+        self.links.greeting = lie
+        await super().start(listening)
+
+
 class Silent(Runtime):
     def transmit(self, peer, frame):
         pass
@@ -87,6 +101,7 @@ LIARS = {
     "conflict": Conflicting,
     "flood": Flooding,
     "spam": Spamming,
+    "fickle": Fickle,
     "silent": Silent,
     "honest": Runtime,
     "restart": Runtime,

@@ -9,7 +9,6 @@ saved-locks   every lock is on disk before its message leaves, so that a restart
 inline-sync   the event loop waits for the disk itself, and saves the hand-over to a thread
 no-batching   each message is sealed and written as a frame of its own
 database-only every commit is SQLite's, with no redo file
-always-hold   every value waits until f + liars + 1 nodes report it, so that no restart could split the group
 """
 
 import os
@@ -18,9 +17,7 @@ from hashlib import sha256
 
 from benchmarks import live_load
 from rbfoundry.live import runtime, wire
-from rbfoundry.live.catchup import CatchUp
 from rbfoundry.live.engine import Engine
-from rbfoundry.live.order import Order
 from rbfoundry.live.redo import Redo
 from rbfoundry.live.syncer import Syncer
 
@@ -67,11 +64,6 @@ def database_only():
     Redo.append = lambda self, record: False
 
 
-def always_hold():
-    Order._all_may_vote = lambda self, stream: False
-    CatchUp.wanted = property(lambda self: True, lambda self, value: None)
-
-
 def no_batching():
     runtime.batches = lambda stream, messages: (wire.piece(wire.Batch(stream, [one])) for one in messages)
     runtime.frames = lambda pieces: (wire.encode([piece.data]) for piece in pieces)
@@ -82,7 +74,6 @@ DESIGNS = {
     "inline-sync": inline_sync,
     "no-batching": no_batching,
     "database-only": database_only,
-    "always-hold": always_hold,
 }
 
 if __name__ == "__main__":

@@ -3,10 +3,13 @@
 import asyncio
 import os
 import random
+from types import SimpleNamespace
 
 import pytest
 
-from rbfoundry.live.wire import Batch, Witness, encode, stream_id
+from rbfoundry.live import Limits
+from rbfoundry.live.pacing import Pacing
+from rbfoundry.live.wire import FRAME_ITEMS, Batch, Witness, encode, stream_id
 from tests.live.rig import Rig, numbered, until, value
 
 ALL_TYPES = ["INIT", "ECHO", "READY"]
@@ -105,6 +108,17 @@ async def test_a_sender_far_ahead_of_any_decision_is_read_slowly_but_loses_nothi
             await rig.settle()
         assert sum(pauses) == pytest.approx(249 * 0.002)
         assert rig.payloads("b") == payloads
+
+
+def test_a_peer_that_passes_a_slowed_flood_on_is_not_slowed_itself(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr("rbfoundry.live.pacing.time", clock)
+    pacing, now = Pacing(SimpleNamespace(n=16, limits=Limits())), 100.0
+    for _ in range(5):
+        for sender in [0, 1] * FRAME_ITEMS + [2] * 40 * FRAME_ITEMS:
+            pacing.charge(sender, 0, undecided=5000)
+        now += pacing.pauses.pop(0)
+        assert set(pacing.pauses) == {2}
 
 
 async def test_values_behind_a_hole_are_bounded_and_fetched_again(tmp_path):

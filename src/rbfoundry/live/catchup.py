@@ -11,8 +11,8 @@ from itertools import islice
 
 from rbfoundry.live.config import Config
 from rbfoundry.live.doubt import Doubt
-from rbfoundry.live.history import History
-from rbfoundry.live.instances import Instances
+from rbfoundry.live.history import History, StreamRow
+from rbfoundry.live.instances import Instances, Stream
 from rbfoundry.live.links import Links
 from rbfoundry.live.order import Counts, Order
 from rbfoundry.live.scratch import Scratch
@@ -34,13 +34,15 @@ _PAGE = 128  # streams in one report
 _MAX_RANGES = 1024  # streams that one peer is being served at a time
 _SERVED_A_TICK = 1024  # values, for one peer
 _ASK_AGAIN_SECONDS = 5.0
+_UNKNOWN = StreamRow(0, b"", 0, 0, 0)
 
 
 @dataclass
 class _Peer:
     listed: int | None = 0  # the last row that a full report has reached, or None when that is done
+    page: tuple[int, Progress] | None = None  # of that report, and the commit that it waits for
     ask: bool = False
-    heard: list[tuple[bytes, str, int]] = field(default_factory=list)  # its reports since the last tick
+    heard: dict[bytes, int] = field(default_factory=dict)  # where it has been ahead, since the last tick
     owed: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # stream id -> (start, stop)
     served: dict[bytes, int] = field(default_factory=dict)
 
@@ -70,7 +72,7 @@ class CatchUp:
     def busy(self) -> bool:
         peers = (self._peers[peer] for peer in self._links.connected())
         return bool(self._unreported) or any(
-            p.listed is not None or p.ask or p.heard or p.owed for p in peers
+            p.listed is not None or p.page or p.ask or p.heard or p.owed for p in peers
         )
 
     def on_connect(self, peer: int) -> None:
@@ -91,6 +93,10 @@ class CatchUp:
 
     def on_durable(self, counts: Counts) -> None:
         self._unreported.update(counts)
+        for peer, state in self._peers.items():
+            if state.page and state.page[0] <= self._history.commits:
+                self._send(peer, state.page[1])
+                state.page = None
 
     def on_ask(self, peer: int) -> None:
         self._peers[peer] = _Peer(ask=self._peers[peer].ask, heard=self._peers[peer].heard)
@@ -98,10 +104,24 @@ class CatchUp:
             self.on_loss()  # the peer will trust a single witness, so this node must follow it if it does
 
     def on_progress(self, peer: int, progress: Progress) -> None:
-        if self.wanted:
-            self._peers[peer].heard += progress.items
-            if len(self._peers[peer].heard) > FRAME_ITEMS:
-                self._want(peer)
+        heard = self._peers[peer].heard
+        for stream, _, count in progress.items if self.wanted else ():
+            known = self._known(stream)
+            if count <= known.delivered:
+                continue
+            if known.taken or self._reports[peer] < self._config.limits.undecided_values:
+                self._reports[peer] += self._scratch.report(stream, peer, count)
+            else:
+                self.on_discard()
+            if count > known.taken:
+                heard[stream] = count
+            if known.delivered < known.taken:
+                self._order.on_report(self._instances.stream(known.name))
+        if len(heard) > FRAME_ITEMS:
+            self._want(peer)
+
+    def _known(self, stream: bytes) -> Stream | StreamRow:
+        return self._instances.by_id.get(stream) or self._history.stream(stream) or _UNKNOWN
 
     def on_want(self, peer: int, want: Want) -> None:
         state = self._peers[peer]
@@ -141,7 +161,6 @@ class CatchUp:
         pages = [
             piece(Progress(news[start : start + _PAGE], mark, False)) for start in range(0, len(news), _PAGE)
         ]
-        synced = False
         for peer in self._links.connected():
             state = self._peers[peer]
             if state.ask:
@@ -153,30 +172,17 @@ class CatchUp:
                 self._want(peer)
             if state.owed:
                 self._serve(peer)
-            elif state.listed is not None:
+            elif state.listed is not None and state.page is None:
+                # Origins drop what is reported, so it must be on disk first.
                 rows = self._history.streams_after(state.listed, _PAGE)
-                if rows and not synced:
-                    self._history.sync_now()  # origins drop what is reported, so it must be on disk
-                    synced = True
                 state.listed = rows[-1][0] if len(rows) == _PAGE else None
-                self._send(peer, Progress([row[1:] for row in rows], mark, complete=state.listed is None))
+                listing = Progress([row[1:] for row in rows], mark, complete=state.listed is None)
+                state.page, self._history.dirty = (self._history.commits + 1, listing), True
 
     def _want(self, peer: int) -> None:
-        heard, self._peers[peer].heard = self._peers[peer].heard, []
-        lacking = []
-        for stream, _, count in heard:
-            known = self._instances.by_id.get(stream) or self._history.stream(stream)
-            taken, delivered = (known.taken, known.delivered) if known else (0, 0)
-            if count <= delivered:
-                continue
-            if taken or self._reports[peer] < self._config.limits.undecided_values:
-                self._reports[peer] += self._scratch.report(stream, peer, count)
-            else:
-                self.on_discard()
-            if known and delivered < taken:
-                self._order.on_report(self._instances.stream(known.name))
-            if taken < count:
-                lacking.append((stream, taken, count))
+        heard, self._peers[peer].heard = self._peers[peer].heard, {}
+        ranges = [(stream, self._known(stream).taken, count) for stream, count in heard.items()]
+        lacking = [(stream, start, stop) for stream, start, stop in ranges if start < stop]
         for first in range(0, len(lacking), _PAGE):
             self._send(peer, Want(lacking[first : first + _PAGE]))
 

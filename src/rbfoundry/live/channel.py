@@ -126,7 +126,7 @@ class Channel(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._buffer += data
-        if not self.is_paused:
+        if self._pause is None:
             self._read_frames()
 
     def _read_frames(self) -> None:
@@ -136,14 +136,15 @@ class Channel(asyncio.Protocol):
             end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES])
             if end > (self._max_frame if self.is_open else _MAX_GREETING_BYTES):
                 self._refuse("it sent a frame that is too large")
-            elif self.is_open:
+                return
+            if self.is_open:
                 self.heard_at = began  # a large frame on a slow line is not silence
-            if len(buffer) < end or self.closed.is_set():
+            if len(buffer) < end:
                 return
             frame = buffer[_LENGTH_BYTES:end]
             del buffer[:end]
             self._take(frame)
-            if self.pause_seconds or time.monotonic() - began > _SLICE_SECONDS:
+            if self.pause_seconds or (buffer and time.monotonic() - began > _SLICE_SECONDS):
                 self._take_turns()
                 return
 

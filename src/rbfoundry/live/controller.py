@@ -254,7 +254,7 @@ class Controller:
         members = {
             name: links[index].state if index in links else "up" for index, name in enumerate(config.names)
         }
-        if runtime.origin.recovering:
+        if runtime.origin.recovering or not self._lives.checked:
             members[config.name] = "recovering"
         return Health(
             member=config.name,

@@ -85,6 +85,7 @@ _decode_record = msgspec.msgpack.Decoder(tuple[list[_LogRow], list[_OutgoingRow]
 class History:
     def __init__(self, folder: Path) -> None:
         self.dirty = False  # something waits for a commit
+        self.commits = 0
         # What the database lacks.
         self._entries: list[_LogRow] = []
         self._counts: dict[int, int] = {}
@@ -146,6 +147,7 @@ class History:
         else:
             self._record, self._unsynced = ([], []), self._redo.descriptor
         self.dirty = False
+        self.commits += 1
 
     def sync(self) -> None:
         """Make every commit so far durable. This alone may be called from another thread."""

@@ -12,14 +12,12 @@ import msgspec
 from rbfoundry.core.step import Node, Program
 from rbfoundry.live.config import STRANGER, Config
 from rbfoundry.live.history import History
+from rbfoundry.live.pacing import Pacing
 from rbfoundry.live.scratch import Scratch
 from rbfoundry.live.wire import FIRST_LIFE, Malformed, encode, read_head, stream_id
 
 _SMALL_VALUE_BYTES = 1024  # also the unit of an instance's weight in the cache
 _EVICTIONS = 32  # at least this many at a time
-_PAUSE_SECONDS = 0.0005  # for each value
-_PACE_SECONDS = 0.00005  # the same, from much earlier: it spreads out the start of a flood
-_UNPACED_VALUES = 256
 
 _Masks = dict[tuple[int, int], int]
 _decode_state = msgspec.msgpack.Decoder(
@@ -54,7 +52,7 @@ class Instance(Node[int]):
         super().__init__(program)
         self.digests: list[bytes] = []
         self.introducers: list[int] = []  # who first sent each value
-        self.small_value, self.small_index = b"", 0  # saves hashing the usual value again and again
+        self.small_value, self.small_index = b"", 0  # the latest, to save hashing it again and again
         self.decided = False
         self.waiting: bytes | None = None  # the decided value, until its turn comes
         self.weight = 0
@@ -98,7 +96,7 @@ class Instances:
     def __init__(self, config: Config, life: bytes, history: History, scratch: Scratch) -> None:
         self._config, self._life, self._history, self._scratch = config, life, history, scratch
         self._programs = [Program(config.protocol, rank) for rank in range(config.n)]
-        self.pauses: defaultdict[int, float] = defaultdict(float)  # how long each sender should go unread
+        self.pacing = Pacing(config)
         self._streams: dict[bytes, Stream] = {}
         self.by_id: dict[bytes, Stream] = {}  # the same ones
         self._idle: dict[bytes, None] = {}  # streams that may have no instance in memory, oldest first
@@ -150,21 +148,21 @@ class Instances:
     def index(self, stream: Stream, instance: Instance, value: bytes, sender: int) -> int | None:
         """The number by which `instance` knows `value`. None if it is new and `sender` is over its limit."""
         digest = sha256(value).digest()
-        if digest in instance.digests:
-            return instance.digests.index(digest)
-        if instance.digests:
-            if instance.introducers.count(sender) >= self._max_values:
-                raise Malformed(f"more than {self._max_values} values for one broadcast")
-            if not instance.decided and self._over_limit(stream, sender):
-                return None
-            self.weigh(instance, _SMALL_VALUE_BYTES)
-        if not instance.decided:
-            self._undecided[sender, stream.origin] += 1
-        instance.digests.append(digest)
-        instance.introducers.append(sender)
-        if not instance.small_value and len(value) <= _SMALL_VALUE_BYTES:
-            instance.small_value, instance.small_index = value, len(instance.digests) - 1
-        return len(instance.digests) - 1
+        if digest not in instance.digests:
+            if instance.digests:
+                if instance.introducers.count(sender) >= self._max_values:
+                    raise Malformed(f"more than {self._max_values} values for one broadcast")
+                if not instance.decided and self._over_limit(stream, sender):
+                    return None
+                self.weigh(instance, _SMALL_VALUE_BYTES)
+            if not instance.decided:
+                self._undecided[sender, stream.origin] += 1
+            instance.digests.append(digest)
+            instance.introducers.append(sender)
+        index = instance.digests.index(digest)
+        if len(value) <= _SMALL_VALUE_BYTES:
+            instance.small_value, instance.small_index = value, index
+        return index
 
     def weigh(self, instance: Instance, size: int) -> None:
         """Count `size` more bytes against the cache."""
@@ -194,15 +192,11 @@ class Instances:
 
     def _over_limit(self, stream: Stream, sender: int) -> bool:
         """Asked for each new value. A sender far ahead of any decision is slowed before it is refused."""
-        undecided, limits = self._undecided[sender, stream.origin], self._config.limits
         if sender == self._config.me:
             return False
-        if undecided > limits.unhurried_values:
-            # Every honest node may pass an origin's flood on, so an origin's pause is n times as long.
-            self.pauses[sender] += _PAUSE_SECONDS * (self._config.n if sender == stream.origin else 1)
-        elif undecided > _UNPACED_VALUES:
-            self.pauses[sender] += _PACE_SECONDS
-        return undecided >= limits.undecided_values
+        undecided = self._undecided[sender, stream.origin]
+        self.pacing.charge(sender, stream.origin, undecided)
+        return undecided >= self._config.limits.undecided_values
 
     def _add(self, stream: Stream, seq: int, instance: Instance) -> Instance:
         stream.instances[seq] = instance

@@ -152,7 +152,8 @@ class Links(Owner):
 
     def _write(self, link: Link) -> None:
         channel, outbox = link.channel, link.outbox
-        while channel is not None and channel.writable and (frame := outbox.next_to_write()) is not None:
+        while channel is not None and channel.writable and outbox.unwritten:
+            frame = outbox.write()
             channel.send(_HEADER.pack(link.received, outbox.written) + frame)
             link.unacknowledged_bytes = 0
 
@@ -234,7 +235,8 @@ class Links(Owner):
         if acknowledged > link.outbox.acknowledged:
             link.outbox.acknowledge(acknowledged)
             link.declared_faulty = False
-            self._write(link)
+            if link.outbox.written < link.outbox.last:
+                self._write(link)
         if number:
             link.unacknowledged_bytes += len(frame)
         try:

@@ -14,29 +14,29 @@ class Outbox:
     def __init__(self, peer: int, scratch: Scratch, limits: Limits) -> None:
         self.acknowledged = self.written = self.last = 0
         self.backlog_bytes = 0
+        self.spilled = 0  # how many of the frames are on disk
         self._peer, self._scratch, self._limits = peer, scratch, limits
         self._memory: deque[bytes] = deque()
         self._memory_bytes = 0
 
-    @property
-    def spilled(self) -> bool:
-        return self.acknowledged + len(self._memory) < self.last
-
     def add(self, frame: bytes) -> None:
         if self.spilled or self._memory_bytes >= self._limits.link_memory_bytes:
             self._scratch.spill(self._peer, self.last + 1, frame)
+            self.spilled += 1
         else:
             self._hold(frame)
         self.last += 1
         self.backlog_bytes += len(frame) + _FRAME_OVERHEAD
 
-    def next_to_write(self) -> bytes | None:
-        """The frame numbered `written`, after counting it as written. Only frames in memory are in flight."""
-        index = self.written - self.acknowledged
-        if index == len(self._memory):
-            return None
+    @property
+    def unwritten(self) -> bool:
+        """Only frames in memory are in flight."""
+        return self.written < self.last - self.spilled
+
+    def write(self) -> bytes:
+        """The frame numbered `written`, after counting it as written."""
         self.written += 1
-        return self._memory[index]
+        return self._memory[self.written - self.acknowledged - 1]
 
     def acknowledge(self, number: int) -> None:
         for _ in range(min(number - self.acknowledged, len(self._memory))):
@@ -46,7 +46,8 @@ class Outbox:
             self.acknowledged += 1
         self.written = max(self.written, self.acknowledged)
         while self.spilled and self._memory_bytes < self._limits.link_memory_bytes:
-            self._hold(self._scratch.unspill(self._peer, self.acknowledged + len(self._memory) + 1))
+            self.spilled -= 1
+            self._hold(self._scratch.unspill(self._peer, self.last - self.spilled))
 
     def rewind(self) -> None:
         self.written = self.acknowledged
@@ -56,7 +57,7 @@ class Outbox:
         if self.spilled:
             self._scratch.drop_spill(self._peer)
         self._memory.clear()
-        self._memory_bytes = self.backlog_bytes = 0
+        self._memory_bytes = self.backlog_bytes = self.spilled = 0
         self.acknowledged = self.written = self.last = self.last + 1
 
     def _hold(self, frame: bytes) -> None:

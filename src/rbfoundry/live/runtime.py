@@ -151,10 +151,10 @@ class Runtime:
             self._guarded(self.on_section, peer, section)
         if self.engine.outgoing or (self._history.dirty and self._syncing is None):
             self.flush_soon()
-        if peer in self.instances.pauses and (channel := self.links.by_peer[peer].channel):
-            channel.pause_seconds = min(
-                self.instances.pauses.pop(peer), self.config.limits.silence_seconds / 3
-            )
+        if (pause := self.instances.pacing.pauses.pop(peer, 0)) and (
+            channel := self.links.by_peer[peer].channel
+        ):
+            channel.pause_seconds = min(pause, self.config.limits.silence_seconds / 3)
 
     def on_section(self, peer: int, section: Section) -> None:
         if isinstance(section, Batch):
@@ -202,9 +202,12 @@ class Runtime:
                 self.route(receivers, Batch(stream, messages))
         self.instances.trim()
         pieces, self._pieces = self._pieces, defaultdict(list)
+        packed: list[Piece] = []
         for peer, queued in pieces.items():
-            for frame in frames(queued):
-                self.transmit(peer, frame)
+            if queued != packed:  # most peers get just what the one before got
+                packed, bodies = queued, list(frames(queued))
+            for body in bodies:
+                self.transmit(peer, body)
         self._flush_due = False
         if self._history.dirty and self._syncing is None:
             self._commit()
