@@ -36,7 +36,7 @@ DESIGNS = {
     # Workers search on while a winner is proved.
     "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
     # Every find is proved in a child process.
-    "forked-proofs": [("cluster/proving.py", "_quick_evidence(source, model))", "None)")],
+    "forked-proofs": [("cluster/proving.py", "_quick_evidence(source, model, note))", "None)")],
     # A local cluster forks all its workers at the same moment.
     "no-ramp": [("cluster/processes.py", "RAMP_SECONDS = 9,", "RAMP_SECONDS = 9999,")],
 }

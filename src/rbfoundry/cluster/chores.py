@@ -38,6 +38,8 @@ from rbfoundry.recheck import Recheck
 
 AUDIT_SECONDS = 60.0
 CHECK_ATTEMPTS = 2
+LIVE_NICENESS = 5
+"""On top of the worker's. A run is many processes, which would crowd out the searches on a small machine."""
 _LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
     "confirmed": "confirmed",
     "violated": "violated",
@@ -48,7 +50,7 @@ _log = logging.getLogger(__name__)
 async def do(job: AnyJob, session: Session, prover: Prover, folder: Path) -> None:
     match job:
         case LiveJob():
-            await _run_live(job, session, folder)
+            await _run_live(job, session, prover.apart, folder)
         case CheckJob():
             await _check(job, session, prover)
         case ReproveJob():
@@ -60,19 +62,21 @@ async def do(job: AnyJob, session: Session, prover: Prover, folder: Path) -> Non
             assert_never(job)
 
 
-async def _run_live(job: LiveJob, session: Session, folder: Path) -> None:
-    from rbfoundry.live import run_live_async  # Most workers never need it.
+async def _run_live(job: LiveJob, session: Session, apart: Apart, folder: Path) -> None:
+    from rbfoundry.live import prune_runs, run_live_async  # Most workers never need it.
 
     seed = secrets.randbelow(2**31)
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
     try:
-        report = (await run_live_async(job.source, job.model, seed=seed, folder=folder)).to_json()
+        result = await run_live_async(job.source, job.model, seed=seed, folder=folder, nice=LIVE_NICENESS)
+        report = result.to_json()
     except Exception as error:  # Somebody may be waiting, so it must end in a result.
         _log.exception("a live run failed", extra={"key": job.key})
         report = {"outcome": "unfinished", "reason": str(error)}
     outcome = _LIVE_OUTCOMES.get(report["outcome"], "inconclusive")
     run = api.LiveRun(outcome, session.stamp.worker, str(folder), time.time(), report)
     await session.write(c.SaveLive(session.stamp, job.key, job.attempt, run))
+    await apart.on_thread(partial(prune_runs, folder.parent))
 
 
 async def _check(job: CheckJob, session: Session, prover: Prover) -> None:

@@ -62,11 +62,11 @@ def evidence_of(
     return Evidence(record_of(form.text, verdict, note), None)
 
 
-def _quick_evidence(source: str, model: Model) -> Evidence | None:
+def _quick_evidence(source: str, model: Model, note: bytes) -> Evidence | None:
     verdict = check(parse(source, model), model, max_states=QUICK_STATES, seconds=QUICK_SECONDS)
     if verdict.outcome is Outcome.INCONCLUSIVE:
         return None
-    evidence = evidence_of(source, verdict, b"", QUICK_SECONDS)
+    evidence = evidence_of(source, verdict, note, QUICK_SECONDS)
     return None if evidence.recheck and evidence.recheck.outcome == "inconclusive" else evidence
 
 
@@ -79,10 +79,10 @@ class Prover:
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
 
-    async def evidence_on_find(self, source: str, model: Model) -> Evidence:
+    async def evidence_on_find(self, source: str, model: Model, note: bytes) -> Evidence:
         """For a text of the search's. An engineer's file may be anything, and is always checked apart."""
-        quick = await self.apart.on_thread(lambda: _quick_evidence(source, model))
-        return quick or await self.evidence(source, model, note=b"")
+        quick = await self.apart.on_thread(lambda: _quick_evidence(source, model, note))
+        return quick or await self.evidence(source, model, note)
 
     async def evidence(
         self,

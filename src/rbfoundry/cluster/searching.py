@@ -53,6 +53,7 @@ class Search:
         self._advice: deque[Callable[[], object]] = deque(maxlen=MAX_ADVICE)
         self._winners: list[Found] = []
         self._others: list[Found] = []
+        self._notes: dict[str, bytes] = {}
         self._proving: tuple[Found, asyncio.Task[None]] | None = None
         self._nearest: Found | None = None
         self._started = time.monotonic()
@@ -120,7 +121,10 @@ class Search:
         return harvest, [record_of(one.source, one.verdict, one.note) for one in harvest.checked]
 
     def _gather(self, harvest: Harvest, records: list[VerdictRecord]) -> None:
-        self._session.add(records, hurry=bool(harvest.found))
+        self._session.add(records)
+        # A winner's proof may be saved before the search's own verdict, and the learner gets only the first.
+        won = {key for found in harvest.found for key in found.keys}
+        self._notes |= {one.key: one.note for one in harvest.checked if one.key in won}
         failed = [record.key for record in records if record.outcome == "failed"]
         keys = [pack_key(record.key, record.outcome == "verified") for record in records]
         self._work = Work(
@@ -165,8 +169,9 @@ class Search:
         about = {"key": found.keys[0], "messages": found.messages, "steps": found.steps}
         _log.info("proving a protocol", extra=about)
         try:
-            for model in self._goal.models:
-                evidence.append(piece := await self._prover.evidence_on_find(found.source, model))
+            for model, key in zip(self._goal.models, found.keys, strict=True):
+                note = self._notes.pop(key, b"")
+                evidence.append(piece := await self._prover.evidence_on_find(found.source, model, note))
                 if piece.recheck is None or piece.recheck.outcome != "verified":
                     break
         except ChildFailed as error:
