@@ -17,9 +17,9 @@ from rbfoundry.shard.cell import Cell
 from rbfoundry.shard.plan import Plan
 from rbfoundry.shard.router import Router
 
-SLICE_STATES = 4096
+SLICE_STATES = 16_384
 RESERVE_STATES = 32_000
-SMALL_SLICES = 16
+SMALL_SLICES = 8
 """So few states are not worth packing, and are expanded again without delay."""
 THIN_BORDER = 8
 """A border is thin if there are this many states for each of its own."""
