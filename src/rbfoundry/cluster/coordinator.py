@@ -57,7 +57,7 @@ class Coordinator:
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
-        self._followers: dict[str, set[asyncio.Future[Any]]] = {}
+        self._followers: dict[str, set[asyncio.Queue[Any]]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning, self._rested_at = False, 0.0
@@ -79,14 +79,14 @@ class Coordinator:
     # What the service sees
 
     @contextlib.contextmanager
-    def following(self, name: str) -> Iterator["asyncio.Future[Any]"]:
-        """A future for the next change to a request, job or audit: its new state, or None if unknown."""
-        future = asyncio.get_running_loop().create_future()
-        self._followers.setdefault(name, set()).add(future)
+    def following(self, name: str) -> Iterator["asyncio.Queue[Any]"]:
+        """The changes to a request, job or audit from now on: each its new state, or None if unknown."""
+        changes: asyncio.Queue[Any] = asyncio.Queue()
+        self._followers.setdefault(name, set()).add(changes)
         try:
-            yield future
+            yield changes
         finally:
-            self._followers[name].remove(future)
+            self._followers[name].remove(changes)
             if not self._followers[name]:
                 del self._followers[name]
 
@@ -141,9 +141,8 @@ class Coordinator:
         news |= {f"audit/{audit.id}": audit for audit in changes.audits}
         news |= {f"request/{request.id}": request for request in changes.requests}
         for name, state in news.items():
-            for future in self._followers.get(name, ()):
-                if not future.done():
-                    future.set_result(state)
+            for follower in self._followers.get(name, ()):
+                follower.put_nowait(state)
 
     async def _report(self) -> None:
         while True:

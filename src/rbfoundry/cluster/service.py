@@ -6,7 +6,7 @@ standby coordinator serve alike. Only progress, which is never promised, comes f
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
 from msgspec.structs import replace
@@ -41,24 +41,29 @@ class Service:
     def authenticate(self, token: str) -> api.Engineer:
         return self._tokens.holder(token, self._coordinator.revoked)
 
-    async def submit(self, engineer: api.Engineer, question: api.Question, request_id: str) -> api.Request:
-        """Returns once the request is saved. Sending the same id and question again changes nothing."""
+    async def submit(
+        self, engineer: api.Engineer, question: api.Question, request_id: str, wait: float = 0
+    ) -> api.Request:
+        """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         api.require_name("the request's id", request_id)
         reason = impossible_together(question.models(), question.budget, question.max_steps)
         command = c.Submit(request_id, engineer.name, question, reason)
-        request = await self._call(command)
-        _log.info(
-            "saved a request",
-            extra={"request": request_id, "engineer": engineer.name, "state": request.state},
-        )
-        return self._with_progress(request)
+
+        async def save() -> api.Request:
+            saved = await self._call(command)
+            _log.info(
+                "saved a request",
+                extra={"request": saved.id, "engineer": saved.engineer, "state": saved.state},
+            )
+            return saved
+
+        query = c.GetRequest(request_id)
+        return self._with_progress(await self._await(f"request/{request_id}", query, wait, _is_closed, save))
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""
-        request = await self._await(
-            f"request/{request_id}", c.GetRequest(request_id), wait, lambda r: r.closed
-        )
-        return self._with_progress(request)
+        query = c.GetRequest(request_id)
+        return self._with_progress(await self._await(f"request/{request_id}", query, wait, _is_closed))
 
     async def requests(
         self,
@@ -131,22 +136,34 @@ class Service:
                 raise InputError(health.explanation) from None
             raise
 
-    async def _await(self, name: str, query: c.Query[R], wait: float, ended: Callable[[R], bool]) -> R:
-        """Read, then follow the changes that the coordinator hears of, until `ended` or `wait` seconds."""
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + min(wait, MAX_WAIT_SECONDS)
-        while True:
-            with self._coordinator.following(name) as changed:
-                state = await self._call(query)
-                if ended(state) or loop.time() >= deadline:
-                    return state
-                await asyncio.wait([changed], timeout=deadline - loop.time())
-                # A change may be older than the read, so only a final state is taken as it is.
-                if not changed.done():
+    async def _await(
+        self,
+        name: str,
+        query: c.Query[R],
+        wait: float,
+        ended: Callable[[R], bool],
+        first: Callable[[], Awaitable[R]] | None = None,
+    ) -> R:
+        """Read, or do `first`, then follow the changes until `ended` or for `wait` seconds."""
+        clock = asyncio.get_running_loop().time
+        deadline = clock() + min(wait, MAX_WAIT_SECONDS)
+        with self._coordinator.following(name) as changes:
+            state = await (first() if first else self._call(query))
+            while wait and not ended(state):
+                try:
+                    async with asyncio.timeout_at(deadline):
+                        latest = await changes.get()
+                except TimeoutError:
                     self._require_usable_workers(name)
-                    return state
-                if (latest := changed.result()) is not None and ended(latest):
+                    break
+                # A change may be older than the read, so only a final state is taken as it is.
+                if latest is not None and ended(latest):
                     return cast(R, latest)
+                if latest != state and changes.empty():
+                    state = await self._call(query)
+                if clock() >= deadline:
+                    break
+        return state
 
     def _require_usable_workers(self, name: str) -> None:
         if self._coordinator.withdrawn and self._coordinator.overview().barred:
@@ -165,6 +182,10 @@ class Service:
         if request.state == "searching" and not (request.workers or request.effort.cpu_seconds):
             return replace(request, state="queued")
         return request
+
+
+def _is_closed(request: api.Request) -> bool:
+    return request.closed
 
 
 def _count(limit: int) -> int:
