@@ -29,6 +29,8 @@ MAX_CANDIDATES = 16
 MAX_ADVICE = 1024
 NEAREST_SECONDS = 1.0
 """When a search's first worker, with nothing found, first proves its best miss. The others wait longer."""
+SEEDS_SECONDS = 0.1
+"""Seeds lead every worker to the same protocols, so the first has them to itself for this long."""
 
 _log = logging.getLogger(__name__)
 
@@ -57,7 +59,9 @@ class Search:
         self._proving: tuple[Found, asyncio.Task[None]] | None = None
         self._nearest: Found | None = None
         self._started = time.monotonic()
-        self._nearest_after = NEAREST_SECONDS * (1 + order.stream % 1024)
+        rank = order.stream % 1024
+        self._nearest_after = NEAREST_SECONDS * (1 + rank)
+        self._seeds, self._seeds_at = Known().seeds, self._started + (SEEDS_SECONDS if rank else 0.0)
         self._running = self._ended = False
         self._stirred = asyncio.Event()
 
@@ -69,10 +73,10 @@ class Search:
             self._advice.append(partial(searcher.set_weights, policy.weights))
         if keys:
             self._advice.append(partial(searcher.add_known, *unpack_keys(keys)))
+        if known.seeds != self._seeds and time.monotonic() >= self._seeds_at:
+            self._advice += [partial(searcher.add_seed, *s) for s in known.seeds if s not in self._seeds]
+            self._seeds = known.seeds
         if known != self._known:
-            self._advice += [
-                partial(searcher.add_seed, *s) for s in known.seeds if s not in self._known.seeds
-            ]
             self._advice += [partial(searcher.raise_bar, *p) for p in known.front if self._goal.admits(*p)]
             self._known = known
             if self._proving and self._is_beaten(self._proving[0]):
