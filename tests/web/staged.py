@@ -53,12 +53,12 @@ class StagedService:
             raise api.Unauthorized("the token is not valid")
         return api.Engineer("engineer")
 
-    async def submit(self, engineer, question, request_id):
+    async def submit(self, engineer, question, request_id, wait=0):
         question.models()
         self.saved.setdefault(request_id, api.Request(request_id, engineer.name, question, "searching", 0.0))
         if self.troubles:
             raise self.troubles.pop()
-        return self.saved[request_id]
+        return await self.request(request_id, wait) if wait else self.saved[request_id]
 
     async def request(self, request_id, wait=0):
         if request_id not in self.saved:

@@ -18,10 +18,8 @@ async def whoami(request: web.Request) -> web.Response:
 async def submit(request: web.Request) -> web.Response:
     request_id = name(request) if request.method == "PUT" else api.new_id()
     seconds = query(request).wait
-    saved = await service(request).submit(engineer(request), await body(request, api.Question), request_id)
-    if seconds and not saved.closed:
-        saved = await service(request).request(saved.id, seconds)
-    return reply(saved)
+    question = await body(request, api.Question)
+    return reply(await service(request).submit(engineer(request), question, request_id, seconds))
 
 
 @table.get("/api/v1/requests")
