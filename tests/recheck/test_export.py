@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ import tree_sitter
 import tree_sitter_tlaplus
 from click.testing import CliRunner
 
+from benchmarks.exports import tlc
 from benchmarks.near_misses import ACKED_RING, COMMITTEE
 from rbfoundry import api
 from rbfoundry.cli.commands import export as export_command
@@ -119,8 +121,7 @@ def test_a_saved_key_is_exported_only_while_its_pass_stands(tmp_path, monkeypatc
         assert not list(tmp_path.iterdir())
 
 
-@needs_spin
-@pytest.mark.parametrize(
+each_model = pytest.mark.parametrize(
     ("text", "n", "fault", "expected"),
     [
         (source("bracha"), 4, "byzantine:1", PASSED),
@@ -138,9 +139,23 @@ def test_a_saved_key_is_exported_only_while_its_pass_stands(tmp_path, monkeypatc
     ],
     ids=lambda value: value.split()[1] if "protocol" in str(value) else None,
 )
+
+
+@needs_spin
+@each_model
 def test_spin_agrees(tmp_path, text, n, fault, expected):
     write_folder(tmp_path, files_for(text, n, fault))
     assert spin(tmp_path) == expected
+
+
+@pytest.mark.skipif("TLA2TOOLS" not in os.environ, reason="needs TLA2TOOLS, the path of tla2tools.jar")
+@each_model
+def test_tlc_agrees(tmp_path, text, n, fault, expected):
+    write_folder(tmp_path, files_for(text, n, fault))
+    said = tlc(Path(os.environ["TLA2TOOLS"]).resolve(), tmp_path, 800)
+    assert said in (
+        ["verified"] if expected == PASSED else ["integrity", "consistency", "validity", "totality"]
+    )
 
 
 @needs_spin
