@@ -39,7 +39,7 @@ class Sampling(Searcher):
         return shop.survivors(passed, self._settings.leader_effort)
 
     def _offer(self, passed):
-        self._consider(passed, [0.0] * len(passed))
+        self._consider(passed)
 
 
 class Annealing(Sampling):
@@ -153,7 +153,7 @@ class CheckerScreens(Screens):
         digest = int(entry["digest"][0])
         known = digest in self._rulings
         if not known:
-            self._rulings[digest] = self._judge(codec.decode(entry, self._goal.n))
+            self._rulings[digest] = self._judge(codec.decode(entry))
         kind, steps = self._rulings[digest]
         entry["kind"], entry["steps"] = kind, steps
         entry["level"] = (
@@ -162,7 +162,7 @@ class CheckerScreens(Screens):
         return Ruling.VERIFIED if kind is Kind.PASSED and not known else None
 
     def _judge(self, protocol):
-        for model in self._goal.models:
+        for model in self._goal.for_group(protocol.n).models:
             verdict = check(protocol, model, max_states=Settings().check_states, key="")
             if verdict.trace is not None:
                 self.learn(verdict.trace, model, codec.TYPE_NUMBERS)

@@ -18,7 +18,7 @@ def shop_for(n, faults, seed=0, **settings):
 
 def screened(shop, source, effort=6):
     """One entry for a text, with its report. There is none if the text does not fit a row."""
-    entry = codec.encode(parse(source, shop.goal.models[0]), shop.goal.n, shop.dice)
+    entry = codec.encode(parse(source, shop.goal.models[0]), shop.goal.n)
     shop.screens.cost(entry)
     shop.survivors(entry, effort)
     return entry

@@ -68,7 +68,7 @@ def test_near_misses_are_told_apart_as_the_checker_does():
         case = json.loads(line)
         shop = shop_for(case["n"], case["fault"])
         model, entry = shop.goal.models[0], screened(shop, case["source"])
-        if len(entry) and not floodable(pruned := codec.decode(entry, model.n), model):
+        if len(entry) and not floodable(pruned := codec.decode(entry), model):
             passed[check(pruned, model).outcome].append(entry["kind"][0] == Kind.PASSED)
     assert min(map(len, passed.values())) > 400
     assert all(passed["verified"])
@@ -85,7 +85,7 @@ def test_costs_are_the_languages_and_no_right_candidate_is_dropped(n, fault):
     passed = 0
     for index in range(len(children)):
         entry = children[index : index + 1]
-        protocol = codec.decode(entry, n)
+        protocol = codec.decode(entry)
         if not protocol.rules:
             continue
         assert entry["messages"] == cost(protocol, model).messages
@@ -106,7 +106,7 @@ def test_a_checkers_trace_becomes_an_attack_on_other_candidates():
     neighbour = wrong.replace("INIT to all", "INIT to all, deliver")
     entry = screened(shop, wrong)
     assert entry["kind"] == screened(shop, neighbour)["kind"] == Kind.PASSED
-    shop.screens.learn(check(codec.decode(entry, 7), model).trace, model, codec.TYPE_NUMBERS)
+    shop.screens.learn(check(codec.decode(entry), model).trace, model, codec.TYPE_NUMBERS)
     assert screened(shop, wrong, effort=1)["kind"] == screened(shop, neighbour)["kind"] == Kind.TOTALITY
     assert screened(shop, text("bracha"))["kind"] == Kind.PASSED
 
@@ -122,7 +122,7 @@ def test_the_quota_stops_a_batch():
 def test_pruning_drops_what_cannot_lead_to_a_delivery():
     shop = shop_for(7, "byzantine:2")
     padded = text("bracha") + "on ECHO from 2 of all: send NOISE to all\non NEVER from all: deliver\n"
-    pruned = codec.decode(screened(shop, padded), 7)
+    pruned = codec.decode(screened(shop, padded))
     assert canonical(pruned).text == canonical(parse(text("bracha"), shop.goal.models[0])).text
 
 
@@ -136,9 +136,15 @@ def test_long_chains_of_edits_keep_every_field_in_range(n):
         alive = np.flatnonzero((entries["pruned"][:, :, ACTION] != OFF).any(axis=1))
         entries = mutants(shop, rows.take(entries, alive), 2000)
         lines = entries["rules"]
-        limits = {ACTION: 4, rows.TYPE: rows.TYPES, rows.TO: 32, rows.AT: 32, rows.NEXT: 64}
+        limits = {
+            ACTION: 4,
+            rows.TYPE: rows.TYPES,
+            rows.TO: 1 << rows.ROLES,
+            rows.AT: 1 << rows.ROLES,
+            rows.NEXT: 64,
+        }
         for shift in (0, rows.TEST_WIDTH):
-            limits |= {rows.TESTED + shift: rows.TYPES, rows.SENDERS + shift: 32}
+            limits |= {rows.TESTED + shift: rows.TYPES, rows.SENDERS + shift: 1 << rows.ROLES}
         for column, limit in limits.items():
             assert lines[:, :, column].min() >= 0
             assert lines[:, :, column].max() < limit

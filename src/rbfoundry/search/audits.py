@@ -16,10 +16,10 @@ class Audits:
         self._earning = share / (1 - share)
         self._seconds = 0.0
         self._least_bulk = 0.0
-        self._waiting: list[tuple[int, Entries, float]] = []
+        self._waiting: list[tuple[int, Entries]] = []
 
-    def offer(self, entry: Entries, gain: float) -> None:
-        self._waiting.append((int(entry["bulk"][0]), entry, gain))
+    def offer(self, entry: Entries) -> None:
+        self._waiting.append((int(entry["bulk"][0]), entry))
         del self._waiting[:-_WAITING]
 
     def clear(self) -> None:
@@ -35,11 +35,11 @@ class Audits:
     def spend(self, seconds: float) -> None:
         self._seconds -= seconds
 
-    def take(self) -> tuple[Entries, float] | None:
-        """The next entry to check, with its gain, if there is one and time for it."""
+    def take(self) -> Entries | None:
+        """The next entry to check, if there is one and time for it."""
         if not self._waiting or self._seconds <= 0:
             return None
         longest = max(range(len(self._waiting)), key=lambda index: (self._waiting[index][0], index))
         if self._waiting[longest][0] < self._least_bulk:
             return None
-        return self._waiting.pop(longest)[1:]
+        return self._waiting.pop(longest)[1]

@@ -17,18 +17,13 @@ _NO_CEILING = 30_000
 
 
 class Climb:
-    def __init__(self, shop: Workshop) -> None:
-        self._shop = shop
+    def __init__(self, shop: Workshop, absent: int) -> None:
+        """For a group that is `absent` nodes short of the whole."""
+        self._shop, self._absent = shop, absent
         self._chains = rows.blank(shop.settings.batch)
         self._idle = np.zeros(shop.settings.batch, int)
-        self._ceiling = float(min(max(shop.goal.budget, shop.goal.n), _NO_CEILING))
+        self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * (1 - absent / shop.goal.n)
         self._generation = 0
-
-    def adopt(self, entries: Entries) -> None:
-        """Put screened entries in the place of the lowest chains."""
-        lowest = self._chains["level"].argsort(kind="stable")[: len(entries)]
-        rows.put(self._chains, lowest, entries[: len(lowest)])
-        self._idle[lowest] = 0
 
     def step(self) -> Entries:
         """One generation. Returns the candidates that passed."""
@@ -37,7 +32,7 @@ class Climb:
         edited, renewed = np.flatnonzero(~spent), np.flatnonzero(spent)
         children = rows.take(chains, edited)
         shop.edit(children, shop.climbing)
-        children = rows.join(children, shop.sampler.candidates(len(renewed)))
+        children = rows.join(children, shop.sampler.candidates(len(renewed), self._absent))
         levels = self._screen(children)
 
         owners = np.concatenate([edited, renewed])

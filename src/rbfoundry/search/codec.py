@@ -2,18 +2,13 @@
 
 from itertools import groupby
 
-import numpy as np
-
 from rbfoundry.core.protocol import Action, Protocol, Role, Rule, Test, mask, split
 from rbfoundry.search import rows
 from rbfoundry.search.rows import (
     ACTION,
-    ANCHOR,
     AT,
     COUNT,
     DELIVER,
-    FROM_ALL,
-    FROM_NONE,
     NEXT,
     OFF,
     OFFSET,
@@ -27,7 +22,6 @@ from rbfoundry.search.rows import (
     TO,
     TYPE,
     TYPES,
-    Dice,
     Entries,
 )
 
@@ -35,10 +29,9 @@ TYPE_NUMBERS = {f"T{number}": number for number in range(1, TYPES)}
 _ACTIONS = {SEND: Action.SEND, RELAY: Action.RELAY, DELIVER: Action.DELIVER}
 _CODES = {action: code for code, action in _ACTIONS.items()}
 _SHIFTS = (0, TEST_WIDTH)
-_REGROWTHS = 32  # ways to anchor the counts, for each role that might take up a change in group size
 
 
-def decode(entry: Entries, n: int) -> Protocol:
+def decode(entry: Entries) -> Protocol:
     """The protocol that one costed entry expresses."""
     roles, sets, rank = [], [0], 0
     for number, size in enumerate(entry["pruned_sizes"][0, :ROLES].tolist()):
@@ -63,11 +56,11 @@ def decode(entry: Entries, n: int) -> Protocol:
         for line in entry["pruned"][0].tolist()
         if line[ACTION] != OFF
     ]
-    return Protocol("candidate", n, tuple(TYPE_NUMBERS), tuple(roles), tuple(rules))
+    return Protocol("candidate", rank, tuple(TYPE_NUMBERS), tuple(roles), tuple(rules))
 
 
-def encode(protocol: Protocol, n: int, dice: Dice) -> Entries:
-    """Rows for a group of `n` that follow a protocol of any size. None if it is too long for a row."""
+def encode(protocol: Protocol, n: int) -> Entries:
+    """The row of a protocol of any size, as part of a group of `n`. None if it is too long for a row."""
     parts = _parts(protocol)
     if (
         len(parts) > ROLES
@@ -76,11 +69,9 @@ def encode(protocol: Protocol, n: int, dice: Dice) -> Entries:
         or any(len(rule.tests) > len(_SHIFTS) for rule in protocol.rules)
     ):
         return rows.blank(0)
-    growth = n - protocol.n
-    growing = np.arange(1, len(parts)).repeat(_REGROWTHS) if growth else np.ones(1, int)
-    entries = rows.blank(len(growing))
-    entries["sizes"][:, : len(parts)] = [part.bit_count() for part in parts]
-    entries["sizes"][np.arange(len(entries)), growing] += growth
+    entries = rows.blank(1)
+    entries["sizes"][0, : len(parts)] = [part.bit_count() for part in parts]
+    entries["sizes"][0, rows.ABSENT] = n - protocol.n
 
     def roles_in(nodes: int) -> int:
         return mask(number for number, part in enumerate(parts) if part & nodes)
@@ -91,15 +82,12 @@ def encode(protocol: Protocol, n: int, dice: Dice) -> Entries:
             _CODES[rule.action],
             rule.type + 1,
             roles_in(rule.to),
-            min(rule.next, n),
+            min(rule.next, protocol.n),
             roles_in(rule.at),
         )
         for shift, test in zip(_SHIFTS, rule.tests, strict=False):
-            anchors, size = dice.below(len(entries), FROM_ALL + 1), test.senders.bit_count()
-            anchors[::_REGROWTHS] = FROM_NONE  # one row of each lot keeps every count as it is
             lines[:, TESTED + shift], lines[:, SENDERS + shift] = test.type + 1, roles_in(test.senders)
-            lines[:, ANCHOR + shift] = anchors
-            lines[:, OFFSET + shift] = min(test.count, size) - size * anchors // FROM_ALL
+            lines[:, OFFSET + shift] = min(test.count, protocol.n)
     return entries
 
 

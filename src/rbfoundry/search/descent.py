@@ -32,6 +32,12 @@ class Descent:
         """The cheapest candidate so far. It is empty once the checker has failed every leader."""
         return self._leaders[-1] if self._leaders else rows.blank(0)
 
+    @property
+    def parents(self) -> Entries:
+        """Cheapest first."""
+        prices = self._niches.prices
+        return rows.take(self._niches.holders, prices.argsort()[: np.count_nonzero(prices < np.inf)])
+
     def price(self, entries: Entries) -> Ints:
         """Messages, and for each step over the limit as many again as a round of all to all."""
         price: Ints = entries["messages"].astype(np.intp)

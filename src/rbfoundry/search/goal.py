@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -21,6 +21,10 @@ class Goal:
     models: tuple[Model, ...]
     budget: int
     max_steps: int | None = None
+
+    def for_group(self, n: int) -> Goal:
+        """The same faults and bounds in a group of another size."""
+        return replace(self, n=n, models=tuple(replace(model, n=n) for model in self.models))
 
     def admits(self, messages: int, steps: int) -> bool:
         return messages <= self.budget and (self.max_steps is None or steps <= self.max_steps)

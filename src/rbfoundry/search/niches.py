@@ -3,23 +3,24 @@
 import numpy as np
 
 from rbfoundry.search import rows
-from rbfoundry.search.rows import ACTION, COUNT, DELIVER, TESTED, Entries, Ints
+from rbfoundry.search.rows import ACTION, COUNT, DELIVER, TESTED, TYPE, Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
 _SLOWEST = 4  # steps; slower candidates share a niche
 _HIGHEST = 7  # count; higher ones share a niche
-_NICHES = 4 * _SLOWEST * _HIGHEST
+_NICHES = 8 * _SLOWEST * _HIGHEST
 _TIE = 0.5  # a newcomer wins a tie, so that the search drifts
 
 
 def niches_of(entries: Entries) -> Ints:
-    """By the lowest count that delivers, by steps, by having several roles, and by forming a ring."""
+    """By the lowest count that delivers, by steps, and by having several roles, a ring or feedback."""
     pruned = entries["pruned"]
     delivers = (pruned[:, :, ACTION] == DELIVER) & (pruned[:, :, TESTED] > 0)
     lowest = np.where(delivers, pruned[:, :, COUNT], _HIGHEST).min(axis=1, initial=_HIGHEST).astype(np.intp)
     steps = np.clip(entries["steps"], 1, _SLOWEST)
     divided = np.bitwise_count(entries["occupied"]) > 2
-    niches: Ints = 4 * (_SLOWEST * (lowest - 1) + steps - 1) + 2 * divided + entries["ringed"]
+    feeds = ((pruned[:, :, TYPE] == pruned[:, :, TESTED]) & (pruned[:, :, COUNT] > 1)).any(axis=1)
+    niches: Ints = 8 * (_SLOWEST * (lowest - 1) + steps - 1) + 4 * feeds + 2 * divided + entries["ringed"]
     return niches
 
 

@@ -5,9 +5,7 @@ import numpy as np
 from rbfoundry.search import rows
 from rbfoundry.search.rows import (
     ACTION,
-    ANCHOR,
     AT,
-    FROM_NONE,
     NEXT,
     OFF,
     RELAY,
@@ -51,9 +49,7 @@ def _clutter(entries: Entries) -> Ints:
 
 
 def _simplifications(entry: Entries) -> Entries:
-    plain = entry.copy()
-    plain["sizes"], plain["rules"] = entry["pruned_sizes"], entry["pruned"]
-    plain["rules"][:, :, [ANCHOR, ANCHOR + TEST_WIDTH]] = FROM_NONE
+    plain = rows.plain(entry)
     lines, sizes = plain["rules"][0].tolist(), plain["sizes"][0].tolist()
     changes: list[tuple[int, list[int]]] = []
     for slot, line in enumerate(lines):

@@ -9,12 +9,12 @@ from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.printer import render
-from rbfoundry.search import codec, features
+from rbfoundry.search import codec, features, rows
 from rbfoundry.search.goal import HINT_DIGITS, Checked, Found, Harvest
 from rbfoundry.search.notes import FORMAT, Note, Story
 from rbfoundry.search.policy import VOCABULARY, trail_of
 from rbfoundry.search.rows import Entries
-from rbfoundry.search.workshop import Workshop
+from rbfoundry.search.workshop import Workshop, ring_placements
 
 _KNOWN_LIMIT = 100_000  # keys remembered; the older half is then forgotten
 _CHECK_SECONDS = 0.5
@@ -64,21 +64,21 @@ class Referee:
         fast_enough = self._goal.max_steps is None or steps <= self._goal.max_steps
         return not self._front and fast_enough and (self._nearest is None or messages < self._nearest)
 
-    def audit(self, entry: Entries, gain: float) -> Ruling:
+    def audit(self, entry: Entries) -> Ruling:
         """Check a parent, so that the search does not build on what only the screens believe."""
-        form = canonical(codec.decode(entry, self._goal.n))
-        return self._judge(entry, form, gain, self._shop.settings.check_states, needs_cost=False)[0]
+        form = canonical(codec.decode(entry))
+        return self._judge(entry, form, self._shop.settings.check_states, needs_cost=False)[0]
 
-    def hand_over(self, entry: Entries, gain: float) -> Ruling:
+    def hand_over(self, entry: Entries) -> Ruling:
         """Check a would-be answer under every model, and put it in the harvest if it is one."""
-        form = canonical(codec.decode(entry, self._goal.n))
+        form = canonical(codec.decode(entry))
         if any(floodable(form.protocol, model) for model in self._goal.models):
             return Ruling.FAILED
-        messages, steps = int(entry["messages"][0]), int(entry["steps"][0])
+        messages, steps = rows.cost(entry)
         # While a candidate this good is away on a long check, others get only a short one.
         covered = _beaten(messages, steps, self._oversized) or not self._goal.admits(messages, steps)
         states = self._shop.settings.check_states if covered else self._shop.settings.answer_states
-        ruling, verdicts = self._judge(entry, form, gain, states, needs_cost=True)
+        ruling, verdicts = self._judge(entry, form, states, needs_cost=True)
         if ruling is Ruling.FAILED:
             return ruling
         if verdicts:
@@ -99,12 +99,13 @@ class Referee:
         return ruling
 
     def _judge(
-        self, entry: Entries, form: Canonical, gain: float, states: int, *, needs_cost: bool
+        self, entry: Entries, form: Canonical, states: int, *, needs_cost: bool
     ) -> tuple[Ruling, list[Verdict]]:
-        if form.protocol.uses_next and self._shop.ring_placements * _STATES_A_PLACEMENT > states:
+        goal = self._goal.for_group(form.protocol.n)
+        if form.protocol.uses_next and ring_placements(goal.models) * _STATES_A_PLACEMENT > states:
             return Ruling.TOO_LARGE, []
         verdicts = []
-        for model in self._goal.models:
+        for model in goal.models:
             key = form.key(model)
             known = self._known.get(key[:HINT_DIGITS]) if self._shop.settings.keys else None
             if known is False:
@@ -115,23 +116,21 @@ class Referee:
             if verdict.outcome is Outcome.INCONCLUSIVE:
                 return Ruling.TOO_LARGE, []
             if known is None:
-                self._record(entry, form, gain, model, verdict)
+                self._record(entry, form, model, verdict)
             if verdict.outcome is Outcome.FAILED:
                 return Ruling.FAILED, []
             verdicts.append(verdict)
         return Ruling.VERIFIED, verdicts
 
-    def _record(self, entry: Entries, form: Canonical, gain: float, model: Model, verdict: Verdict) -> None:
+    def _record(self, entry: Entries, form: Canonical, model: Model, verdict: Verdict) -> None:
         self.remember(verdict.key, verdict.outcome is Outcome.VERIFIED)
-        self.harvest.checked.append(
-            Checked(verdict.key, model, form.text, verdict, self._note(entry, form, gain))
-        )
+        self.harvest.checked.append(Checked(verdict.key, model, form.text, verdict, self._note(entry, form)))
         if verdict.trace is not None and self._shop.settings.traces:
             self._shop.screens.learn(form.trace_from_canonical(verdict.trace), model, codec.TYPE_NUMBERS)
 
-    def _note(self, entry: Entries, form: Canonical, gain: float) -> bytes:
+    def _note(self, entry: Entries, form: Canonical) -> bytes:
         shop, story = self._shop, None
-        if self.wanted(int(entry["messages"][0]), int(entry["steps"][0])):
+        if not rows.absent(entry) and self.wanted(*rows.cost(entry)):
             tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
             story = Story(VOCABULARY, trail_of(entry), tries)
         names = {

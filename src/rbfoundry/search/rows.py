@@ -17,6 +17,7 @@ RULES: int = lib.RULES
 TYPES: int = lib.TYPES
 LINE = 16
 EVERY_ROLE = (1 << ROLES) - 1
+ABSENT = LINE - 1  # the column of sizes that says how many nodes short of the whole group a row is
 
 # Columns of a rule's line. A second test follows the first, TEST_WIDTH columns on.
 ACTION, TYPE, TO, NEXT, AT, TESTED, SENDERS, ANCHOR, OFFSET = range(9)
@@ -25,6 +26,7 @@ TRIGGER = slice(TESTED, TESTED + 2 * TEST_WIDTH)
 SECOND_TEST = slice(TESTED + TEST_WIDTH, TESTED + 2 * TEST_WIDTH)
 # In a pruned row, the anchor and the offset give way to the set's size and the count itself.
 SET_SIZE, COUNT = ANCHOR, OFFSET
+MASKS = [AT, TO, SENDERS, SENDERS + TEST_WIDTH]
 
 OFF, SEND, RELAY, DELIVER = range(4)
 FROM_NONE, FROM_HALF, FROM_ALL = range(3)
@@ -92,6 +94,33 @@ def put(entries: Entries, indices: Ints, values: Entries) -> None:
 
 def join(*parts: Entries) -> Entries:
     return np.concatenate([part.view(_OPAQUE) for part in parts]).view(ENTRY)
+
+
+def absent(entries: Entries) -> int:
+    """How many nodes short of the whole group these entries are. Those of one climb or descent all agree."""
+    return int(entries["sizes"][0, ABSENT])
+
+
+def cost(entry: Entries) -> tuple[int, int]:
+    """The messages and steps of one entry."""
+    return int(entry["messages"][0]), int(entry["steps"][0])
+
+
+def plain(entries: Entries) -> Entries:
+    """Copies of costed entries with no dead parts, whose counts do not follow their sets."""
+    copies = entries.copy()
+    copies["sizes"], copies["rules"] = entries["pruned_sizes"], entries["pruned"]
+    copies["rules"][:, :, [ANCHOR, ANCHOR + TEST_WIDTH]] = FROM_NONE
+    return copies
+
+
+def split_role(entries: Entries, old: Ints, new: Ints, moved: Ints) -> None:
+    """Move nodes from each entry's role `old` to an empty role that acts just like it."""
+    each = np.arange(len(entries))
+    entries["sizes"][each, old] -= moved
+    entries["sizes"][each, new] += moved
+    masks, old, new = entries["rules"][:, :, MASKS], old[:, None, None], new[:, None, None]
+    entries["rules"][:, :, MASKS] = masks & ~(1 << new) | (masks >> old & 1) << new
 
 
 class Dice:

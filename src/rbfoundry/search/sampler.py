@@ -8,14 +8,19 @@ import numpy as np
 from rbfoundry.search import features, rows
 from rbfoundry.search.features import FIRST, OFFSETS, REACH, RULE_VALUES, SIZES, WIDTH
 from rbfoundry.search.rows import (
+    ABSENT,
     ACTION,
     ANCHOR,
     AT,
     DELIVER,
     EVERY_ROLE,
+    FROM_ALL,
+    FROM_HALF,
+    FROM_NONE,
     LINE,
     NEXT,
     OFFSET,
+    RELAY,
     SEND,
     SENDERS,
     TEST_WIDTH,
@@ -36,21 +41,29 @@ _PRIOR_RULES = 30  # the untrained distribution weighs as much as this many obse
 _LEARNED_RULES = 60  # and each source of evidence at most this many, so that no value is ever ruled out
 
 
-def _untrained(f: int) -> Floats:
-    """Plain rules are likelier than elaborate ones, and a count lies near one of its anchors."""
+def _untrained(f: int, liars: int) -> Floats:
+    """Plain rules are likelier than elaborate ones, and a count is likeliest where the faults make it matter.
+
+    That is at the fewest senders that cannot all be liars or all be faulty, at the most that silent nodes
+    cannot starve, and at the fewest that liars cannot give to two values.
+    """
     span = min(f + 2, REACH)
     hops, counts = np.zeros(REACH + 1), np.zeros((3, OFFSETS))
     hops[0], hops[1 : span + 1] = 0.92, 0.08 / span
     for anchor, lowest in enumerate((1, -1, 1 - span)):
-        counts[anchor, REACH + lowest : REACH + lowest + span] = 1 / (3 * span)
+        counts[anchor, REACH + lowest : REACH + lowest + span] = 0.1 / span
+    edges = [(FROM_NONE, liars + 1), (FROM_ALL, -f)] * 3
+    edges += [(FROM_NONE, f), (FROM_NONE, f + 1), (FROM_ALL, 1 - f), (FROM_HALF, liars // 2 + 1)]
+    for anchor, offset in edges:
+        counts[anchor, REACH + np.clip(offset, -REACH, REACH)] += 0.7 / len(edges)
     rare, uncommon, usual = [0.95, 0.05], [0.9, 0.1], [0.4, 0.6]
     return np.concatenate([rare, uncommon, rare, usual, usual, usual, hops, counts.ravel()])
 
 
 class Sampler:
-    def __init__(self, n: int, f: int, dice: Dice) -> None:
-        self._n, self._dice = n, dice
-        self._untrained = _untrained(f) * _PRIOR_RULES
+    def __init__(self, n: int, f: int, liars: int, dice: Dice) -> None:
+        self._n, self._f, self._liars, self._dice = n, f, liars, dice
+        self._untrained = _untrained(f, liars) * _PRIOR_RULES
         self._observed, self._saved = np.zeros(RULE_VALUES), np.zeros(RULE_VALUES)
         self.refit()
 
@@ -93,7 +106,7 @@ class Sampler:
         # Until a rule is placed, a tested type is an age (1 is the newest) and a sent type says "a new one".
         lines[:, TESTED] = (1 - draw("broadcast")) * (1 + dice.chance(_BANK, 0.3))
         lines[:, TESTED + TEST_WIDTH] = draw("second") * (1 + dice.below(_BANK, 3))
-        lines[:, TYPE] = dice.chance(_BANK, 0.6) * (action == SEND)
+        lines[:, TYPE] = dice.chance(_BANK, 0.5) * (action == SEND)
         return lines
 
     def lines(self, count: int) -> Lines:
@@ -101,8 +114,20 @@ class Sampler:
         picks: Ints = self._dice.below(count, _BANK) + _BANK * self._dice.chance(count, 0.25)
         return self._bank.take(picks, axis=0)
 
-    def candidates(self, count: int) -> Entries:
-        dice = self._dice
+    def hops(self, count: int) -> Ints:
+        """Values for `next`. A node must hear from f+1 others, so most are near that."""
+        wide = self._dice.below(count, 2 * self._f + 2) + 1
+        return np.where(self._dice.chance(count, 0.3), max(self._f, 1), np.minimum(wide, self._n))
+
+    def relay_repeats(self, lines: Lines) -> None:
+        """A rule that sends the type that it reads may find a liar's value in the lock, so half relay."""
+        repeats = (lines[..., ACTION] == SEND) & (lines[..., TYPE] == lines[..., TESTED])
+        if self._liars:
+            lines[repeats & self._dice.chance(repeats.size, 0.5).reshape(repeats.shape), ACTION] = RELAY
+
+    def candidates(self, count: int, absent: int = 0) -> Entries:
+        """For a group that is `absent` nodes short of the whole."""
+        dice, n = self._dice, self._n - absent
         lines = self.lines(count * _LONGEST).reshape(count, _LONGEST, LINE)
         last = 1 + dice.below(count, _LONGEST - 1)
         lines[np.arange(count), last] = self._bank.take(_BANK + dice.below(count, _BANK), axis=0)
@@ -112,11 +137,14 @@ class Sampler:
             age = lines[:, 1:, column]
             lines[:, 1:, column] = np.maximum(newest[:, :-1] + 1 - age, 1) * (age > 0)
         lines[:, :, TYPE] = newest
+        self.relay_repeats(lines)
         lines[:, :, ACTION] *= np.arange(_LONGEST) <= last[:, None]
         entries = rows.blank(count)
         entries["rules"][:, :_LONGEST] = lines
-        entries["sizes"][:, 1] = dice.below(count, self._n) * dice.chance(count, 0.8)
-        entries["sizes"][:, 2] = dice.below(count, self._n // 2) * dice.chance(count, 0.15)
+        entries["rules"][:, _LONGEST, ACTION] = DELIVER * dice.chance(count, 0.5)  # on broadcast
+        entries["sizes"][:, 1] = dice.below(count, n) * dice.chance(count, 0.8)
+        entries["sizes"][:, 2] = dice.below(count, n // 2) * dice.chance(count, 0.15)
+        entries["sizes"][:, ABSENT] = absent
         return entries
 
 

@@ -3,6 +3,8 @@
 import time
 from collections.abc import Iterable
 
+import numpy as np
+
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -11,6 +13,7 @@ from rbfoundry.search.audits import Audits
 from rbfoundry.search.climb import Climb
 from rbfoundry.search.descent import Descent
 from rbfoundry.search.goal import Goal, Harvest
+from rbfoundry.search.growth import group_sizes
 from rbfoundry.search.polish import polish
 from rbfoundry.search.referee import Referee, Ruling
 from rbfoundry.search.rows import Entries
@@ -18,7 +21,8 @@ from rbfoundry.search.settings import Settings
 from rbfoundry.search.weights import Weights
 from rbfoundry.search.workshop import Workshop
 
-_SEED_LIMIT = 2048  # rows made from seeds that wait to be screened
+_SEED_LIMIT = 64  # that wait to be screened
+_GROWN = 4  # parents of a smaller group that are grown, and ways of growing that a descent starts from
 _POLISH_ATTEMPTS = 3
 
 
@@ -31,7 +35,8 @@ class Searcher:
         self._goal, self._settings = goal, settings or Settings()
         self._shop = Workshop(goal, seed, self._settings)
         self._referee = Referee(self._shop)
-        self._climb = Climb(self._shop)
+        self._sizes = group_sizes(goal, self._shop.dice)
+        self._climb = self._new_climb()
         self._descent: Descent | None = None
         self._descents = 0
         self._elite: dict[int, Entries] = {}  # the cheapest leader for each number of steps
@@ -52,10 +57,10 @@ class Searcher:
     def add_seed(self, source: str, n: int) -> None:
         """A protocol from the ledger, for a group of `n`, to start from. It is screened like any other."""
         try:
-            regrown = codec.encode(parse(source, Model(n)), self._goal.n, self._shop.dice)
+            seed = codec.encode(parse(source, Model(n)), self._goal.n)
         except InputError:  # a seed is only a hint
             return
-        self._seeds = rows.join(self._seeds, regrown)[-_SEED_LIMIT:]
+        self._seeds = rows.join(self._seeds, seed)[-_SEED_LIMIT:]
 
     def raise_bar(self, messages: int, steps: int) -> None:
         """A cost that someone has reached already. Only what improves on it is handed over."""
@@ -83,6 +88,9 @@ class Searcher:
             if now >= deadline:
                 return harvest
 
+    def _new_climb(self) -> Climb:
+        return Climb(self._shop, self._goal.n - next(self._sizes))
+
     def _advance(self) -> None:
         if len(self._seeds):
             self._plant_seeds()
@@ -91,18 +99,17 @@ class Searcher:
         elif self._descent.exhausted:
             self._end_descent(self._descent)
         else:
-            passed = self._descent.step()
-            self._consider(passed, self._descent.gains(passed).tolist())
+            self._consider(self._descent.step())
 
     def _finish_climb(self, arrived: Entries) -> None:
         """A climb seeks out the screens' blind spots, so it goes on until the checker accepts its result."""
         if not len(arrived):
             return
         cheapest = rows.take(arrived, arrived["messages"].argsort()[:1])
-        if self._referee.wanted(int(cheapest["messages"][0]), int(cheapest["steps"][0])):
-            sound = self._propose_answer(cheapest, 0.0)
+        if not rows.absent(cheapest) and self._referee.wanted(*rows.cost(cheapest)):
+            sound = self._propose_answer(cheapest)
         else:
-            sound = self._referee.audit(cheapest, 0.0) is not Ruling.FAILED
+            sound = self._referee.audit(cheapest) is not Ruling.FAILED
         if sound:
             self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)))
         else:
@@ -111,9 +118,8 @@ class Searcher:
     def _plant_seeds(self) -> None:
         seeds, self._seeds = self._seeds, rows.blank(0)
         self._shop.screens.cost(seeds)
-        passed = self._shop.survivors(seeds, 2)
+        passed = rows.join(*(self._shop.survivors(self._shop.grow(seed), 2, 2) for seed in seeds[:, None]))
         if not len(passed):
-            self._climb.adopt(seeds[(-seeds["level"]).argsort()[: self._settings.batch // 4]])
             return
         passed = rows.take(passed, passed["messages"].argsort())
         for index in range(len(passed)):
@@ -134,19 +140,22 @@ class Searcher:
         if not len(start):
             return
         self._descents += 1
-        self._climb = Climb(self._shop)
         stall = self._settings.stall * _luby(self._descents)
         self._descent = Descent(self._shop, start, self._step_limit(), stall)
-        self._consider(rows.take(start, start["messages"].argsort()), [0.0] * len(start))
+        self._consider(rows.take(start, start["messages"].argsort()))
 
     def _end_descent(self, descent: Descent) -> None:
         self._descent = None
         self._audits.clear()
-        if len(descent.leader):
-            leader = descent.leader
+        self._climb = self._new_climb()
+        if len(leader := descent.leader):
+            if rows.absent(leader):
+                ways = self._shop.grow(descent.parents[:_GROWN])
+                self._begin_descent(self._shop.survivors(ways, 2, _GROWN))
+                return
             self._honour(leader)
-            if self._referee.nearer(int(leader["messages"][0]), int(leader["steps"][0])):
-                self._referee.hand_over(polish(self._shop, leader), 0.0)
+            if self._referee.nearer(*rows.cost(leader)):
+                self._referee.hand_over(polish(self._shop, leader))
         dice = self._shop.dice.generator
         if self._elite and dice.random() < self._settings.revisit:
             steps = list(self._elite)[dice.integers(len(self._elite))]
@@ -167,23 +176,34 @@ class Searcher:
         slowest = min(front)[1] if front else 0
         return int(dice.integers(1, max(slowest, 2)))
 
-    def _consider(self, passed: Entries, gains: list[float]) -> None:
+    def _consider(self, passed: Entries) -> None:
         """Hand over those that would be answers, and queue the rest for an audit. Cheapest first."""
         for index, cost in enumerate(zip(passed["messages"].tolist(), passed["steps"].tolist(), strict=True)):
             entry = passed[index : index + 1]
-            if self._referee.wanted(*cost):
-                if not self._propose_answer(entry, gains[index]):
-                    self._disown(entry)
-            else:
-                self._audits.offer(entry, gains[index])
+            if rows.absent(entry) or not self._referee.wanted(*cost):
+                self._audits.offer(entry)
+            elif not self._propose_answer(entry):
+                self._disown(entry)
+        leader = self._descent.leader if self._descent else rows.blank(0)
+        if len(leader) and rows.absent(leader) and leader["digest"][0] in passed["digest"]:
+            self._grow_answer(leader)
 
-    def _propose_answer(self, entry: Entries, gain: float) -> bool:
+    def _grow_answer(self, leader: Entries) -> None:
+        """A smaller group's new leader may grow into an answer at once. Each node must hear from f+1."""
+        shop, wanted, (messages, steps) = self._shop, self._referee.wanted, rows.cost(leader)
+        if wanted(messages + rows.absent(leader) * (shop.faults + 1), steps):
+            ways = shop.grow(leader)
+            hopeful = np.flatnonzero([wanted(*cost) for cost in ways[["messages", "steps"]].tolist()])
+            if len(grown := shop.survivors(rows.take(ways, hopeful), 2, quota=1)):
+                self._propose_answer(grown)
+
+    def _propose_answer(self, entry: Entries) -> bool:
         """False if it is wrong. A failed check teaches the screens, so the next polish avoids its mistake."""
         for _ in range(_POLISH_ATTEMPTS):
             if not len(self._shop.survivors(entry, self._settings.leader_effort)):
                 break
             polished = polish(self._shop, entry)
-            if self._referee.hand_over(polished, gain) is not Ruling.FAILED:
+            if self._referee.hand_over(polished) is not Ruling.FAILED:
                 return True
             if polished is entry:
                 break
@@ -195,10 +215,10 @@ class Searcher:
 
     def _audit(self, searched: float) -> None:
         self._audits.earn(searched)
-        while chosen := self._audits.take():
+        while (chosen := self._audits.take()) is not None:
             started = time.perf_counter()
-            if self._referee.audit(*chosen) is Ruling.FAILED:
-                self._disown(chosen[0])
+            if self._referee.audit(chosen) is Ruling.FAILED:
+                self._disown(chosen)
             self._audits.spend(time.perf_counter() - started)
 
 

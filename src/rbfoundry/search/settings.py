@@ -10,20 +10,20 @@ class Settings:
     # The climb to a first correct candidate.
     patience: float = 0.5  # generations that a chain may go without progress; it doubles with each level
     duels: int = 160  # in a generation; the higher of two chains replaces the other
-    ceiling_growth: float = 1.3  # the most that a candidate may cost starts at the budget and grows so
+    ceiling_growth: float = 1.05  # the most that a candidate may cost starts at the budget and grows so
 
     # The descent through correct ones.
-    passes: int = 6  # after this many new children have passed, the rest of a generation goes unscreened
-    greed: float = 2.0  # how much a niche's odds fall with its price
-    boredom: float = 1.5  # and with the generations spent on it without progress
-    slack: float = 2.5  # the most that a child may cost to open a niche, as a multiple of the best
+    passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
+    greed: float = 4.0  # how much a niche's odds fall with its price
+    boredom: float = 0.7  # and with the generations spent on it without progress
+    slack: float = 1.5  # the most that a child may cost to open a niche, as a multiple of the best
     near_misses: int = 48  # cheaper children that failed, kept for a generation to be repaired
     repair_share: float = 0.4
-    warming: float = 0.002  # noise on the price, as a share of it, for each generation without progress
+    warming: float = 0.0005  # noise on the price, as a share of it, for each generation without progress
     bulk_price: float = 0.3  # messages that a rule, test or role is worth
-    stall: int = 12  # generations without progress before the shortest descents end
+    stall: int = 8  # generations without progress before the shortest descents end
     leader_effort: int = 10
-    haste: float = 0.3  # the share of descents that put the fewest steps before the fewest messages
+    haste: float = 0.1  # the share of descents that put the fewest steps before the fewest messages
     revisit: float = 0.2  # the share of descents that start from an earlier leader
 
     # Exhaustive checks.

@@ -1,10 +1,13 @@
 """The tools that one search shares between its stages: dice, sampler, edit policies and screens."""
 
+from functools import lru_cache
+
 import numpy as np
 
 from rbfoundry.check.placements import MAX_PLACEMENTS
 from rbfoundry.core.accounts import tally_placements
-from rbfoundry.search import edits, repairs, rows
+from rbfoundry.core.model import Model
+from rbfoundry.search import edits, growth, repairs, rows
 from rbfoundry.search.features import family_of
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.policy import EDITS, EditPolicy, Stage
@@ -15,25 +18,28 @@ from rbfoundry.search.settings import Settings
 from rbfoundry.search.weights import Weights
 
 
+@lru_cache(maxsize=256)
+def ring_placements(models: tuple[Model, ...]) -> int:
+    """With `next`, no two nodes are alike, and the checker has to try every placement of the faults."""
+    alone = tuple(1 << rank for rank in range(models[0].n))
+    return max(tally_placements(alone, model, only_full=False).states for model in models)
+
+
 class Workshop:
     def __init__(self, goal: Goal, seed: int, settings: Settings) -> None:
         self.goal, self.settings = goal, settings
         self.family = family_of(goal.models)
         self.dice = Dice(seed)
-        self.sampler = Sampler(goal.n, max(model.f for model in goal.models), self.dice)
+        self.faults = max(model.f for model in goal.models)
         self._liars = max(model.liars for model in goal.models)
+        self.sampler = Sampler(goal.n, self.faults, self._liars, self.dice)
         self.climbing, self.descending = (EditPolicy(stage, settings, self.dice) for stage in Stage)
-        # With `next`, no two nodes are alike, and the checker has to try every placement of the faults.
-        alone = tuple(1 << rank for rank in range(goal.n))
-        self.ring_placements = max(
-            tally_placements(alone, model, only_full=False).states for model in goal.models
-        )
         self.screens = Screens(
             goal.n,
             trials_for(goal.models),
             seed,
             probes=settings.probes,
-            rings=self.ring_placements <= MAX_PLACEMENTS,
+            rings=ring_placements(goal.models) <= MAX_PLACEMENTS,
         )
 
     def adopt(self, weights: Weights) -> None:
@@ -50,7 +56,16 @@ class Workshop:
         repairs.apply(entries, slots, choices % EDITS, self.dice, self._liars)
         entries["choice"] = choices
 
-    def survivors(self, entries: Entries, effort: int) -> Entries:
-        """Screen costed entries again, in place and past the memo. Returns those that pass."""
-        self.screens.attack(entries, np.flatnonzero(entries["level"]), effort=effort)
-        return rows.take(entries, np.flatnonzero(entries["level"] == self.screens.top_level))
+    def grow(self, entries: Entries) -> Entries:
+        """Costed rows of the whole group that follow these costed ones, cheapest first."""
+        ways = rows.join(*(growth.grown(entry, self.faults, self.dice) for entry in entries[:, None]))
+        self.screens.cost(ways)
+        distinct = np.unique(ways["digest"], return_index=True)[1]
+        alive = distinct[ways["level"][distinct] > 0]
+        return rows.take(ways, alive[np.lexsort((ways["bulk"][alive], ways["messages"][alive]))])
+
+    def survivors(self, entries: Entries, effort: int, quota: int = 1 << 30) -> Entries:
+        """Screen costed entries again, in place and past the memo. Returns the first `quota` that pass."""
+        order = np.flatnonzero(entries["level"])
+        tried = order[: self.screens.attack(entries, order, quota=quota, effort=effort)]
+        return rows.take(entries, tried[entries["level"][tried] == self.screens.top_level])

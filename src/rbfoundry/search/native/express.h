@@ -12,7 +12,7 @@ typedef struct {
 
 typedef struct {
     int n, rule_count, ringed;
-    Nodes everyone, roles[ROLES];
+    Nodes everyone, sending, roles[ROLES];
     Rule rules[RULES];
 } Candidate;
 
@@ -46,7 +46,7 @@ static Nodes members(const Candidate *candidate, int roles) {
 
 /* Gives the roles their ranks, and returns the roles that have any. The last role takes what is left. */
 static int seat_roles(Candidate *candidate, Row *row, int n) {
-    candidate->n = n;
+    candidate->n = n = clamp(n - row->absent, 1, NODES);
     candidate->everyone = below(n);
     int rank = 0, occupied = 0;
     for (int role = 0; role < ROLES; role++) {
@@ -157,7 +157,7 @@ static int prune(Candidate *candidate, Row *row, int n) {
 /* Spells out a pruned row over ranks. */
 static void compile(Candidate *candidate, Row *row, int n) {
     seat_roles(candidate, row, n);
-    candidate->rule_count = candidate->ringed = 0;
+    candidate->rule_count = candidate->ringed = candidate->sending = 0;
     for (int slot = 0; slot < RULES; slot++) {
         const RuleGene *gene = &row->rules[slot];
         if (gene->action == OFF) continue;
@@ -178,5 +178,6 @@ static void compile(Candidate *candidate, Row *row, int n) {
         EACH(sender, gene->next ? at : 0)
             EACH(node, first_from(to & ~only(sender), sender, gene->next)) rule->heard[node] |= only(sender);
         candidate->ringed |= gene->next > 0;
+        candidate->sending |= gene->type ? at : 0;
     }
 }

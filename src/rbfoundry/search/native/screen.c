@@ -22,6 +22,7 @@ typedef struct {
     Candidate candidate;
     Attack attack;
     Spread spread;
+    Nodes suspects; /* the nodes whose faults can matter */
     Nodes locked[TYPES];
 } Hearing;
 
@@ -117,7 +118,7 @@ static int place(Hearing *hearing, int role, int liars, int crashes) {
     Attack *attack = &hearing->attack;
     if (role == ROLES)
         return !liars && !crashes && hearing->placements++ < PLACEMENT_LIMIT && try_placement(hearing);
-    Nodes seats = hearing->candidate.roles[role];
+    Nodes seats = hearing->candidate.roles[role] & hearing->suspects;
     int size = size_of(seats), moves = hearing->candidate.ringed && hearing->round;
     for (int lying = clamp(liars, 0, size); lying >= 0; lying--) {
         for (int crashing = clamp(crashes, 0, size - lying); crashing >= 0; crashing--) {
@@ -132,11 +133,20 @@ static int place(Hearing *hearing, int role, int liars, int crashes) {
     return 0;
 }
 
+/* A fault in a node that sends nothing only matters if that node's delivery counts, or to make up the number. */
+static Nodes suspects(const Candidate *candidate, const Trial *trial, int faults) {
+    Nodes nodes = candidate->sending & ~1;
+    for (int role = 1; role < ROLES && trial->uniform && trial->kind != VALIDITY; role++)
+        nodes |= lowest(candidate->roles[role]);
+    return nodes | first_from(candidate->everyone & ~nodes & ~1, 0, faults - size_of(nodes));
+}
+
 static int place_with_origin(Hearing *hearing, int origin_lies, int origin_crashes) {
     int liars = hearing->trial->liars - origin_lies, crashes = hearing->trial->crashes - origin_crashes;
     if (liars < 0 || crashes < 0) return 0;
     int spared = origin_lies || origin_crashes ? 3 : 1; /* the origin, and then a witness and a victim */
     crashes = clamp(crashes, 0, clamp(hearing->candidate.n - spared - liars, 0, NODES));
+    hearing->suspects = suspects(&hearing->candidate, hearing->trial, liars + crashes);
     hearing->attack.liars = origin_lies;
     hearing->attack.crashers = origin_crashes;
     hearing->attack.uniform = hearing->trial->uniform;
@@ -220,7 +230,7 @@ void screen_cost(Screen *screen, int count, Entry *entries) {
         }
         spread_plainly(candidate, spread, candidate->everyone, NULL);
         for (int type = 1; type < TYPES; type++)
-            for (int node = 0; spread->acted[type] && node < screen->n; node++)
+            for (int node = 0; spread->acted[type] && node < candidate->n; node++)
                 report->messages += size_of(spread->inbox[type][node] & ~only(node));
         report->steps = spread->last_delivery;
         report->level = spread->acted[0] == candidate->everyone;

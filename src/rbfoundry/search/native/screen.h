@@ -1,7 +1,7 @@
 /* The screens' interface. cffi reads this file, and rows.py mirrors Entry as a numpy type. */
 
 #define NODES 32
-#define ROLES 5    /* the origin, three sized roles, and the remaining nodes */
+#define ROLES 7    /* the origin, five sized roles, and the remaining nodes */
 #define RULES 12
 #define TESTS 2
 #define TYPES 7    /* 0 stands for "broadcast" in a test and for "deliver" in an action */
@@ -20,7 +20,7 @@ enum { DEAD, FIRED, ONE_SHORT, FAR_SHORT, UNHEARD, LOCKED };  /* how a rule fare
 /* A candidate as the policy writes it. Sets are bit masks over roles. */
 typedef struct { int8_t type, senders, anchor, offset; } TestGene;
 typedef struct { int8_t action, type, to, next, at; TestGene tests[TESTS]; int8_t spare[3]; } RuleGene;
-typedef struct { int8_t sizes[16]; RuleGene rules[RULES]; } Row;
+typedef struct { int8_t sizes[15], absent; /* nodes that it leaves out */ RuleGene rules[RULES]; } Row;
 
 typedef struct {
     int8_t level;  /* trials passed, the run with no faulty node included */
