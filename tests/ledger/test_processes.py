@@ -260,6 +260,8 @@ async def test_backup_and_restore(rig, client):
     saved = await fill(client, "saved")
     backup = rig.data / "backup"
     assert (await command("backup", backup, *rig.options)).exit_code == 0
+    assert "no cluster runs" in (await command("backup", backup, "--data", rig.data)).output
+    assert "cannot go with" in (await command("backup", backup, "--data", rig.data, *rig.options)).output
     assert "exists" in (await command("backup", backup, *rig.options)).output
     later = await fill(client, "later")
     rig.kill(*ALL)

@@ -67,6 +67,8 @@ def test_the_log_matches_its_twin(steps):
             assert log.last == twin.last
             assert log.base.op <= applied.op
             assert entries(log).items() <= entries(twin).items()
+            unapplied = [len(entry.body) for op, entry in entries(log).items() if op > applied.op]
+            assert sum(unapplied) <= log.bytes_after(applied.op) <= sum(unapplied) + 48 * len(unapplied)
         log.close()
 
 

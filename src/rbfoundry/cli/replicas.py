@@ -1,30 +1,65 @@
 """The options by which a command reaches the ledger's replicas."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
+from click.core import ParameterSource
+
+from rbfoundry.cli.connect import data_option
+from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
     from rbfoundry.cluster.layout import Address
 
-replicas_option = click.option(
+    Addresses = tuple[Address, ...]
+
+Command = TypeVar("Command", bound=Callable[..., Any])
+
+_replicas = partial(
+    click.option,
     "--replicas",
     metavar="HOST:PORT,...",
     envvar="RBFOUNDRY_REPLICAS",
-    required=True,
     help="The five replicas' addresses, in order.",
 )
-credentials_option = click.option(
+_credentials = partial(
+    click.option,
     "--credentials",
     type=click.Path(path_type=Path, file_okay=False),
     envvar="RBFOUNDRY_CREDENTIALS",
-    required=True,
     help="The folder made by `rbfoundry credentials`.",
 )
+replicas_option, credentials_option = _replicas(required=True), _credentials(required=True)
 
 
-def parse_addresses(text: str) -> "tuple[Address, ...]":
+def ledger_options(command: Command) -> Command:
+    """--replicas and --credentials, or --data. Pass all three to `find_ledger`."""
+    return _replicas()(_credentials()(data_option(command)))
+
+
+def find_ledger(
+    replicas: str | None, credentials: Path | None, data: Path | None
+) -> "tuple[Addresses, Path]":
+    """The replicas' addresses and the credentials folder: those given, or else the local cluster's."""
+    from rbfoundry.cluster import local
+
+    source = click.get_current_context().get_parameter_source("replicas")
+    if data is not None and source is ParameterSource.COMMANDLINE:
+        raise InputError("--data names a local cluster, so it cannot go with --replicas")
+    if replicas is not None and data is None:
+        if credentials is None:
+            raise InputError("expected --credentials with --replicas")
+        return parse_addresses(replicas), credentials
+    folder = local.data_folder(data)
+    if (running := local.find(data)) is None:
+        raise InputError(f"no cluster runs in {folder}: start it, or give --replicas and --credentials")
+    return parse_addresses(",".join(running.replicas)), folder / "credentials"
+
+
+def parse_addresses(text: str) -> "Addresses":
     from rbfoundry.cluster.layout import Address
 
     return tuple(Address.parse(part) for part in text.split(","))

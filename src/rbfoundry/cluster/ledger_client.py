@@ -24,8 +24,11 @@ from rbfoundry.ledger.health import Health, ReplicaStatus, assess
 from rbfoundry.ledger.state import Outcome
 
 ATTEMPT_SECONDS = 20.0
-WATCH_SECONDS = 0.4
+WATCH_SECONDS = 0.12
 """A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
+BULK_BYTES, BULK_WATCHES = 8 << 10, 5
+"""Larger calls are given several times as long, or every worker would keep asking a busy leader."""
+LOCATE_SECONDS = 0.4
 INSPECT_SECONDS = 2.0
 MAX_PAUSE_SECONDS = 0.1
 
@@ -53,7 +56,7 @@ class LedgerClient:
         self._target = 0
         self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
         self._attempts: set[asyncio.Timeout] = set()
-        self._calls = 0
+        self._calls = self._small_calls = 0
         self._answers = 0
         self._watchdog: asyncio.Task[None] | None = None
 
@@ -124,7 +127,9 @@ class LedgerClient:
     async def _ask(
         self, request: Callable[[], wire.Submit | wire.Query], wait: float, timeout: float | None
     ) -> bytes:
+        small = len(request().payload) <= BULK_BYTES
         self._calls += 1
+        self._small_calls += small
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
         try:
@@ -146,6 +151,7 @@ class LedgerClient:
             ) from None
         finally:
             self._calls -= 1
+            self._small_calls -= small
 
     async def _attempt(self, index: int, request: wire.Submit | wire.Query, timeout: float) -> _Answer | None:
         try:
@@ -178,7 +184,10 @@ class LedgerClient:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
         while self._calls:
             answers = self._answers
-            await asyncio.sleep(WATCH_SECONDS)
+            for _ in range(BULK_WATCHES):
+                await asyncio.sleep(WATCH_SECONDS)
+                if self._small_calls or answers != self._answers:
+                    break
             index = self._target
             if not self._calls or answers != self._answers:
                 continue
@@ -189,12 +198,12 @@ class LedgerClient:
                 elif own is not None:
                     break
                 else:
-                    own = await self._locate(index, MAX_PAUSE_SECONDS)
+                    own = await self._locate(index, WATCH_SECONDS / 2)
 
     async def _other_leader(self, suspect: int) -> int | None:
         """The leader of the latest view that the other replicas know, unless that is the suspect."""
         others = [index for index in range(REPLICAS) if index != suspect]
-        answers = await asyncio.gather(*(self._locate(index, WATCH_SECONDS) for index in others))
+        answers = await asyncio.gather(*(self._locate(index, LOCATE_SECONDS) for index in others))
         named = [(a.era, a.view, a.leader) for a in answers if a is not None and a.leader is not None]
         leader = max(named)[2] % REPLICAS if named else None
         return None if leader == suspect else leader

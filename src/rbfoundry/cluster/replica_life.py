@@ -22,7 +22,7 @@ from rbfoundry.cluster.ledger_snapshots import TRANSFER_SECONDS, Lender, downloa
 from rbfoundry.cluster.replica_vetting import Intake
 from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.ledger.application import Application
-from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
 from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Machine
 from rbfoundry.ledger.messages import Message, Standing
@@ -132,9 +132,14 @@ class Life:
                 problem = str(error)
         raise Refused(problem if not self.failure.done() else "the replica's disk failed")
 
-    def lend(self, borrow: wire.Borrow) -> wire.Loan:
+    async def lend(self, borrow: wire.Borrow) -> wire.Loan:
         if borrow.format < FORMAT_VERSION:
             raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
+        # Making the copy stops this loop until the table is flushed, so most of that is done beforehand.
+        with self._step():
+            self._volume.table.flush(wait=False)
+        while not self._ended and self._volume.table.flushing:
+            await asyncio.sleep(TICK_SECONDS / 5)
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self.failure.done():
             with self._step():
@@ -273,7 +278,8 @@ class Life:
                 self._volume.scrub(restart=ticks % SCRUB_TICKS == 0)
                 if ticks % 4 == 0:
                     self._measure_space()
-                if ticks % CHECKPOINT_TICKS == 0:
+                # Replicas that share a disk take turns.
+                if (ticks + self.machine.index * CHECKPOINT_TICKS // REPLICAS) % CHECKPOINT_TICKS == 0:
                     self._checkpoint()
 
     def _measure_space(self) -> None:

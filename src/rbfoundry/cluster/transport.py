@@ -30,7 +30,7 @@ KEEPALIVE_SECONDS = 10
 SILENT_PEER_SECONDS = 30
 
 _HEADER = struct.Struct("!IBQ")  # payload bytes, kind, call number
-_encode = msgspec.msgpack.Encoder().encode
+_encode_into = msgspec.msgpack.Encoder().encode_into
 _log = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
@@ -105,7 +105,7 @@ class _Connection(asyncio.Protocol):
     def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
         raise NotImplementedError
 
-    def write(self, frame: bytes) -> None:
+    def write(self, frame: bytearray) -> None:
         if not self.transport.is_closing():
             self.transport.write(frame)
 
@@ -123,11 +123,13 @@ def _notice_silent_peer(connection: socket.socket, seconds: int) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)
 
 
-def _frame(kind: _Kind, number: int, content: object) -> bytes:
-    payload = _encode(content)
-    if len(payload) > MAX_FRAME_BYTES:
-        raise Refused(f"a message of {len(payload)} bytes is over the limit of {MAX_FRAME_BYTES}")
-    return _HEADER.pack(len(payload), kind, number) + payload
+def _frame(kind: _Kind, number: int, content: object) -> bytearray:
+    frame = bytearray(_HEADER.size)
+    _encode_into(content, frame, _HEADER.size)
+    if (size := len(frame) - _HEADER.size) > MAX_FRAME_BYTES:
+        raise Refused(f"a message of {size} bytes is over the limit of {MAX_FRAME_BYTES}")
+    _HEADER.pack_into(frame, 0, size, kind, number)
+    return frame
 
 
 class Server:
@@ -285,7 +287,7 @@ class Channel:
         self._connection: _Outgoing | None = None
         self._connecting: asyncio.Task[str | None] | None = None
         self._connect_seconds = CONNECT_SECONDS
-        self._backlog: list[bytes] = []
+        self._backlog: list[bytearray] = []
         self._backlog_bytes = 0
         self._numbers = itertools.count(1)
 
@@ -330,7 +332,7 @@ class Channel:
             self._connection = None
         self._backlog, self._backlog_bytes = [], 0
 
-    async def _exchange(self, number: int, frame: bytes) -> tuple[int, bytearray] | None:
+    async def _exchange(self, number: int, frame: bytearray) -> tuple[int, bytearray] | None:
         if self._open_connection() is None:
             connecting = self._start_connecting()
             await asyncio.wait([connecting])

@@ -14,7 +14,11 @@ from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe
 TICK_SECONDS = 0.05
 HEARTBEAT_TICKS = 2
 PATIENCE_TICKS = 24
-"""How long a follower waits for a silent leader. A leader or a candidate waits twice as long for a quorum."""
+"""The longest that a follower waits for a silent leader. Leaders and candidates wait twice that."""
+LEAST_PATIENCE_TICKS = 5
+"""A follower waits this long, plus twice the longest silence that its leaders have lately come back from."""
+SILENCE_KEPT = 0.99
+"""The share of that silence which is remembered a tick later."""
 DEFER_TICKS = 6
 """How long a replica leaves an election to another."""
 
@@ -41,10 +45,12 @@ class Machine:
         self._now = 0
         self._search_at = 0
         """The tick from which this replica counts itself leaderless."""
+        self._silence = 0.0
         self._reports: dict[int, tuple[int, Report]] = {}
         self._campaign: election.Campaign | None = None
         # These belong to the current view.
         self._voted_for: int | None = None
+        self._heard_at: int | None = None
         self._matched = applied
         self._target: int | None = None
         self._beat = 0
@@ -91,6 +97,7 @@ class Machine:
 
     def tick(self) -> None:
         self._now += 1
+        self._silence *= SILENCE_KEPT
         if self.leadership is not None:
             self.leadership.tick()
             if self._now % HEARTBEAT_TICKS == 0:
@@ -98,6 +105,8 @@ class Machine:
             if not self.leadership.has_support(2 * PATIENCE_TICKS):
                 self._give_up()
         elif self._leaderless():
+            if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
+                self._note_silence(max(self._silence, HEARTBEAT_TICKS) + HEARTBEAT_TICKS)
             self._campaign = self.leader = None
             self._probe_all()
             self._consider_reports()
@@ -264,7 +273,7 @@ class Machine:
         if self.leadership is not None or self._campaign is not None:
             self._search_at = self._now
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
-        self._voted_for = self._target = None
+        self._voted_for = self._target = self._heard_at = None
         self._matched = self.commit
         self._beat = self._acknowledged = 0
 
@@ -278,7 +287,7 @@ class Machine:
         if leader.view > self.view:
             self._enter(leader.view)
         self.leader = leader.sender
-        self._search_at = self._now + PATIENCE_TICKS
+        self._renew_patience()
         if append.to_life == self.life and append.vouched:
             self.standing = max(self.standing, Standing.CATCHING_UP)
         if self.standing is Standing.DOUBTFUL:
@@ -301,6 +310,15 @@ class Machine:
         self.commit = max(self.commit, min(append.commit, self._matched))
         if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
             self._acknowledge(append.beat)
+
+    def _renew_patience(self) -> None:
+        if self._heard_at is not None:
+            self._note_silence(self._now - self._heard_at)
+        patience = LEAST_PATIENCE_TICKS + 2 * max(round(self._silence), HEARTBEAT_TICKS)
+        self._heard_at, self._search_at = self._now, self._now + min(patience, PATIENCE_TICKS)
+
+    def _note_silence(self, ticks: float) -> None:
+        self._silence = max(self._silence, min(ticks, PATIENCE_TICKS / 2))
 
     def _take(self, first: int, entries: list[Entry]) -> bool:
         """Make the log hold these entries. Returns whether it lacked any."""

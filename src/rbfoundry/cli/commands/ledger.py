@@ -3,12 +3,12 @@
 import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
 
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
+from rbfoundry.cli.replicas import find_ledger, ledger_options
 from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -40,14 +40,13 @@ def format_(data: Path) -> None:
 
 
 @command.command()
-@replicas_option
-@credentials_option
+@ledger_options
 @json_option
-def status(replicas: str, credentials: Path, as_json: bool) -> None:
+def status(as_json: bool, **where: Any) -> None:
     """Show each replica, and what to do if there is no quorum. Exits with 1 unless writes are being saved."""
     import msgspec
 
-    health = _as_operator(replicas, credentials, lambda client: client.health())
+    health = _as_operator(where, lambda client: client.health())
     if as_json:
         click.echo(msgspec.json.encode(health))
     else:
@@ -59,10 +58,9 @@ def status(replicas: str, credentials: Path, as_json: bool) -> None:
 
 
 @command.command()
-@replicas_option
-@credentials_option
+@ledger_options
 @click.option("--current", metavar="1,2,3", required=True, help="Three or more replicas with current disks.")
-def attest(replicas: str, credentials: Path, current: str) -> None:
+def attest(current: str, **where: Any) -> None:
     """Restart a ledger that cannot have all five replicas, on your word that these disks are current.
 
     If one of them is an old copy, saved records can be lost. Every disk left out is fenced for good.
@@ -73,19 +71,18 @@ def attest(replicas: str, credentials: Path, current: str) -> None:
         numbers = [int(part) for part in current.split(",")]
     except ValueError:
         raise InputError(f"--current {current!r}: expected replica numbers, such as 1,2,3") from None
-    _as_operator(replicas, credentials, lambda client: ledger_admin.attest(client, numbers))
+    _as_operator(where, lambda client: ledger_admin.attest(client, numbers))
     click.echo(f"The ledger runs again on replicas {current}. Start the others with empty folders.")
 
 
 @command.command()
 @click.argument("destination", type=click.Path(path_type=Path))
-@replicas_option
-@credentials_option
-def backup(destination: Path, replicas: str, credentials: Path) -> None:
+@ledger_options
+def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
     from rbfoundry.cluster import ledger_admin
 
-    entries = _as_operator(replicas, credentials, lambda client: ledger_admin.back_up(client, destination))
+    entries = _as_operator(where, lambda client: ledger_admin.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
 
@@ -100,16 +97,15 @@ def restore(source: Path, data: Path) -> None:
     click.echo(f"Restored the ledger through entry {entries} in {data}/replica-1 to replica-5")
 
 
-def _as_operator(
-    replicas: str, credentials: Path, work: "Callable[[LedgerClient], Awaitable[Result]]"
-) -> Result:
+def _as_operator(where: dict[str, Any], work: "Callable[[LedgerClient], Awaitable[Result]]") -> Result:
     import uvloop
 
     from rbfoundry.cluster.credentials import Credentials, Role
     from rbfoundry.cluster.ledger_client import LedgerClient, LedgerUnavailable
 
     async def run() -> Result:
-        client = LedgerClient(parse_addresses(replicas), Credentials(credentials, Role.OPERATOR))
+        addresses, credentials = find_ledger(**where)
+        client = LedgerClient(addresses, Credentials(credentials, Role.OPERATOR))
         try:
             return await work(client)
         except LedgerUnavailable as error:

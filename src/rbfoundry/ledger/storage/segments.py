@@ -8,6 +8,7 @@ log.
 import bisect
 import os
 import struct
+import threading
 import zlib
 from array import array
 from collections import OrderedDict
@@ -29,6 +30,11 @@ def sync_path(path: Path) -> None:
     try:
         os.fsync(descriptor)
     finally:
+        os.close(descriptor)
+
+
+def _close_all(descriptors: list[int]) -> None:
+    for descriptor in descriptors:
         os.close(descriptor)
 
 
@@ -107,8 +113,7 @@ class SyncJob:
             for descriptor in self._descriptors:
                 os.fsync(descriptor)
         finally:
-            for descriptor in self._descriptors:
-                os.close(descriptor)
+            _close_all(self._descriptors)
 
 
 class SegmentLog:
@@ -220,13 +225,21 @@ class SegmentLog:
 
     def trim(self, op: int, keep_bytes: int) -> None:
         """Drop old files that end by `op`, while the log is larger than `keep_bytes`."""
-        while (
-            len(self._segments) > 1
-            and self._segments[0].last.op <= min(op, self.synced)
-            and self.size_bytes - self._segments[0].ends[-1] >= keep_bytes
-        ):
-            self._segments.pop(0).delete()
+        spare, dropped = self.size_bytes - keep_bytes, []
+        while len(self._segments) > 1 and self._segments[0].last.op <= min(op, self.synced):
+            if (spare := spare - self._segments[0].ends[-1]) < 0:
+                break
+            self._segments[0].path.unlink(missing_ok=True)
+            dropped.append(self._segments.pop(0).descriptor)
             self.base = self._segments[0].base
+        if dropped:  # Closing a deleted file frees its pages and blocks, which takes milliseconds.
+            threading.Thread(target=_close_all, args=[dropped], daemon=True).start()
+
+    def bytes_after(self, op: int) -> int:
+        if op >= self.last.op:
+            return 0
+        first, *rest = self._segments[self._slot(op + 1) :]
+        return first.ends[-1] - first.ends[op - first.base.op] + sum(segment.ends[-1] for segment in rest)
 
     @property
     def size_bytes(self) -> int:

@@ -17,7 +17,7 @@ import rocksdict
 from rbfoundry.ledger.disk import DiskUnusable
 
 CACHE_BYTES = 512 << 20
-MEMTABLE_BYTES = 64 << 20
+MEMTABLE_BYTES = 128 << 20
 _STEP_BYTES = 400
 """Stepping to the next key takes about as long as reading this much."""
 
@@ -35,8 +35,8 @@ def _options() -> rocksdict.Options:
     options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
     options.set_write_buffer_size(MEMTABLE_BYTES)
-    options.set_max_write_buffer_number(4)
-    options.set_memtable_prefix_bloom_ratio(0.02)
+    options.set_max_write_buffer_number(3)
+    options.set_memtable_prefix_bloom_ratio(0.005)
     options.set_memtable_whole_key_filtering(True)
     options.set_compression_type(rocksdict.DBCompressionType.lz4())
     options.set_bottommost_compression_type(rocksdict.DBCompressionType.zstd())

@@ -20,6 +20,7 @@ VERIFIED_AT_OPEN = 96 << 20
 """Bytes checked before a table is used. `scrub` checks the rest."""
 SCRUB_BYTES = 128 << 10
 """About half a millisecond of work, since queries wait behind it."""
+MAX_UNFLUSHED_BYTES = 48 << 20
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
@@ -86,7 +87,9 @@ class Volume:
         if self.table.flushing:
             return
         self._durable = self._flushing
-        if applied > self._flushing:
+        # Each flush of a large table sets off a compaction of a fixed size, so those are kept few.
+        worthwhile = min(self.table.size_bytes // 32, MAX_UNFLUSHED_BYTES)
+        if applied > self._flushing and self.log.bytes_after(self._flushing) >= worthwhile:
             self.table.flush(wait=False)
             self._flushing = applied
         # Replaying this much log costs a lagging replica less than copying the table would.

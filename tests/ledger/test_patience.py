@@ -1,0 +1,44 @@
+"""How long a follower waits for a silent leader."""
+
+from rbfoundry.ledger.disk import START, Identity, Meta
+from rbfoundry.ledger.machine import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS, Machine
+from rbfoundry.ledger.messages import Append, Header, Standing
+from rbfoundry.ledger.simulation.memory import MemoryDisk
+
+LEDGER = Identity("test")
+
+
+def patience_after(*silences: int, follower: Machine | None = None, view: int = 1) -> int:
+    follower = follower or new_follower()
+    heartbeat = Append(
+        Header(view % 5, 7, LEDGER, view, Standing.RECOVERED), 1, True, 1, START, [], 0, 0, False
+    )
+    follower.receive(heartbeat)
+    for silence in silences:
+        for _ in range(silence):
+            follower.tick()
+        follower.receive(heartbeat)
+    waited = 0
+    while follower.leader is not None:
+        follower.tick()
+        waited += 1
+    return waited
+
+
+def new_follower() -> Machine:
+    return Machine(0, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
+
+
+def test_a_steady_leader_is_soon_missed_and_a_halting_one_is_given_longer():
+    steady = [HEARTBEAT_TICKS] * 200
+    assert patience_after(*steady) * TICK_SECONDS < 0.5
+    assert patience_after(*steady, 7) > 14
+    assert patience_after(*steady, 100) == PATIENCE_TICKS
+    assert patience_after(100, *steady) == patience_after(*steady)
+
+
+def test_it_grows_while_one_leader_after_another_falls_silent():
+    follower = new_follower()
+    waits = [patience_after(follower=follower, view=view) for view in range(1, 60, 5)]
+    assert waits == sorted(waits)
+    assert waits[-1] > 2 * waits[0]
