@@ -7,6 +7,7 @@ roles. Every port listens before any of that, so no role ever has to retry a con
 import logging
 import os
 import socket
+import ssl
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -62,6 +63,7 @@ def _let_go(plan: Plan) -> None:
 
 def _parent(plan: Plan, make: Callable[[Plan], Iterable[Child]]) -> None:
     children = list(make(plan))
+    ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # OpenSSL sets itself up once here, not in each role.
     os.read(plan.gate, 1)
     family = Family(children, plan.restart, plan.data / "run")
     _let_go(plan)
