@@ -7,6 +7,7 @@ import random
 import resource
 import shutil
 import signal
+import time
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,7 +25,9 @@ from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from rbfoundry.ledger.disk import Identity
 from rbfoundry.ledger.health import Health
 from rbfoundry.ledger.messages import Header, Probe, Standing
+from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage import segments, volume
+from rbfoundry.ledger.storage.table import RocksTable
 from tests.ledger.rig import ALL, Rig, read, spoil, write
 
 PATIENCE = 120
@@ -279,6 +282,32 @@ async def test_backup_and_restore(rig, client):
     largest.write_bytes(b"damage" + largest.read_bytes()[6:])
     result = await command("restore", backup, "--data", rig.data / "second")
     assert (result.exit_code, list((rig.data / "second").iterdir())) == (2, [])
+
+
+def apply_only_as_a_settled_leader() -> None:
+    """Hold back applying, as a follower and for the first moments as a leader."""
+    advance, since = Service.advance, []
+
+    def late(service: Service) -> bool:
+        if service.machine.leadership is not None and not since:
+            since.append(time.monotonic())
+        return bool(since) and time.monotonic() > since[0] + 1 and advance(service)
+
+    Service.advance = late
+
+
+@trial
+async def test_a_backup_taken_as_the_leader_changes_holds_all_that_was_saved(rig, client):
+    await start_settled(rig, client, *ALL, prepare=apply_only_as_a_settled_leader)
+    saved = await fill(client, "saved")
+    old = (await client.health()).leader
+    rig.kill(old)
+    await until(client, lambda health: health.leader not in (None, old))
+    result = await command("backup", rig.data / "backup", *rig.options)
+    assert result.exit_code == 0, result.output
+    table = RocksTable(rig.data / "backup" / "state-0")
+    assert table.get_many(list(saved)) == list(saved.values())
+    table.close()
 
 
 @pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="needs prlimit")

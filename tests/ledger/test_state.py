@@ -45,7 +45,7 @@ def test_a_command_that_fails_changes_nothing(finish):
     ledger = MemoryLedger(Failing(finish))
     with pytest.raises(Rejected):
         ledger.submit(b"", "worker")
-    assert ledger.query(b"", "worker") == b"0"
+    assert ledger.query(b"count", "worker") == b"0"
 
 
 def test_a_failure_of_the_machine_is_not_recorded_as_the_commands():

@@ -13,6 +13,7 @@ from rbfoundry.cluster.transport import Refused, Unreachable
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.health import ReplicaStatus, main_identity
+from rbfoundry.ledger.state import LAST_APPLIED
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import verify
 from rbfoundry.ledger.storage.segments import sync_path
@@ -84,12 +85,13 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
 
 
 async def _copy(client: LedgerClient, folder: Path) -> int:
+    # Only a linearizable read knows how much has been saved: a new leader may not have applied it all yet.
+    saved = int(await client.query(LAST_APPLIED, timeout=PATIENCE_SECONDS))
     health = await client.health()
     if health.leader is None:
         raise LedgerUnavailable(health.explanation)
-    # Three recovered replicas follow this leader, and it acknowledges a command only after applying it.
     channel = client.channels[health.leader - 1]
-    borrow = wire.Borrow(max(r.applied for r in health.replicas if r.recovered), layout.FORMAT_VERSION)
+    borrow = wire.Borrow(saved, layout.FORMAT_VERSION)
     loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False))
     layout.state_folder(folder, label).mkdir()

@@ -30,6 +30,9 @@ _FEW_SLOTS = 64
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger(__name__)
 
+LAST_APPLIED = b""
+"""The one query that the log answers itself, with an op in decimal."""
+
 MACHINE_FAILURES = (DiskUnusable, OSError, MemoryError)
 """These say nothing about the command, and other replicas will not meet them, so they stop the replica."""
 
@@ -138,6 +141,8 @@ class State:
         return outcomes, batch.changes.keys()
 
     def query(self, query: bytes, role: str) -> Outcome | Wait:
+        if query == LAST_APPLIED:
+            return Outcome(b"%d" % self.applied.op)
         try:
             answer = self._application.query(self._table, query, role)
         except MACHINE_FAILURES:

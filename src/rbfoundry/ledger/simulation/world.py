@@ -211,7 +211,7 @@ class World:
             self.after(self.chance.expovariate(0.4), self._next_call, call.client)
 
         if call.command is None:
-            self.give(process, process.service.query, Read(b"", "worker", respond, may_wait=False))
+            self.give(process, process.service.query, Read(b"count", "worker", respond, may_wait=False))
         else:
             self.give(process, process.service.submit, call.command, respond)
 
