@@ -1,8 +1,10 @@
 """A disk that went back in time never makes a node deliver twice, however little it lacks."""
 
 import asyncio
+import random
 import tarfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -10,6 +12,8 @@ import pytest
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import Group, Keys, Replayed, load_bundle
 from tests.live.rig import MODELS, Rig, numbered, until
+
+SEEDS = 2
 
 
 async def lose_the_last_moments(rig, origin, payloads):
@@ -65,6 +69,21 @@ async def test_doubt_outlasts_a_restart_in_which_the_program_has_a_position_agai
         assert rig.payloads("b") == rig.payloads("b", kind=Replayed) == numbered(5)
 
 
+async def test_a_replay_that_is_interrupted_goes_on_as_a_replay(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.send("a", numbered(3))
+        await rig.settle()
+        await rig.stop("b", crash=True)
+        await rig.start("b", read=False)
+        rig.nodes["b"]._bookmark.handled = 0
+        first = await anext(rig.nodes["b"].deliveries())
+        await rig.stop("b", crash=True)
+        await rig.start("b", after=first.position)
+        await rig.settle()
+        assert rig.payloads("b") == numbered(3)
+        assert rig.payloads("b", kind=Replayed) == numbered(3)[1:]
+
+
 async def test_a_position_beyond_the_old_disk_is_refused_also_after_catching_up(tmp_path):
     async with Rig(tmp_path) as rig:
         await lose_the_last_moments(rig, "a", numbered(5))
@@ -100,6 +119,51 @@ async def test_a_clean_stop_is_believed_only_if_no_life_came_after_it(tmp_path, 
         assert rig.payloads("b", kind=Replayed) == [b"unread", b"in flight"] * put_back
 
 
+@MODELS
+@pytest.mark.parametrize("disk", ["old", "empty"])
+async def test_a_clock_that_went_back_with_the_disk_makes_nothing_late(
+    tmp_path, monkeypatch, protocol, fault, disk
+):
+    async with Rig(tmp_path, protocol, fault=fault) as rig:
+        await rig.stop("a")
+        if disk == "old":
+            rig.copy_disk("a")
+        await rig.start("a")
+        await rig.send("a", [b"old setting"])
+        await rig.settle()
+        await rig.stop("a")
+        rig.lose_disk("a")
+        monkeypatch.setattr("rbfoundry.live.origin.time", SimpleNamespace(time_ns=lambda: 1))
+        await rig.stop("c")
+        await rig.start("a", resume=False)
+        await rig.send("a", numbered(30))
+        await rig.start("c")
+        await rig.send("a", [b"new setting"])
+        await rig.settle()
+        for name in "bcd":
+            assert rig.payloads(name) == [b"old setting", *numbered(30), b"new setting"]
+            assert not any(event.late for event in rig.events[name])
+
+
+async def test_an_unsent_broadcast_from_a_disk_that_comes_back_is_late(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        rig.runtime("a").origin.on_saved = lambda accepted: None
+        await rig.send("a", [b"old setting"])
+        await rig.stop("a")
+        (tmp_path / "a").rename(tmp_path / "a-old")
+        for payloads in [b"new setting"], []:
+            await rig.start("a", resume=False)
+            await rig.send("a", payloads)
+            await rig.settle()
+            await rig.stop("a")
+            rig.lose_disk("a")
+        assert [(e.payload, e.late) for e in rig.events["b"]] == [
+            (b"new setting", False),
+            (b"old setting", True),
+        ]
+
+
 async def test_a_repeat_of_what_the_history_no_longer_holds_is_not_delivered_again(tmp_path):
     async with Rig(tmp_path, history_bytes=20_000) as rig:
         await rig.settle()
@@ -116,6 +180,49 @@ async def test_a_repeat_of_what_the_history_no_longer_holds_is_not_delivered_aga
         await rig.send("a", [b"new"])
         await rig.settle()
         assert [rig.payloads(name, "a") for name in "bcd"] == [[b"once", b"new"]] * 3
+
+
+@MODELS
+@pytest.mark.parametrize("seed", range(SEEDS))
+async def test_any_mix_of_stops_and_old_copies_under_traffic(tmp_path, protocol, fault, seed):
+    """Only b's disk goes back, to a copy of any age. Its program sometimes has a position."""
+    rng, sent = random.Random(seed), []
+    async with Rig(tmp_path, protocol, fault=fault) as rig:
+
+        async def talk():
+            for _ in range(rng.randrange(8)):
+                if (name := rng.choice("acd")) in rig.nodes:
+                    sent.append(b"%d" % len(sent))
+                    await rig.send(name, sent[-1:])
+                await asyncio.sleep(rng.choice((0, 0, 0.002, 0.03)))
+
+        positioned, known = True, 0
+        for _ in range(12):
+            names = rng.choice(("b", "b", "b", "a", "c", "bc", "abcd"))
+            for name in names:
+                if name == "b" and rng.random() < 0.5 and not (tmp_path / "b-old").exists():
+                    rig.copy_disk("b")
+                await talk()
+                await rig.stop(name, crash=rng.random() < 0.6)
+            if "b" in names and rng.random() < 0.5:
+                if not (tmp_path / "b-old").exists():
+                    rig.copy_disk("b")
+                else:
+                    rig.lose_disk("b")
+                    positioned, known = False, len(rig.events["b"])
+            for name in names:
+                await talk()
+                positioned = positioned or len(rig.events["b"]) > known
+                await rig.start(name, resume=(name != "b" or positioned) and rng.random() < 0.5)
+            await talk()
+            await rig.settle() if rng.random() < 0.5 else None
+        await rig.settle()
+        for name in rig.names:
+            seen = set()
+            for event in rig.events[name]:
+                assert isinstance(event, Replayed) or event.payload not in seen, (name, event)
+                seen.add(event.payload)
+            assert seen == set(sent)
 
 
 async def test_the_files_and_folders_of_version_0_1_0_open_whole(tmp_path):

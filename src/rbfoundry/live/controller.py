@@ -197,7 +197,7 @@ class Controller:
                 if not self._running:
                     break
                 bookmark.offered = max(bookmark.offered, event.position)
-                yield bookmark.marked(event) if after is None else event
+                yield bookmark.marked(event)
                 if confirm:
                     self.handled(event.position)
         if self._failure is not None:
@@ -210,8 +210,14 @@ class Controller:
         while self._running and self._bookmark.unconfirmed and not lives.checked:
             self._ticked.clear()
             await self._ticked.wait()
-        if self._running and not lives.doubt.closed_cleanly:
-            self._bookmark.distrust()
+        if self._running and not self._first_start:
+            if not lives.doubt.closed_cleanly:
+                self._bookmark.distrust()
+            self._bookmark.lose_position()
+            try:
+                self._history.sync_now()
+            except Exception as error:
+                self.on_failure(error)
 
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
@@ -284,8 +290,8 @@ class Controller:
             self._durable = position
             self._news.set()
 
-    def on_tick(self, now: float) -> None:
-        self._bookmark.tick(now)
+    def on_tick(self) -> None:
+        self._bookmark.tick()
         self._ticked.set()
 
     def on_failure(self, error: Exception) -> None:

@@ -69,13 +69,14 @@ class Doubt:
             self._history.set_note("trusted", [])
             self._history.give_up_unsure()
 
-    def judge(self, head: StreamHead, seq: int, tag: bytes, kind: Kind) -> Kind:
+    def judge(self, head: StreamHead, seq: int, tag: bytes, kind: Kind, is_highest: bool) -> Kind:
         """What becomes of an entry that is of this `kind` as far as the disk knows."""
         if self._first_start:
             return kind
         origin, named = head.origin, not self._lives.isdisjoint(head.lives)
         if named and seq >= head.repeats:
-            self._first_new.setdefault(origin, tag)
+            if is_highest:
+                self._first_new.setdefault(origin, tag)
             if self._trusted is not None and origin not in self._trusted:
                 self._trusted.add(origin)
                 self._history.set_note("trusted", self._trusted)

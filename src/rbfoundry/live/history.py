@@ -261,6 +261,15 @@ class History:
         (kept,) = self._read("SELECT max(tag) FROM log WHERE origin = ?", origin).fetchone()
         return max(kept or b"", self._pruned.get(origin, b""))
 
+    def latest(self, origin: str) -> tuple[bytes, bytes]:
+        """The stream's id and the tag of its last entry that was neither late nor a repeat."""
+        kinds = Kind.DELIVERY, Kind.REPLAYED, Kind.UNSURE
+        stream = "(SELECT id FROM streams WHERE row = stream)"
+        query = (
+            f"SELECT {stream}, tag FROM log WHERE +origin = ? AND +kind IN (?, ?, ?) ORDER BY position DESC"
+        )
+        return self._read(f"{query} LIMIT 1", origin, *kinds).fetchone() or (b"", b"")
+
     def may_have_pruned(self, origin: str, tag: bytes) -> bool:
         return tag <= self._pruned.get(origin, b"")
 

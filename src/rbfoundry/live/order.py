@@ -16,6 +16,7 @@ from rbfoundry.live.history import History, Kind
 from rbfoundry.live.instances import Instance, Instances, Stream
 from rbfoundry.live.links import Links
 from rbfoundry.live.lives import Lives
+from rbfoundry.live.novelty import Novelty
 from rbfoundry.live.scratch import Scratch
 from rbfoundry.live.wire import FIRST_LIFE, TAG_BYTES
 
@@ -38,7 +39,7 @@ class Order:
         self.advanced: Counts = {}  # since the caller last replaced it
         self._config, self._history, self._scratch, self._instances = config, history, scratch, instances
         self._links, self._lives, self._over_limit = links, lives, over_limit
-        self._highest: dict[str, bytes] = {}
+        self.novelty = Novelty(history)
         self._waiting_bytes: Counter[int] = Counter()  # held values count too
         for origin, size in history.held_bytes():
             self._waiting_bytes[config.index_of(origin)] += size
@@ -135,16 +136,15 @@ class Order:
             self._deliver(stream, value)
 
     def _deliver(self, stream: Stream, value: bytes) -> None:
-        origin, tag, payload = stream.head.origin, value[:TAG_BYTES], value[TAG_BYTES:]
-        if origin not in self._highest:
-            self._highest[origin] = self._history.highest_tag(origin)
-        if tag > self._highest[origin]:
-            self._highest[origin], kind = tag, Kind.DELIVERY
-        elif self._history.holds(origin, tag, payload):
-            kind = Kind.REPEAT
-        else:
-            kind = Kind.REPLAYED if self._history.may_have_pruned(origin, tag) else Kind.LATE
-        self._append(stream, self._lives.doubt.judge(stream.head, stream.delivered, tag, kind), tag, payload)
+        tag, payload = value[:TAG_BYTES], value[TAG_BYTES:]
+        kind = self.novelty.kind_of(stream, tag, payload)
+        is_highest = tag == self.novelty.highest[stream.head.origin]
+        self._append(
+            stream,
+            self._lives.doubt.judge(stream.head, stream.delivered, tag, kind, is_highest),
+            tag,
+            payload,
+        )
 
     def _append(self, stream: Stream, kind: Kind, tag: bytes, payload: bytes) -> None:
         self._history.append(self._row(stream), stream.delivered, kind, stream.head.origin, tag, payload)

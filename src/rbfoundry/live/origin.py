@@ -5,18 +5,16 @@ every node's present life. An alarm keeps its tag in every stream, so nobody del
 """
 
 import secrets
-import struct
 import time
 from collections import deque
-from itertools import islice
 
 from rbfoundry.live.config import Config
 from rbfoundry.live.engine import Engine
 from rbfoundry.live.history import History
 from rbfoundry.live.links import Links
-from rbfoundry.live.wire import FIRST_LIFE, TAG_BYTES, StreamHead, encode, stream_id
+from rbfoundry.live.wire import FIRST_LIFE, TAG, TAG_BYTES, StreamHead, encode, stream_id
 
-_TAG = struct.Struct("!Q8sQ")  # an incarnation (a time, and random bytes), then a number within it
+_LAST_TIME = (1 << 64) - 1
 _SWITCH_SECONDS = 0.1  # between new streams, and longer while a peer keeps restarting
 _LONGEST_SWITCH_SECONDS = 5.0
 _RECOVERY_SECONDS = 30.0  # a liar can report a stream, and then not serve it
@@ -35,8 +33,9 @@ class Origin:
         self._stable = 0
         self._sent = self._saved = self.accepted = len(self._unstable)
         self._after: After = tuple(history.note("after", list[tuple[bytes, int]], []))
-        self._last_tag = history.note("last tag", bytes, bytes(TAG_BYTES))
-        self._new_incarnation()
+        self._new_incarnation(
+            max((history.note("last tag", bytes, bytes(TAG_BYTES)), *self._unstable))[:TAG_BYTES]
+        )
         self._head: StreamHead | None = None
         self._name = self._id = b""
         self._first = 0  # the count at which the present stream begins
@@ -66,7 +65,7 @@ class Origin:
     def accept(self, payload: bytes) -> bytes:
         """Queue an alarm. Returns its tag. It is sent once `on_saved` covers it."""
         self._number += 1
-        self._last_tag = tag = _TAG.pack(*self._incarnation, self._number)
+        tag = TAG.pack(*self._incarnation, self._number)
         self._history.add_outgoing(tag, payload)
         self._unstable.append(tag + payload)
         self._unstable_bytes += TAG_BYTES + len(payload)
@@ -103,13 +102,15 @@ class Origin:
             )
             self._open(now)
 
-    def _new_incarnation(self) -> None:
-        """Tags must rise across restarts, even if the clock went back."""
-        known = max(
-            self._last_tag, self._history.highest_tag(self._config.name), *islice(reversed(self._unstable), 1)
-        )
-        began = min(max(time.time_ns(), _TAG.unpack_from(known)[0] + 1), (1 << 64) - 1)
-        self._incarnation, self._number = (began, secrets.token_bytes(8)), 0
+    def rise_above(self, tag: bytes) -> None:
+        """`tag` is one of this node's. Tags must rise across restarts, even if the clock went back."""
+        if tag > TAG.pack(*self._incarnation, self._number) and self._incarnation[0] < _LAST_TIME:
+            self._new_incarnation(tag)
+
+    def _new_incarnation(self, known: bytes) -> None:
+        began = min(max(time.time_ns(), TAG.unpack(known)[0] + 1), _LAST_TIME)
+        life = self._links.lives[self._config.me] or secrets.token_bytes(8)
+        self._incarnation, self._number = (began, life), 0
 
     def _recover(self, now: float) -> bool:
         """Learn from the peers what this node broadcast before, in case its disk has forgotten."""
@@ -131,8 +132,7 @@ class Origin:
                 elif now < self._informed_at + _RECOVERY_SECONDS:
                     return False
         self._after += tuple((stream, count) for _, stream, count in sorted(found)[-_RECOVERED_STREAMS:])
-        if self._history.highest_tag(config.name) > _TAG.pack(*self._incarnation, self._number):
-            self._new_incarnation()
+        self.rise_above(self._history.highest_tag(config.name))
         return True
 
     def _open(self, now: float) -> None:

@@ -52,7 +52,7 @@ class Supervisor(Protocol):
 
     def on_commit(self) -> None: ...
 
-    def on_tick(self, now: float) -> None: ...
+    def on_tick(self) -> None: ...
 
     def on_failure(self, error: Exception) -> None: ...
 
@@ -254,8 +254,9 @@ class Runtime:
             self.order.on_disk_checked()
             self.catch_up.ask_everyone()
         self.catch_up.tick(now, self._lives.mark(self._durable))
+        self.origin.rise_above(self.order.novelty.highest.get(self.config.name, b""))
         self.origin.tick(now)
-        self._supervisor.on_tick(now)
+        self._supervisor.on_tick()
         if self._marks_due is not None and now > self._marks_due:
             self._marks_due = None
             self._lives.save_marks()

@@ -4,6 +4,7 @@ No section names its sender: that is known from the link alone.
 """
 
 import hashlib
+import struct
 from collections.abc import Callable, Iterator, Sequence
 from typing import Annotated, NamedTuple, TypeVar
 
@@ -14,7 +15,8 @@ from rbfoundry.core.model import MAX_NODES
 from rbfoundry.live.config import MAX_PAYLOAD
 from rbfoundry.live.group import MAX_NAME
 
-TAG_BYTES = 24  # a value is a tag that names the alarm, then the payload
+TAG = struct.Struct("!Q8sQ")  # an incarnation (a time, and the origin's life), then a number within it
+TAG_BYTES = TAG.size  # a value is a tag that names the alarm, then the payload
 FIRST_LIFE = b""  # the life of a node that cannot have run this epoch before
 FRAME_ITEMS = 256  # bounds the work that one frame can cause
 FRAME_BYTES = 128 << 10  # only a frame with a single message may be much larger
