@@ -11,14 +11,13 @@ pytestmark = pytest.mark.skipif(shutil.which("spin") is None, reason="Spin is no
 NEED_AN_OUTAGE = ("THREE_BAD_DISKS", "COLD_START_WITH_THREE", "ATTEST_AN_OLD_DISK")
 
 
-def test_the_rules_hold_across_a_restart_with_an_old_disk():
-    result = check_model(Bounds(campaigns=2, restarts=1, outages=0))
-    assert result.outcome == "holds"
-    assert result.states > 1_000_000
+@pytest.mark.parametrize(("bounds", "states"), [(Bounds(2, 1, 0), 96_891), (Bounds(2, 0, 1), 201_712)])
+def test_the_rules_hold_across_a_restart_or_an_outage_with_old_disks(bounds, states):
+    assert check_model(bounds) == ("holds", states)
 
 
 def test_running_out_of_memory_is_no_pass():
-    assert check_model(Bounds(2, 1, 0), memory_mb=20).outcome == "incomplete"
+    assert check_model(Bounds(2, 2, 0), memory_mb=20).outcome == "incomplete"
 
 
 @pytest.mark.parametrize("plant", PLANTS)

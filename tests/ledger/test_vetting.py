@@ -3,8 +3,10 @@
 import asyncio
 import os
 import signal
+import time
 from pathlib import Path
 
+import psutil
 import uvloop
 
 from rbfoundry.catalog.application import Catalog
@@ -53,6 +55,8 @@ def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
             assistants |= await vetted_by(intake)
         for pid in assistants:
             os.kill(pid, signal.SIGKILL)
+        while any(map(psutil.pid_exists, assistants)):
+            time.sleep(0.01)  # The loop must not run, so that the next calls meet the loss half noticed.
         assert os.getpid() in await vetted_by(intake)
         while not await vetted_by(intake) - assistants - {os.getpid()}:
             await asyncio.sleep(0.05)

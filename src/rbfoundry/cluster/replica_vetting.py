@@ -141,7 +141,8 @@ class Vetter:
             helper, job = self._idle.pop(), self._jobs.popleft()
             self._last_job_at = time.monotonic()
             self._busy[helper] = job, self._last_job_at
-            helper.transport.write(assistant.framed(job[0]))
+            if not helper.transport.is_closing():  # Otherwise `_employ` is about to take the job back.
+                helper.transport.write(assistant.framed(job[0]))
         if self._jobs and not self._busy and not self._own_turn_due:
             self._own_turn_due = True
             self._loop.call_soon(self._own_turn)

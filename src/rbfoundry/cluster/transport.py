@@ -23,6 +23,7 @@ from rbfoundry.core.errors import InputError
 
 MAX_FRAME_BYTES = 32 << 20
 MAX_UNSENT_BYTES = 32 << 20
+MAX_CORKED_BYTES = 16 << 10
 MAX_CALLS_A_CONNECTION = 4096
 CONNECT_SECONDS = 3.0
 HANDSHAKE_SECONDS = 30.0
@@ -72,6 +73,7 @@ class _Connection(asyncio.Protocol):
     def __init__(self, silent_seconds: int = SILENT_PEER_SECONDS) -> None:
         self._silent_seconds = silent_seconds
         self._buffer = bytearray()
+        self._corked: bytearray | None = None
         self.writable = asyncio.Event()
         self.writable.set()
 
@@ -106,12 +108,33 @@ class _Connection(asyncio.Protocol):
         raise NotImplementedError
 
     def write(self, frame: bytearray) -> None:
-        if not self.transport.is_closing():
-            self.transport.write(frame)
+        """The first frame of a turn of the loop leaves at once, and small ones after it share a write."""
+        if self._corked is None:
+            self._corked = frame
+            self._flush()
+            asyncio.get_running_loop().call_soon(self._uncork)
+        else:
+            self._corked += frame
+            if len(self._corked) > MAX_CORKED_BYTES:
+                self._flush()
+
+    def abort(self) -> None:
+        self._flush()
+        self.transport.abort()
+
+    def _flush(self) -> None:
+        if frames := self._corked:
+            self._corked = bytearray()
+            if not self.transport.is_closing():
+                self.transport.write(frames)
+
+    def _uncork(self) -> None:
+        self._flush()
+        self._corked = None
 
     def drop(self, reason: str) -> None:
         _log.warning("closing the connection with %s: %s", self.transport.get_extra_info("peername"), reason)
-        self.transport.abort()
+        self.abort()
 
 
 def _notice_silent_peer(connection: socket.socket, seconds: int) -> None:
@@ -166,7 +189,7 @@ class Server:
             self._server.close()
             self._server = None
         for connection in list(self.connections):
-            connection.transport.abort()
+            connection.abort()
         for task in self.tasks:
             task.cancel()
 
@@ -328,7 +351,7 @@ class Channel:
             self._connecting.cancel()
             self._connecting = None
         if self._connection is not None:
-            self._connection.transport.abort()
+            self._connection.abort()
             self._connection = None
         self._backlog, self._backlog_bytes = [], 0
 

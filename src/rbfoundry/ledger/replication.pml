@@ -1,11 +1,14 @@
 /* The ledger's election, replication, recovery, cold start and attestation rules, for Spin.
  *
- * Five replicas begin in view 1, led by replica 0. Each campaign that wins adds one entry to its leader's log, so a
+ * Five replicas begin in view 1, which has a leader. Each campaign that wins adds one entry to its leader's log, so a
  * log is named by the campaign that wrote its last entry, and `parent` gives the rest. Log 0 is the empty one.
  *
  * A vote, a report, an entry or an acknowledgement is one step of its sender, and stays usable for ever, even after
  * the sender has restarted. That covers loss, delay, duplication and partitions. Timers are left out: anyone may
  * stand at any time. A spoiled disk may come back with any lower view and any log written by then, or empty.
+ *
+ * No rule names a replica, so after each step the replicas are renumbered in order of their state, and states that
+ * differ only in their numbering are mostly met once.
  *
  * Checked: no view has two leaders, and the leader of every later view holds every saved entry.
  * Each PLANT_ macro breaks one rule.
@@ -79,7 +82,8 @@ byte counted[CAMPAIGNS + 1];    /* votes, then confirmations, then acknowledgeme
 byte loyal[CAMPAIGNS + 1];      /* voters still in the life that voted */
 
 byte campaigns = 1, restarts, outages;
-hidden byte i, j;
+hidden byte i, j, spare;
+hidden int rank[5], spare_rank;
 
 #define NEEDED(c) (cold[c] -> COLD_VOTES : 3)
 #define SAVED(c) (phase[c] == WON && SIZE(counted[c]) >= ACKS)
@@ -90,6 +94,42 @@ hidden byte i, j;
 #else
 #define AS_LATE(c, r) (ballot[parent[c]] >= ballot[log[r]])
 #endif
+
+#define SWAP(a, b) spare = a; a = b; b = spare
+#define SWAP_MEMBERS(set) set = set ^ ((HAS(set, j) ^ HAS(set, j - 1)) * (BIT(j) | BIT(j - 1)))
+
+/* Any renumbering is sound. How well `rank` tells replicas apart decides only how many states are saved. */
+inline renumber() {
+    for (j : 0 .. 4) {
+        rank[j] = (((view[j] * 4 + log[j]) * 3 + standing[j]) * 4 + highest[j]) * 2 + HAS(bad, j);
+        for (i : 1 .. CAMPAIGNS) {
+            rank[j] = rank[j] * 8 + HAS(counted[i], j) * 4 + HAS(loyal[i], j) * 2 + (OPEN(i) && candidate[i] == j)
+        }
+        rank[j] = rank[j] * 3 + SIZE(heard[j]) % 3;
+        spare = 0;
+        for (i : 0 .. 4) { spare = spare + HAS(heard[i], j) }
+        rank[j] = rank[j] * 5 + spare
+    }
+    j = 1;
+    do
+    :: j == 5 -> break
+    :: j < 5 && rank[j - 1] <= rank[j] -> j++
+    :: else ->
+        spare_rank = rank[j]; rank[j] = rank[j - 1]; rank[j - 1] = spare_rank;
+        SWAP(view[j], view[j - 1]); SWAP(log[j], log[j - 1]); SWAP(standing[j], standing[j - 1]);
+        SWAP(heard[j], heard[j - 1]); SWAP(highest[j], highest[j - 1]); SWAP_MEMBERS(bad);
+        for (i : 0 .. 4) { SWAP_MEMBERS(heard[i]) }
+        for (i : 1 .. CAMPAIGNS) {
+            SWAP_MEMBERS(counted[i]); SWAP_MEMBERS(loyal[i]);
+            if
+            :: OPEN(i) && (candidate[i] == j || candidate[i] == j - 1) -> candidate[i] = 2 * j - 1 - candidate[i]
+            :: else
+            fi
+        }
+        j = (j > 1 -> j - 1 : 1)
+    od;
+    skip
+}
 
 inline check_promises() {
     for (i : 1 .. CAMPAIGNS) {
@@ -104,7 +144,8 @@ inline check_promises() {
 inline abandon_campaigns(r) {
     for (i : 1 .. CAMPAIGNS) {
         if
-        :: OPEN(i) && candidate[i] == r -> phase[i] = DEAD; counted[i] = 0; loyal[i] = 0; cold[i] = false
+        :: OPEN(i) && candidate[i] == r ->
+            phase[i] = DEAD; counted[i] = 0; loyal[i] = 0; cold[i] = false; candidate[i] = 0; parent[i] = 0; ballot[i] = 0
         :: else
         fi
     }
@@ -163,7 +204,7 @@ inline vote_and_replicate(r, c) {
     :: d_step {     /* lead */
         phase[c] == CONFIRMING && candidate[c] == r && SIZE(counted[c]) == NEEDED(c) ->
         phase[c] = WON; counted[c] = 0; holds[c] = holds[parent[c]] | BIT(c);
-        loyal[c] = (cold[c] -> loyal[c] : 0); cold[c] = false;
+        loyal[c] = (cold[c] -> loyal[c] : 0); cold[c] = false; candidate[c] = 0;
         check_promises()
     }
     :: d_step {     /* be vouched for by the leader of a cold start */
@@ -202,27 +243,30 @@ inline hear_report(r, other) {
 active [5] proctype Replica() {
 end:
     do
-    :: vote_and_replicate(_pid, 1)
-    :: vote_and_replicate(_pid, 2)
+    :: atomic {
+        if
+        :: vote_and_replicate(_pid, 1)
+        :: vote_and_replicate(_pid, 2)
 #if CAMPAIGNS > 2
-    :: vote_and_replicate(_pid, 3)
+        :: vote_and_replicate(_pid, 3)
 #endif
-    :: hear_report(_pid, (_pid + 1) % 5)
-    :: hear_report(_pid, (_pid + 2) % 5)
-    :: hear_report(_pid, (_pid + 3) % 5)
-    :: hear_report(_pid, (_pid + 4) % 5)
-    :: atomic {     /* stand; replicas that have not yet stood are alike, so only the first of them need try */
-        campaigns < CAMPAIGNS && _pid <= campaigns && view[_pid] < CAMPAIGNS && phase[1] == WON ->
-        campaigns++;
-        ballot[campaigns] = view[_pid] + 1;
-        do :: ballot[campaigns] < CAMPAIGNS -> ballot[campaigns]++ :: break od;
-        promise(_pid, ballot[campaigns]);
-        if :: standing[_pid] == RECOVERED :: cold[campaigns] = true fi;
-        phase[campaigns] = VOTING; candidate[campaigns] = _pid; parent[campaigns] = log[_pid];
-        counted[campaigns] = BIT(_pid); loyal[campaigns] = BIT(_pid)
-    }
-    :: atomic {     /* restart; again, replicas that never stand and have not restarted are alike */
-        restarts < RESTARTS && _pid <= CAMPAIGNS + restarts -> restarts++; restart(_pid); maybe_spoil(_pid)
+        :: hear_report(_pid, (_pid + 1) % 5)
+        :: hear_report(_pid, (_pid + 2) % 5)
+        :: hear_report(_pid, (_pid + 3) % 5)
+        :: hear_report(_pid, (_pid + 4) % 5)
+        :: /* stand */
+            campaigns < CAMPAIGNS && view[_pid] < CAMPAIGNS && phase[1] == WON ->
+            campaigns++;
+            ballot[campaigns] = view[_pid] + 1;
+            do :: ballot[campaigns] < CAMPAIGNS -> ballot[campaigns]++ :: break od;
+            promise(_pid, ballot[campaigns]);
+            if :: standing[_pid] == RECOVERED :: cold[campaigns] = true fi;
+            phase[campaigns] = VOTING; candidate[campaigns] = _pid; parent[campaigns] = log[_pid];
+            counted[campaigns] = BIT(_pid); loyal[campaigns] = BIT(_pid)
+        :: /* restart */
+            restarts < RESTARTS -> restarts++; restart(_pid); maybe_spoil(_pid)
+        fi;
+        d_step { renumber() }
     }
     od
 }
@@ -232,29 +276,32 @@ active proctype World() {
     d_step { phase[1] = WON; ballot[1] = 1; holds[1] = BIT(1) }
 end:
     do
-    :: atomic {     /* all five restart */
-        outages < OUTAGES -> outages++;
-        for (r : 0 .. 4) { restart(r); maybe_spoil(r) }
-        r = 0
-    }
-    :: atomic {     /* an operator attests three disks; the other two are fenced, and come back empty */
-        outages < OUTAGES -> outages++;
-        for (r : 0 .. 4) { maybe_spoil(r) }
-        for (r : 0 .. 4) {
-            if
-            :: TRUSTED(r) && SIZE(kept) < 3 -> kept = kept | BIT(r)
-            :: skip
-            fi
-        }
-        for (r : 0 .. 4) { kept = kept | (TRUSTED(r) && SIZE(kept) < 3 -> BIT(r) : 0) }
-        for (r : 0 .. 4) {
-            restart(r);
-            if
-            :: HAS(kept, r) -> standing[r] = RECOVERED
-            :: else -> view[r] = 1; log[r] = 0
-            fi
-        }
-        bad = 31 & ~kept; kept = 0; r = 0
+    :: atomic {
+        if
+        :: /* all five restart */
+            outages < OUTAGES -> outages++;
+            for (r : 0 .. 4) { restart(r); maybe_spoil(r) }
+            r = 0
+        :: /* an operator attests three disks; the other two are fenced, and come back empty */
+            outages < OUTAGES -> outages++;
+            for (r : 0 .. 4) { maybe_spoil(r) }
+            for (r : 0 .. 4) {
+                if
+                :: TRUSTED(r) && SIZE(kept) < 3 -> kept = kept | BIT(r)
+                :: skip
+                fi
+            }
+            for (r : 0 .. 4) { kept = kept | (TRUSTED(r) && SIZE(kept) < 3 -> BIT(r) : 0) }
+            for (r : 0 .. 4) {
+                restart(r);
+                if
+                :: HAS(kept, r) -> standing[r] = RECOVERED
+                :: else -> view[r] = 1; log[r] = 0
+                fi
+            }
+            bad = 31 & ~kept; kept = 0; r = 0
+        fi;
+        d_step { renumber() }
     }
     od
 }
