@@ -213,7 +213,14 @@ def test_a_stated_size_must_match_the_listed_controllers(read):
 
 @pytest.mark.parametrize(
     ("cell", "controllers"),
-    [("C08/C20", 2), ("C08 and C20 & C21", 3), ('"east, west"', 2), ('"Relay 8, bay 2"', 1), ("rack/8", 1)],
+    [
+        ("C08/C20", 2),
+        ("C08 and C20 & C21", 3),
+        ('"east, west"', 2),
+        ('"Relay 8, bay 2"', 1),
+        ("rack/8", 1),
+        ("RTU X8", 1),
+    ],
 )
 def test_a_cell_may_name_several_controllers(read, cell, controllers):
     assert read(CONTROLLERS.replace("C08", cell)).groups[1].n == 6 + controllers

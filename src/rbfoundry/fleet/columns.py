@@ -16,6 +16,7 @@ _UNIT = r"(controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
 _PLACE = r"(substation|station|site|cluster|zone|feeder|bay|ring|segment)"
 _LABEL = r"( (id|name|no|number|code|tag|ref))?"
 _FAULT = r"(failure|fault|faulty|failed|threat)"
+_KIND = rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?"
 _CRASH = r"(crash|crashes|crashed|crashers|fail stop)"
 _OUTAGE = r"(outages?|dead|offline|down|power (loss|losses|cuts|failures))"
 _LIAR = r"(byzantine|liars|lying|malicious|compromised|hacked|hijacked|rogue)"
@@ -36,7 +37,7 @@ _NAMES = {
         "qty|quantity",
     ),
     "kind": (
-        rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?|(kind|type) of {_FAULT}s?",
+        rf"{_KIND}|(kind|type) of {_FAULT}s?",
         r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
         "kind",
     ),
@@ -159,4 +160,5 @@ def _plain_name(cell: str) -> str:
     name = re.sub(r"/ ?(?=broadcast|alarm)", " per ", name)
     name = " ".join(re.findall(r"[^\W_]+", name))
     # "Failure kind 2" must compete with "Failure kind", or a second requirement would go unread.
-    return re.sub(r"^(second|secondary|other|2nd) (?=fa|threat)|^((?:fa|threat).*) \d$", r"\2", name)
+    another = re.fullmatch(rf"(second |secondary |other |2nd )?(?P<kind>{_KIND})( \d)?", name)
+    return another["kind"] if another else name

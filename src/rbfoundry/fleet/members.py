@@ -7,7 +7,7 @@ from rbfoundry.fleet.entries import NO_NAME, Entry, Listing, Unsettled
 from rbfoundry.fleet.sheets import fold
 
 _NOT_IN_SERVICE = re.compile(r"decommission|retired|removed|spare|planned|out of service|inactive")
-_RANGE = re.compile(r"\.\.|\d (to|through) |^(?P<stem>\D+)\d+ ?[-\u2013] ?(?P=stem)\d+$|[( ][x\xd7] ?\d+\)?$")
+_RANGE = re.compile(r"\.\.|\d (to|through) |^(?P<stem>\D+)\d+ ?[-\u2013] ?(?P=stem)\d+$|\(x ?\d+\)|\xd7")
 _JOINT = r"(?: ?[,;/&+] ?| and | )"
 _LIKE_NAMES = re.compile(rf"(?P<stem>[^\W\d][^\d,;/&+]*)\d+(?:{_JOINT}(?P=stem)\d+)+")
 
