@@ -212,15 +212,16 @@ class Bench:
         total = (await self.client.query(commands.GetTotals())).counts.verdicts
         if total != sum(self.written.values()):
             raise RuntimeError(f"the ledger holds {total} verdicts, and acknowledged {self.written}")
-        seconds = []
-        for writer in random.choices(list(self.written), list(self.written.values()), k=count):
-            key = key_of(writer, random.randrange(self.written[writer]))
-            started = time.monotonic()
-            report = await self.client.query(commands.ShowKey(key))
-            seconds.append(time.monotonic() - started)
-            if (report.key, report.source) != (key, sample_of(self.samples, key).source):
-                raise RuntimeError(f"the ledger gave the wrong record for {key}")
-        print(f"look-up among {total:,} verdicts: {percentiles(seconds)}", flush=True)
+        for digits in (64, 16):
+            seconds = []
+            for writer in random.choices(list(self.written), list(self.written.values()), k=count):
+                key = key_of(writer, random.randrange(self.written[writer]))
+                started = time.monotonic()
+                report = await self.client.query(commands.ShowKey(key[:digits]))
+                seconds.append(time.monotonic() - started)
+                if (report.key, report.source) != (key, sample_of(self.samples, key).source):
+                    raise RuntimeError(f"the ledger gave the wrong record for {key}")
+            print(f"look-up among {total:,} verdicts, by {digits} digits: {percentiles(seconds)}", flush=True)
 
     async def rebuild(self) -> None:
         follower = (await self.client.ledger.health()).leader % len(ALL) + 1

@@ -57,6 +57,7 @@ def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
             os.kill(pid, signal.SIGKILL)
         while any(map(psutil.pid_exists, assistants)):
             time.sleep(0.01)  # The loop must not run, so that the next calls meet the loss half noticed.
+        await asyncio.sleep(0)
         assert os.getpid() in await vetted_by(intake)
         while not await vetted_by(intake) - assistants - {os.getpid()}:
             await asyncio.sleep(0.05)
