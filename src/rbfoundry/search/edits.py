@@ -22,7 +22,15 @@ def _product(*choices: tuple[str, ...]) -> tuple[str, ...]:
 
 _SETS = ("at", "to", "senders")
 _REGROUPINGS = ("drop a role from", "add a role to", "drop the victim from", "add the victim to")
-_DIFFERENCES = ("count +1", "count -1", "fewer targets", "new trigger", "borrowed trigger", "own targets")
+_DIFFERENCES = (
+    "count +1",
+    "count -1",
+    "fewer targets",
+    "new trigger",
+    "borrowed trigger",
+    "own targets",
+    "later targets",
+)
 _FAMILIES: tuple[tuple[Callable[[Site], None], tuple[str, ...]], ...] = (
     (rule_edits.recount, ("count +1", "count -1", "count +2", "count -2")),
     (role_edits.regroup, _product(_REGROUPINGS, _SETS)),

@@ -1,9 +1,9 @@
 """Takes candidates that passed the screens to the checker, and keeps the front of what it verified."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from enum import Enum, auto
 
-from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
@@ -29,8 +29,8 @@ class Ruling(Enum):
 
 
 class Referee:
-    def __init__(self, shop: Workshop) -> None:
-        self._shop, self._goal = shop, shop.goal
+    def __init__(self, shop: Workshop, check: Callable[..., Verdict]) -> None:
+        self._shop, self._goal, self._check = shop, shop.goal, check
         self.harvest = Harvest()
         self._known: dict[str, bool] = {}  # whether each key was verified
         self._front: dict[str, tuple[int, int]] = {}  # messages and steps, by the source that was handed over
@@ -112,7 +112,7 @@ class Referee:
                 return Ruling.FAILED, []
             if known and not needs_cost:
                 continue
-            verdict = check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
+            verdict = self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
             if verdict.outcome is Outcome.INCONCLUSIVE:
                 return Ruling.TOO_LARGE, []
             if known is None:

@@ -61,16 +61,17 @@ def split_role(site: Site) -> None:
 
 def split_rule(site: Site) -> None:
     """Give one role, or one node of it, its own copy of the rule, which differs a little."""
-    each, how = site.each, site.variant % 6
-    column = np.where(how == 5, TO, AT)
-    bit = _detach(site, column, several=np.False_, wanted=site.variant >= 6)
+    each, how = site.each, site.variant % 7
+    column = np.where(how >= 5, TO, AT)
+    bit = _detach(site, column, several=np.False_, wanted=site.variant >= 7)
     copy = site.line.copy()
     site.line[each, column] &= ~bit
     copy[each, column] = bit
-    copy[:, OFFSET] += np.array([1, -1, 0, 0, 0, 0], np.int8)[how]
+    copy[:, OFFSET] += np.array([1, -1, 0, 0, 0, 0, 1], np.int8)[how]
     copy[:, TO] &= ~((how == 2) << site.dice.member(site.pruned[:, TO]))
     other = np.where((how == 4)[:, None], site.borrowed_lines(), site.fresh_lines(site.sent_types()))
-    copy[:, TRIGGER] = np.where((how >= 3)[:, None], other[:, TRIGGER], copy[:, TRIGGER])
+    copy[:, TRIGGER] = np.where(((how >= 3) & (how < 6))[:, None], other[:, TRIGGER], copy[:, TRIGGER])
+    copy[:, SENDERS] &= ~np.where(site.dice.chance(len(site), 0.5) & (how == 6), bit | 1, 0)
     site.rules[each, site.slot] = site.line
     site.connect(copy, column, bit * (how == 4))
     site.reload()

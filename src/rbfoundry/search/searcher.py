@@ -1,12 +1,14 @@
 """One request's search on one worker, run in time slices: climb, descend, restart, and call the referee."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
+from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.search import codec, rows
 from rbfoundry.search.audits import Audits
@@ -30,11 +32,16 @@ class Searcher:
     """Not thread-safe. It holds no file or socket, so to stop a search, drop it."""
 
     def __init__(
-        self, goal: Goal, seed: int, weights: bytes | None = None, settings: Settings | None = None
+        self,
+        goal: Goal,
+        seed: int,
+        weights: bytes | None = None,
+        settings: Settings | None = None,
+        checker: Callable[..., Verdict] = check,
     ) -> None:
         self._goal, self._settings = goal, settings or Settings()
         self._shop = Workshop(goal, seed, self._settings)
-        self._referee = Referee(self._shop)
+        self._referee = Referee(self._shop, checker)
         self._sizes = group_sizes(goal, self._shop.dice)
         self._climb = self._new_climb()
         self._descent: Descent | None = None
