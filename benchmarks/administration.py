@@ -77,8 +77,7 @@ def time_cluster(folder: Path) -> None:
 
 
 def _time_on_a_cluster(data: Path, at: list[object], build: str) -> None:
-    replicas = ",".join(json.loads((data / "run" / "cluster.json").read_text())["replicas"])
-    ledger = ["--replicas", replicas, "--credentials", data / "credentials"]
+    ledger = ["--data", data]
     tokens: list[str] = []
     backups = [next(_names) for _ in range(RUNS)]
     unwritten = iter(backups)
