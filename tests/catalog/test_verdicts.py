@@ -126,7 +126,7 @@ def test_workers_do_not_supervise(bench):
         bench.do(c.Withdraw(PASS.build, "worker"), "worker")
 
 
-@pytest.mark.parametrize("data", [b"", b"\x02\x90", b"\x01", b"\x01\x91\xa3Bad"])
+@pytest.mark.parametrize("data", [b"", b"\x02\x90", b"\x01", b"\x01\x91\xa3Bad", b"\x01\x93\xa1\xff\xc0\x90"])
 def test_a_command_of_another_format_is_rejected(bench, data):
     with pytest.raises(Rejected, match=r"format|malformed"):
         bench.ledger.submit(data, "worker")

@@ -220,7 +220,7 @@ def decode(data: bytes, kind: Any) -> Any:
         )
     try:
         return _decoder(kind).decode(memoryview(data)[1:])
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"a record is malformed: {error}") from None
 
 
