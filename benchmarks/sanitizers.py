@@ -65,7 +65,10 @@ def main(options: tuple[str, ...]) -> None:
 
         if "heap-buffer-overflow" not in run("-c", OVERRUN)[1]:
             raise click.ClickException("the sanitizers missed a deliberate overrun, so they are not on")
-        for arguments in (("pytest", "-q", "tests/check"), ("benchmarks.differential", *options)):
+        for arguments in (
+            ("pytest", "-q", "tests/check", "tests/shard"),
+            ("benchmarks.differential", *options),
+        ):
             code, report = run("-m", *arguments)
             if code or report:
                 raise click.ClickException(f"{arguments[0]} failed under the sanitizers\n{report}")

@@ -10,8 +10,8 @@ from unittest.mock import patch
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.shard import director
 from rbfoundry.shard.holding import Holding
-from rbfoundry.shard.job import key_for
-from rbfoundry.shard.key import WHOLE_STATE
+from rbfoundry.shard.job import split_for
+from rbfoundry.shard.plan import WHOLE_STATE
 from rbfoundry.shard.shard import Shard
 from tests.known import source
 from tests.shard.simulator import World
@@ -58,7 +58,7 @@ def run(job, key, *, kill_at=None, expected=Outcome.VERIFIED, **options):
 
 
 def main():
-    key = key_for(RIGHT, WORKERS)
+    key = split_for(RIGHT, WORKERS).key
     for name, its_key in [("whole state", WHOLE_STATE), ("key", key)]:
         world, states = run(RIGHT, its_key)
         kept = sum(shard.holding.room.used for shard in world.shards.values())
@@ -72,7 +72,7 @@ def main():
         fixed = run(RIGHT, key, shard_class=Uneven)[0]
     print(f"  the same if ranges never move: {fixed.now / world.now:.2f}")
     for name, reserve in [("oldest first", 1 << 60), ("newest first past a reserve", 100)]:
-        run(WRONG, key_for(WRONG, WORKERS), expected=Outcome.FAILED, reserve=reserve)
+        run(WRONG, split_for(WRONG, WORKERS).key, expected=Outcome.FAILED, reserve=reserve)
         print(f"expansions before the violation, {name}: {Counting.expansions:,}")
 
 

@@ -19,6 +19,7 @@ from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.host import Host
 from rbfoundry.shard.job import open_space, verdict_of
 from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
+from rbfoundry.shard.plan import Split
 from rbfoundry.shard.shard import Shard
 
 TIMING = Timing(silence=0.5, gather=0.3, resend=0.1, abandon=10.0)
@@ -110,7 +111,7 @@ class World:
         identity = next(self._numbers)
         self.director_address = address = f"director-{identity}"
         self.director = Director(
-            self.job, address, identity, self.addresses, TIMING, self.max_states, self.key
+            self.job, address, identity, self.addresses, TIMING, self.max_states, Split(self.key)
         )
         self.directors[address] = self.director
 

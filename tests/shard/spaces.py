@@ -70,7 +70,7 @@ def map_of(job):
 @cache
 def key_of(job):
     """The key that a director would choose if the space were large."""
-    key = choose_key(open_space(job), ranges=1)
+    key = choose_key(open_space(job), regions=20)
     assert key
     return key
 

@@ -375,3 +375,23 @@ def test_a_flipped_bit(aim, where):
         reasons.add(aim.world(holding_class=Flipping).run().reason)
     assert Reason.UNBALANCED in reasons
     assert Reason.EXHAUSTED not in reasons
+
+
+def test_a_bit_flipped_inside_a_range(aim):
+    """The same, for a state that need not travel: it is damaged in the frontier, however it got there."""
+    aim.target, width, reasons = aim.inner, aim.map.width, set()
+    for bit in range(aim.seed, 8 * width, 3):
+        damaged = (int.from_bytes(aim.target) ^ 1 << bit).to_bytes(width)
+        ways = [successors for successors in aim.map.successors.values() if aim.target in successors]
+
+        class Flipping(Holding):
+            def work(self, damaged=damaged, ways=ways):
+                if ways and (cell := aim.cell_of(self)):
+                    position = split(cell.store.states(0, len(cell.store)), width).index(aim.target)
+                    ffi.memmove(cell.store.native.states.bytes + position * width, damaged, width)
+                    ways.pop()
+                return super().work()
+
+        reasons.add(aim.world(holding_class=Flipping).run().reason)
+    assert Reason.UNBALANCED in reasons
+    assert Reason.EXHAUSTED not in reasons

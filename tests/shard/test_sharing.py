@@ -9,9 +9,10 @@ import zstandard
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard import balance
 from rbfoundry.shard.holding import Holding
-from rbfoundry.shard.job import key_for, open_space
-from rbfoundry.shard.key import WHOLE_STATE, choose_key
+from rbfoundry.shard.job import open_space, split_for
+from rbfoundry.shard.key import choose_key
 from rbfoundry.shard.messages import Batch, Bundle
+from rbfoundry.shard.plan import WHOLE_STATE, Split
 from rbfoundry.shard.relay import corner
 from rbfoundry.shard.shard import Shard
 from tests.known import source
@@ -23,7 +24,7 @@ LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
 
 
 def keyed_world(workers=4, **options):
-    key = choose_key(open_space(LARGER), 16 * workers, regions_per_range=4)
+    key = choose_key(open_space(LARGER), regions=64 * workers)
     return World(LARGER, workers, slice_states=128, key=key, **options)
 
 
@@ -49,8 +50,13 @@ def test_a_key_keeps_most_steps_at_home_and_finished_ranges_are_packed():
 
 
 def test_a_small_or_refused_space_gets_no_key():
-    assert key_for(TREE, 32) == WHOLE_STATE
-    assert key_for(job_of(source("bracha"), 32, "byzantine:2", "none"), 4) == WHOLE_STATE
+    assert split_for(TREE, 32) == Split()
+    assert split_for(job_of(source("bracha"), 32, "byzantine:2", "none"), 4) == Split()
+
+
+def test_only_a_large_space_with_good_regions_gets_more_ranges():
+    tree, graph = (job_of(source("bracha"), 17, "byzantine:2", stage) for stage in ("order", "placements"))
+    assert [split_for(job, 8).ranges_per_shard for job in (LARGER, tree, graph)] == [16, 64, 16]
 
 
 def test_a_slow_shard_hands_its_ranges_to_the_others():

@@ -9,7 +9,9 @@ from rbfoundry.check import check
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.shard.director import Director
+from rbfoundry.shard.job import job_for
 from rbfoundry.shard.messages import Batch
+from tests.known import ANSWERS, load, source
 from tests.shard.simulator import TIMING, World
 from tests.shard.spaces import GRAPH, RARE, TREE, map_of
 from tests.shard.storm import keyed_storm, storm, totals
@@ -40,6 +42,14 @@ def half_way(world, action):
 def test_any_number_of_shards_counts_the_same(job, shards):
     verdict = assert_like_one_process(World(job, shards))
     assert len(verdict.accounts.ranges) == 16 * shards
+
+
+def test_a_job_keeps_the_order_of_the_rules():
+    """The reductions follow that order, so another would give the shards another count."""
+    apart = source("bracha") + "on INIT from origin: relay READY to origin\n"
+    for protocol, model in [(parse(apart, TREE.model), TREE.model), *map(load, ANSWERS)]:
+        shipped = parse(job_for(protocol, model, TREE.reduce).source, model)
+        assert (shipped.rules, shipped.types) == (protocol.rules, protocol.types)
 
 
 @SPACES

@@ -24,8 +24,8 @@ from rbfoundry.shard.books import Tallies, new_tallies
 from rbfoundry.shard.frontier import Frontier
 from rbfoundry.shard.router import Router
 
-_CHUNK_STATES = 1 << 15
-_ZSTD_LEVEL = 1
+_CHUNK_STATES = 1 << 14
+_FAST = zstandard.ZstdCompressionParameters.from_level(-1, hash_log=11)
 
 
 class Cell:
@@ -73,8 +73,7 @@ class Cell:
             self._noticed = end
 
     def expand(self, frontier: Frontier, most: int, router: Router) -> tuple[int, bytes | None]:
-        """Expand up to `most` states. Returns how many, and a violating one if it met any."""
-        self.notice(self.arrivals)
+        """Expand up to `most` states. Returns how many, and any violating one. Arrivals must be noticed."""
         done, violation = 0, None
         while frontier and done < most and violation is None:
             taken, posted = frontier.take(most - done), router.posted
@@ -103,11 +102,12 @@ class Cell:
 
     def pack(self, slice_states: int) -> None:
         """Compress all but the border, and close the store to new states. Nothing may be waiting or owed."""
+        compressor = zstandard.ZstdCompressor(compression_params=_FAST)
         border, start = [], 0
         for part in [*sorted(self.border, key=lambda part: part.start), range(self._noticed, self._noticed)]:
             for low in range(start, part.start, _CHUNK_STATES):
                 states = self.store.states(low, min(low + _CHUNK_STATES, part.start))
-                self.packed.append(zstandard.compress(states, _ZSTD_LEVEL))
+                self.packed.append(compressor.compress(states))
             border.append(self.store.states(part.start, part.stop))
             start = part.stop
         self.packed_states = self._noticed - self.border_states

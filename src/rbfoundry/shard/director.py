@@ -18,7 +18,6 @@ from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard.balance import borders_are_thin, choose_moves, is_lopsided
 from rbfoundry.shard.books import Books, add_up
-from rbfoundry.shard.key import WHOLE_STATE
 from rbfoundry.shard.messages import (
     Assign,
     End,
@@ -33,7 +32,17 @@ from rbfoundry.shard.messages import (
     Timing,
     ToDirector,
 )
-from rbfoundry.shard.plan import MAX_RANGES, Epoch, Member, Plan, first_plan, name_ranges, next_plan
+from rbfoundry.shard.plan import (
+    MAX_RANGES,
+    WHOLE_STATE,
+    Epoch,
+    Member,
+    Plan,
+    Split,
+    first_plan,
+    name_ranges,
+    next_plan,
+)
 from rbfoundry.shard.progress import Progress
 
 MAX_SHARDS = MAX_RANGES // 4
@@ -69,7 +78,7 @@ class _Audit:
 class Director:
     """`workers` may be replaced at any time. `identity` is unique, and higher for a later appointment.
 
-    `key` is for the first plan. A check that is already running keeps its own.
+    `split` is for the first plan. A check that is already running keeps its own.
     """
 
     def __init__(
@@ -80,7 +89,7 @@ class Director:
         workers: Sequence[str],
         timing: Timing,
         max_states: int | None = None,
-        key: bytes = WHOLE_STATE,
+        split: Split | None = None,
     ) -> None:
         self.workers = workers
         self.plan: Plan | None = None
@@ -91,7 +100,7 @@ class Director:
         self._address = address
         self._timing = timing
         self._max_states = max_states
-        self._key = key
+        self._split = split or Split()
         self._epoch = Epoch(0, identity, 0)
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
@@ -283,7 +292,7 @@ class Director:
         if self.plan:
             plan = next_plan(self.plan, self._epoch, members, moves or {})
         else:
-            plan = first_plan(self._epoch, members, self._key)
+            plan = first_plan(self._epoch, members, self._split)
         if hopeless := [index for index, tenure in enumerate(plan.tenures) if tenure > MAX_TENURES]:
             detail = f"{name_ranges(hopeless)} changed hands more than {MAX_TENURES} times"
             self.ending = Stopped(Reason.LOST, detail)
@@ -303,7 +312,11 @@ class Director:
 
     @property
     def _poll_interval(self) -> float:
-        return min(max(0.01, SECONDS_BETWEEN_POLLS_PER_MEMBER * len(self._watches)), self._timing.silence / 5)
+        """A check that has run for seconds can wait a little longer for its end to be seen."""
+        shortest = min(max(self._clock / 100, 0.01), 0.05)
+        return min(
+            max(shortest, SECONDS_BETWEEN_POLLS_PER_MEMBER * len(self._watches)), self._timing.silence / 5
+        )
 
     def _poll(self) -> Outgoing:
         if self.plan is None or self.ending is not None or self._clock < self._poll_at:

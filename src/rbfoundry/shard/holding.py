@@ -49,6 +49,7 @@ class Holding:
         self._router: Router | None = None
         self._sealed: list[tuple[int, bytes]] = []
         self._packing_delay = 0
+        self._queue: list[Cell] | None = None
 
     @property
     def router(self) -> Router:
@@ -62,7 +63,7 @@ class Holding:
 
     @property
     def frontier(self) -> int:
-        return sum(cell.waiting for cell in self.cells.values())
+        return sum(cell.waiting for cell in self.queue())
 
     @property
     def border(self) -> int:
@@ -75,7 +76,7 @@ class Holding:
 
     @property
     def has_work(self) -> bool:
-        return self.owed > 0 or any(cell.waiting for cell in self.cells.values())
+        return self.owed > 0 or bool(self.queue())
 
     @property
     def unsent_bytes(self) -> int:
@@ -84,12 +85,16 @@ class Holding:
 
     def queue(self) -> list[Cell]:
         """The cells with states waiting, in the order in which they will be finished."""
-        busy = [cell for cell in self.cells.values() if cell.waiting]
-        return sorted(busy, key=lambda cell: cell.stored - cell.border_states, reverse=True)
+        if self._queue is None:
+            for cell in self.cells.values():
+                cell.notice(cell.arrivals)
+            busy = [cell for cell in self.cells.values() if cell.waiting]
+            self._queue = sorted(busy, key=lambda cell: cell.stored - cell.border_states, reverse=True)
+        return self._queue
 
     def assign(self, plan: Plan) -> None:
         """Drop and start cells for the ranges that have changed hands, and settle the others with them."""
-        lives = {member.life for member in plan.members}
+        lives, self._queue = {member.life for member in plan.members}, None
         self._sealed = [batch for batch in self.take_batches(flush=lives) if batch[0] in lives]
         tenures, self._tenures = self._tenures or plan.tenures, plan.tenures
         moved = np.frombuffer(tenures, np.uint8) != np.frombuffer(plan.tenures, np.uint8)
@@ -111,6 +116,7 @@ class Holding:
         cell.seed(self.router)
 
     def insert(self, batch: bytes) -> None:
+        self._queue = None
         self.router.deliver(batch, self._unpack)
 
     def work(self) -> int:
@@ -118,17 +124,17 @@ class Holding:
         if self.owed and (self.sends_little or not self.frontier):
             return self._repay()  # a long pass waits for a lull, so that it can serve several losses
         self.router.serve(None)
-        for cell in self.cells.values():
-            cell.notice(cell.arrivals)
         queue = self.queue()
-        turns = [(cell, cell.arrivals) for cell in sorted(queue, key=lambda cell: -len(cell.arrivals))]
+        arrived = sorted((cell for cell in queue if cell.arrivals), key=lambda cell: -len(cell.arrivals))
+        turns = [(cell, cell.arrivals) for cell in arrived] + [(cell, cell.interior) for cell in queue[:1]]
         left = self._slice_states
-        for cell, frontier in turns + [(cell, cell.interior) for cell in queue[:1]]:
+        for cell, frontier in turns:
             if frontier and left and self.violation is None:
                 done, self.violation = cell.expand(frontier, left, self.router)
                 left -= done
         self._packing_delay = max(0, self._packing_delay - (self._slice_states - left))
-        if not self._packing_delay and self.violation is None:
+        if not all(cell.waiting for cell, _ in turns):
+            self._queue = None
             self._pack_finished()
         return self._slice_states - left
 
@@ -153,13 +159,15 @@ class Holding:
             while cell.debts and done < self._slice_states:
                 done += cell.repay(self.router)
         self.owed -= done
+        self._pack_finished()
         return done
 
     def _pack_finished(self) -> None:
+        if self._packing_delay or self.violation is not None:
+            return
         for cell in self.cells.values():
-            if not (cell.packed or cell.debts or cell.waiting) and cell.stored >= max(
-                SMALL_SLICES * self._slice_states, THIN_BORDER * cell.border_states
-            ):
+            large = cell.stored >= max(SMALL_SLICES * self._slice_states, THIN_BORDER * cell.border_states)
+            if large and not (cell.packed or cell.debts or cell.waiting):
                 cell.pack(self._slice_states)
 
     def _unpack(self, index: int) -> None:

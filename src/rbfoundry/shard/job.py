@@ -5,6 +5,8 @@ A job travels as text, so a worker builds its state space only from what its own
 
 from __future__ import annotations
 
+from dataclasses import replace
+
 from rbfoundry.check import build_id
 from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.check.space import Space
@@ -14,14 +16,16 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
-from rbfoundry.language.printer import render
-from rbfoundry.shard.key import WHOLE_STATE, choose_key
+from rbfoundry.language.printer import action_text, render, trigger_text
+from rbfoundry.shard.key import choose_split
 from rbfoundry.shard.messages import Job
-from rbfoundry.shard.plan import ranges_for
+from rbfoundry.shard.plan import Split
 
 
 def job_for(protocol: Protocol, model: Model, reduce: Reduction) -> Job:
-    return Job(render(protocol), model, reduce, build_id())
+    """One rule a line: `render` would regroup them, and the count of states depends on their order."""
+    lines = [f"{trigger_text(protocol, r.at, r.tests)}: {action_text(protocol, r)}\n" for r in protocol.rules]
+    return Job(render(replace(protocol, rules=())) + "".join(lines), model, reduce, build_id())
 
 
 def open_space(job: Job) -> Space:
@@ -30,12 +34,12 @@ def open_space(job: Job) -> Space:
     return Space(parse(job.source, job.model), job.model, job.reduce)
 
 
-def key_for(job: Job, shards: int) -> bytes:
+def split_for(job: Job, shards: int) -> Split:
     """A space that is refused needs no key: the workers will say what is wrong with it."""
     try:
-        return choose_key(open_space(job), ranges_for(max(shards, 1)))
+        return choose_split(open_space(job), max(shards, 1))
     except InputError:
-        return WHOLE_STATE
+        return Split()
 
 
 def verdict_of(job: Job, ending: Accounts | bytes | Stopped, states: int) -> Verdict:

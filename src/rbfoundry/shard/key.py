@@ -6,14 +6,18 @@ on a small sample, and affects speed alone: under any key, equal states have the
 
 from __future__ import annotations
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room, Sink, Store
+from rbfoundry.shard.plan import MAX_RANGES, RANGES_PER_SHARD, WHOLE_STATE, Split
 
-WHOLE_STATE = b""
+LARGE_RANGE_STATES = 1_200_000
+MORE_RANGES_PER_SHARD = 64
 REGIONS_PER_RANGE = 20
 STATES_PER_REGION = 8
 """With fewer than this, there is little to gain."""
@@ -27,22 +31,45 @@ _Bytes = NDArray[np.uint8]
 _Weights = NDArray[np.float64]
 
 
-def choose_key(space: Space, ranges: int, regions_per_range: int = REGIONS_PER_RANGE) -> bytes:
-    """A mask that gives each range about that many regions, or WHOLE_STATE."""
-    regions = regions_per_range * ranges
-    sample, flips, depths, size = _sample(space)
+class _Sample(NamedTuple):
+    """Estimates: typical states, how many steps change each bit and at what depth, and the space's size."""
+
+    states: _Bytes
+    flips: _Weights
+    depths: _Weights
+    size: float
+
+
+def choose_split(space: Space, shards: int) -> Split:
+    """A large space that has good regions gets more ranges, whose smaller indexes suit the cache."""
+    sample = _sample(space)
+    for each in (MORE_RANGES_PER_SHARD, RANGES_PER_SHARD):
+        key, thin = _key_for(sample, REGIONS_PER_RANGE * min(MAX_RANGES, each * shards))
+        if thin and sample.size > LARGE_RANGE_STATES * RANGES_PER_SHARD * shards:
+            break
+    return Split(key, each)
+
+
+def choose_key(space: Space, regions: int) -> bytes:
+    """A mask that gives about that many regions, or WHOLE_STATE."""
+    return _key_for(_sample(space), regions)[0]
+
+
+def _key_for(sample: _Sample, regions: int) -> tuple[bytes, bool]:
+    """A key, and whether few steps change it."""
+    states, flips, depths, size = sample
     if size < STATES_PER_REGION * regions:
-        return WHOLE_STATE
-    chosen = _steadiest(np.unpackbits(sample, axis=1), flips, regions)
+        return WHOLE_STATE, False
+    chosen = _steadiest(np.unpackbits(states, axis=1), flips, regions)
     if not len(chosen):
-        return WHOLE_STATE
+        return WHOLE_STATE, False
     key, crossings = np.zeros(len(flips), np.bool_), flips[chosen].sum()
-    if STATES_PER_REGION * crossings < size:
+    if thin := bool(STATES_PER_REGION * crossings < size):
         # A bit that hardly varies adds no regions. But if it changes on the way to them and is left out,
         # part of that way is hidden inside ranges, and leads to regions long after the others are done.
         key = (flips > 0) & (flips <= crossings) & (depths <= depths[chosen].max())
     key[chosen] = True
-    return np.packbits(key).tobytes()
+    return np.packbits(key).tobytes(), thin
 
 
 def _steadiest(bits: _Bytes, flips: _Weights, regions: int) -> NDArray[np.intp]:
@@ -64,11 +91,8 @@ def _steadiest(bits: _Bytes, flips: _Weights, regions: int) -> NDArray[np.intp]:
     return varied[:0]
 
 
-def _sample(space: Space) -> tuple[_Bytes, _Weights, _Weights, float]:
-    """Estimates: typical states, how many steps change each bit and at what depth, and the space's size.
-
-    It follows a random beam of states down the space. Each stands for those that were left out at its depth.
-    """
+def _sample(space: Space) -> _Sample:
+    """Follow a random beam of states down the space. Each stands for those left out at its depth."""
     dice, sink = np.random.default_rng(0), Sink()
     Store(space, Room(0)).seed(sink)
     level = np.frombuffer(sink.take(), np.uint8).reshape(-1, space.width)
@@ -90,7 +114,8 @@ def _sample(space: Space) -> tuple[_Bytes, _Weights, _Weights, float]:
         weights.append(np.full(len(beam), weight))
         made += level.size
     states, each = np.concatenate(levels), np.concatenate(weights)
-    return states[_spread_out(each, 4 * _BEAM, dice)], flips, depths / np.maximum(flips, 1), float(each.sum())
+    typical = states[_spread_out(each, 4 * _BEAM, dice)]
+    return _Sample(typical, flips, depths / np.maximum(flips, 1), float(each.sum()))
 
 
 def _spread_out(weights: _Weights, count: int, dice: np.random.Generator) -> NDArray[np.intp]:

@@ -14,6 +14,14 @@ import msgspec
 
 RANGES_PER_SHARD = 16
 MAX_RANGES = 4096
+WHOLE_STATE = b""
+
+
+class Split(msgspec.Struct, frozen=True):
+    """How a new check divides its states. `Plan` explains the key."""
+
+    key: bytes = WHOLE_STATE
+    ranges_per_shard: int = RANGES_PER_SHARD
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True):
@@ -71,13 +79,10 @@ class Plan(msgspec.Struct, frozen=True):
         return [index for index, owner in enumerate(self.owner_lives()) if owner == life]
 
 
-def ranges_for(shards: int) -> int:
-    return min(MAX_RANGES, RANGES_PER_SHARD * shards)
-
-
-def first_plan(epoch: Epoch, members: Sequence[Member], key: bytes) -> Plan:
-    ranges = ranges_for(len(members))
-    return Plan(epoch, tuple(members), tuple(at % len(members) for at in range(ranges)), bytes(ranges), key)
+def first_plan(epoch: Epoch, members: Sequence[Member], split: Split) -> Plan:
+    ranges = min(MAX_RANGES, split.ranges_per_shard * len(members))
+    owners = tuple(index % len(members) for index in range(ranges))
+    return Plan(epoch, tuple(members), owners, bytes(ranges), split.key)
 
 
 def next_plan(plan: Plan, epoch: Epoch, members: Sequence[Member], moves: Mapping[int, int]) -> Plan:

@@ -23,7 +23,7 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.host import Host
-from rbfoundry.shard.job import job_for, key_for, open_space, verdict_of
+from rbfoundry.shard.job import job_for, open_space, split_for, verdict_of
 from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
 from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
@@ -99,8 +99,8 @@ class ShardHost:
         job = job_for(protocol, model, reduce)
         current = workers if callable(workers) else lambda: workers
         identity = time.time_ns()
-        key = await asyncio.to_thread(key_for, job, len(current()))
-        director = Director(job, self.address, identity, current(), self._timing, max_states, key)
+        split = await asyncio.to_thread(split_for, job, len(current()))
+        director = Director(job, self.address, identity, current(), self._timing, max_states, split)
         if earlier := self._directors.get(job.name):
             earlier.stop(Reason.CANCELLED, "another director has taken this check over")
         self._directors[job.name] = director
