@@ -35,8 +35,8 @@ DESIGNS = {
     "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
     # Workers search on while a winner is proved.
     "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
-    # Every find is proved in a child process.
-    "forked-proofs": [("cluster/proving.py", "_quick_evidence(source, model, note))", "None)")],
+    # Every find is re-checked in a child process.
+    "forked-proofs": [("cluster/proving.py", "QUICK_SECONDS = 0.1", "QUICK_SECONDS = 0")],
     # A local cluster forks all its workers at the same moment.
     "no-ramp": [("cluster/processes.py", "RAMP_SECONDS = 9,", "RAMP_SECONDS = 9999,")],
 }

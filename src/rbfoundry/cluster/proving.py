@@ -17,6 +17,7 @@ from rbfoundry.cluster.shards.host import ShardHost
 from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
@@ -26,8 +27,8 @@ LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 """A check that passes either limit moves to shards."""
 RECHECK_SECONDS = 600.0
-QUICK_STATES, QUICK_SECONDS = 50_000, 0.1
-"""A find is first tried within these limits in the worker itself: a fork takes longer than most proofs."""
+QUICK_SECONDS = 0.1
+"""A find is first re-checked for this long in the worker itself: a fork takes longer than most re-checks."""
 SHARDED_ATTEMPTS = 3
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
@@ -49,25 +50,43 @@ def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> Reche
     )
 
 
-def evidence_of(
-    source: str, verdict: Verdict, note: bytes | None, seconds: float = RECHECK_SECONDS
-) -> Evidence:
+def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record, seconds))
+        return Evidence(record, recheck_of(record))
     form = canonical(parse(source, verdict.model))
     if verdict.trace is not None:
         verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
     return Evidence(record_of(form.text, verdict, note), None)
 
 
-def _quick_evidence(source: str, model: Model, note: bytes) -> Evidence | None:
-    verdict = check(parse(source, model), model, max_states=QUICK_STATES, seconds=QUICK_SECONDS)
-    if verdict.outcome is Outcome.INCONCLUSIVE:
+class Witness:
+    """The checker as the search gets it. What it has seen pass need not be checked again for a proof.
+
+    A text is matched by all that it parses to but its name, so nothing rests on the search or on keys.
+    """
+
+    def __init__(self) -> None:
+        self._passes: list[tuple[Protocol, Verdict]] = []
+
+    def check(
+        self, protocol: Protocol, model: Model, *, max_states: int, seconds: float, key: str
+    ) -> Verdict:
+        verdict = check(protocol, model, max_states=max_states, seconds=seconds, key=key)
+        if verdict.outcome is Outcome.VERIFIED:
+            self._passes.append((protocol, verdict))
+        return verdict
+
+    def pass_of(self, source: str, model: Model) -> Verdict | None:
+        read = parse(source, model)
+        for protocol, verdict in self._passes:
+            if verdict.model == model and protocol == replace(read, name=protocol.name):
+                return verdict
         return None
-    evidence = evidence_of(source, verdict, note, QUICK_SECONDS)
-    return None if evidence.recheck and evidence.recheck.outcome == "inconclusive" else evidence
+
+    def forget(self) -> None:
+        self._passes.clear()
 
 
 class Prover:
@@ -79,10 +98,12 @@ class Prover:
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
 
-    async def evidence_on_find(self, source: str, model: Model, note: bytes) -> Evidence:
-        """For a text of the search's. An engineer's file may be anything, and is always checked apart."""
-        quick = await self.apart.on_thread(lambda: _quick_evidence(source, model, note))
-        return quick or await self.evidence(source, model, note)
+    async def confirm(self, record: VerdictRecord) -> Evidence:
+        """Re-check a pass of the search's. Raises ChildFailed if the re-checker crashes."""
+        second = await self.apart.on_thread(lambda: recheck_of(record, QUICK_SECONDS))
+        if second.outcome == "inconclusive":
+            second = await self.apart.in_child("recheck", lambda: recheck_of(record), RecheckRecord)
+        return Evidence(record, second)
 
     async def evidence(
         self,

@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from itertools import product
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Known
@@ -18,9 +19,10 @@ from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.cluster.apart import ChildFailed
 from rbfoundry.cluster.gossip import pack_key, unpack_keys
 from rbfoundry.cluster.messages import Policy, SearchOrder, Work
-from rbfoundry.cluster.proving import Prover, record_of
+from rbfoundry.cluster.proving import Prover, Witness, record_of
 from rbfoundry.cluster.searches import added
 from rbfoundry.cluster.session import Session
+from rbfoundry.core.model import Model
 from rbfoundry.search.goal import Found, Goal, Harvest
 from rbfoundry.search.searcher import Searcher
 
@@ -50,12 +52,15 @@ class Search:
         self._work = Work(Effort())
         self._goal = Goal(shape.models[0].n, shape.models, shape.budget, shape.max_steps)
         self._session, self._prover, self._on_winner = session, prover, on_winner
-        self._searcher = Searcher(self._goal, _seed(order), policy.weights or None)
+        self._witness = Witness()
+        self._searcher = Searcher(
+            self._goal, _seed(order), policy.weights or None, checker=self._witness.check
+        )
         self._policy, self._known = policy.digest, Known()
         self._advice: deque[Callable[[], object]] = deque(maxlen=MAX_ADVICE)
         self._winners: list[Found] = []
         self._others: list[Found] = []
-        self._notes: dict[str, bytes] = {}
+        self._passes: dict[tuple[str, Model], VerdictRecord] = {}
         self._proving: tuple[Found, asyncio.Task[None]] | None = None
         self._nearest: Found | None = None
         self._started = time.monotonic()
@@ -116,19 +121,31 @@ class Search:
                     await self._session.has_room.wait()
                 else:
                     self._gather(*await self._prover.apart.on_thread(self._slice))
-            self._session.add((), hurry=True)
+        self._session.add(self._spare_passes([]), hurry=True)
 
     def _slice(self) -> tuple[Harvest, list[VerdictRecord]]:
         while self._advice:
             self._advice.popleft()()
+        self._witness.forget()
         harvest = self._searcher.run(SLICE_SECONDS, self._session.audits)
         return harvest, [record_of(one.source, one.verdict, one.note) for one in harvest.checked]
 
+    def _hold_passes(self, winners: list[Found], records: list[VerdictRecord]) -> list[VerdictRecord]:
+        """A winner's verdicts are saved with its proof, as those of its own text. Returns the others."""
+        others = {record.key: record for record in records}
+        for found, model in product(winners, self._goal.models):
+            if verdict := self._witness.pass_of(found.source, model):
+                own = others.pop(verdict.key, None)
+                self._passes[found.source, model] = record_of(found.source, verdict, own.note if own else b"")
+        return list(others.values()) if winners else records
+
+    def _spare_passes(self, winners: list[Found]) -> list[VerdictRecord]:
+        """Take those that no proof will save."""
+        wanted = {found.source for found in winners}
+        return [self._passes.pop(held) for held in list(self._passes) if held[0] not in wanted]
+
     def _gather(self, harvest: Harvest, records: list[VerdictRecord]) -> None:
-        self._session.add(records)
-        # A winner's proof may be saved before the search's own verdict, and the learner gets only the first.
-        won = {key for found in harvest.found for key in found.keys}
-        self._notes |= {one.key: one.note for one in harvest.checked if one.key in won}
+        self._session.add(self._hold_passes(harvest.found, records))
         failed = [record.key for record in records if record.outcome == "failed"]
         keys = [pack_key(record.key, record.outcome == "verified") for record in records]
         self._work = Work(
@@ -157,6 +174,7 @@ class Search:
         if self._proving:
             return
         self._winners = sorted((found for found in self._winners if not self._is_beaten(found)), key=_cost)
+        self._session.add(self._spare_passes(self._winners))
         self._others = [found for found in self._others if not self._is_beaten(found)]
         if self._winners or (self._others and self._running):
             found = self._winners[0] if self._winners else self._others.pop(0)
@@ -173,13 +191,17 @@ class Search:
         about = {"key": found.keys[0], "messages": found.messages, "steps": found.steps}
         _log.info("proving a protocol", extra=about)
         try:
-            for model, key in zip(self._goal.models, found.keys, strict=True):
-                note = self._notes.pop(key, b"")
-                evidence.append(piece := await self._prover.evidence_on_find(found.source, model, note))
+            for model in self._goal.models:
+                if passed := self._passes.get((found.source, model)):
+                    evidence.append(piece := await self._prover.confirm(passed))
+                else:
+                    evidence.append(piece := await self._prover.evidence(found.source, model, note=b""))
                 if piece.recheck is None or piece.recheck.outcome != "verified":
                     break
         except ChildFailed as error:
             _log.error("a proof failed", extra={"why": str(error), "key": found.keys[0]})
+        for piece in evidence:
+            self._passes.pop((found.source, piece.verdict.model), None)
         if evidence:
             # Shielded, because the news that this very offer is saved ends the search.
             proven = await asyncio.shield(self._session.offer(evidence))
