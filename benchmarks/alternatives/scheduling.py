@@ -25,7 +25,7 @@ DESIGNS = {
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("cluster/shares.py", "_price(own) for", "1 for")],
     # A worker knows only the keys that it checked itself.
-    "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(search.scope, work.keys)", "pass")],
+    "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(search.family, work.keys)", "pass")],
     # Orders go out with the answer to the next heartbeat.
     "paced-orders": [("cluster/coordinator.py", "self._release(seat.stamp.worker)", "pass")],
     # A new search gets every free worker at once.

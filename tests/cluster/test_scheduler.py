@@ -153,6 +153,22 @@ def test_workers_leave_a_search_for_a_moment_while_its_last_winner_is_proved(fir
     assert world.budgets().total() == 4
 
 
+def test_a_search_that_kills_its_workers_gets_one_until_one_lasts():
+    world = World(12)
+    world.submit("poison", "ada", budget=20, seconds=99)
+    world.run(0)
+    world.submit("other", "bob", budget=21, seconds=99)
+    for _ in range(4):
+        for name in [name for name, orders in world.orders.items() if orders.search.shape.budget == 20]:
+            world.scheduler.lose(name)
+        world.run(TICK)
+    assert world.budgets()[20] <= 1
+    assert "died searching" in world.scheduler.overview(world.now).warnings[0]
+    world.run(10)
+    assert world.budgets()[20] > 1
+    assert not world.scheduler.overview(world.now).warnings
+
+
 def test_a_request_queues_without_workers_and_its_clock_stands_still():
     world = World(1)
     world.silent = {"w0"}

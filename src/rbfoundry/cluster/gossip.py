@@ -11,8 +11,8 @@ from rbfoundry.search.goal import HINT_DIGITS
 ENTRY_BYTES = (HINT_DIGITS + 1) // 2
 """The start of a key, and a last digit that says whether it was verified."""
 KEPT = 32768
-"""Keys remembered for a scope; the older half is then forgotten."""
-SCOPES_KEPT = 64
+"""Keys remembered for a family of fault models; the older half is then forgotten."""
+FAMILIES_KEPT = 64
 
 
 @dataclass(slots=True)
@@ -53,21 +53,21 @@ class Cursor:
 
 class Gossip:
     def __init__(self) -> None:
-        self._scopes: dict[str, tuple[_Log, _Log]] = {}
+        self._families: dict[str, tuple[_Log, _Log]] = {}
 
-    def hear(self, scope: str, packed: bytes) -> None:
-        logs = self._scopes.pop(scope) if scope in self._scopes else (_Log(), _Log())
-        seen, popular = self._scopes[scope] = logs  # The scope heard of last is dropped last.
-        if len(self._scopes) > SCOPES_KEPT:
-            del self._scopes[next(iter(self._scopes))]
+    def hear(self, family: str, packed: bytes) -> None:
+        logs = self._families.pop(family) if family in self._families else (_Log(), _Log())
+        seen, popular = self._families[family] = logs  # The family heard of last is dropped last.
+        if len(self._families) > FAMILIES_KEPT:
+            del self._families[next(iter(self._families))]
         if again := seen.add(_entries(packed)):
             popular.add(again)
 
-    def tell(self, scope: str, cursor: Cursor, most: int) -> bytes:
+    def tell(self, family: str, cursor: Cursor, most: int) -> bytes:
         """Up to `most` keys that are new to the cursor, which moves on."""
-        if scope not in self._scopes:
+        if family not in self._families:
             return b""
-        seen, popular = self._scopes[scope]
+        seen, popular = self._families[family]
         first = popular.since(cursor.popular, most)
         count = len(first) // ENTRY_BYTES
         cursor.popular = min(max(cursor.popular, popular.forgotten) + count, popular.end)

@@ -15,7 +15,7 @@ from rbfoundry.catalog.records import AnyJob, CheckJob, Stamp
 from rbfoundry.cluster.backlog import Backlog, is_background
 from rbfoundry.cluster.gossip import Cursor, Gossip
 from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder
-from rbfoundry.cluster.searches import Search, Searches, added
+from rbfoundry.cluster.searches import SURVIVAL_SECONDS, Search, Searches, added
 from rbfoundry.cluster.shares import divide
 from rbfoundry.cluster.succession import PULSE_SECONDS
 
@@ -31,7 +31,7 @@ STALL_SECONDS = 1.0
 """A longer gap between two calls means that this process stood still, which is no fault of the workers."""
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
-KEYS_A_POLL = 2048
+KEYS_A_POLL = 4096
 _SERIAL_BITS = 32
 
 
@@ -111,7 +111,9 @@ class Scheduler:
             if search := self.searches.open.get(search_id):
                 search.effort = added(search.effort, work.effort)
                 search.failures.extend([work.last_failure] if work.last_failure else [])
-                self._gossip.hear(search.scope, work.keys)
+                if search_id == seat.search and now - seat.since >= SURVIVAL_SECONDS:
+                    search.losses = 0
+                self._gossip.hear(search.family, work.keys)
         if (
             arrived
             and poll.job
@@ -132,11 +134,13 @@ class Scheduler:
         search = self.searches.open.get(seat.orders.search.id) if seat.orders.search else None
         if search is None:
             return b""
-        return self._gossip.tell(search.scope, seat.cursor, KEYS_A_POLL)
+        return self._gossip.tell(search.family, seat.cursor, KEYS_A_POLL)
 
     def lose(self, worker: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
         if seat := self.seats.get(worker):
+            if search := self.searches.open.get(seat.search or 0):
+                search.lose_worker()
             seat.present, seat.search, seat.lent_to = False, None, None
             self._take_job(seat)
 
@@ -209,6 +213,11 @@ class Scheduler:
         warnings = [f"{barred} workers run a withdrawn build and get no work: upgrade them"] if barred else []
         if not present:
             warnings.append("no worker is connected, so requests queue: start one with `rbfoundry worker`")
+        warnings += [
+            f"{search.losses} workers in a row died searching {search.scope}, so it gets only one"
+            for search in self.searches.open.values()
+            if search.suspect
+        ]
         ids = [*self.searches.efforts(), *self.searches.ended]
         return Overview(
             requests={

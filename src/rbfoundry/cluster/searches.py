@@ -10,7 +10,7 @@ from msgspec.structs import astuple
 
 from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Request
 from rbfoundry.catalog.commands import Changes, Known
-from rbfoundry.catalog.records import encode, scope_of
+from rbfoundry.catalog.records import encode, family_of, scope_of
 from rbfoundry.cluster.messages import Progress, Shape
 from rbfoundry.cluster.shares import Claim
 
@@ -22,6 +22,8 @@ PROOF_GRACE_SECONDS = 30.0
 """How long past its time a request with no answer waits for a winner's proof."""
 TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
 """A winner's proof and save rarely take longer. Meanwhile other finds would only get in their way."""
+SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
+"""A search that has lost this many workers, with none lasting this long between, may be what kills them."""
 FAILURES_SHOWN = 5
 
 
@@ -41,12 +43,27 @@ class Search:
     used: float = 0.0
     workers: int = 0
     streams: int = 0
+    losses: int = 0
     truce_until: float = -math.inf
     failures: deque[str] = field(default_factory=lambda: deque(maxlen=FAILURES_SHOWN))
 
     @property
     def satisfied(self) -> bool:
         return self.used >= POLISH_SECONDS and all(request.front for request in self.requests.values())
+
+    @property
+    def family(self) -> str:
+        """Searches try smaller groups too, so those of one fault model meet the same keys."""
+        return family_of(self.shape.models)
+
+    @property
+    def suspect(self) -> bool:
+        return self.losses >= SUSPECT_LOSSES
+
+    def lose_worker(self) -> None:
+        """A suspect search pays for the restart, or it would stay young and go first for ever."""
+        self.used += SURVIVAL_SECONDS * self.suspect
+        self.losses += 1
 
     def call_truce(self, now: float) -> bool:
         """A worker has a winner. If that will end the search, its workers are let go for a moment."""
@@ -57,7 +74,7 @@ class Search:
 
     def claim(self) -> Claim:
         engineers = frozenset(request.engineer for request in self.requests.values())
-        return Claim(self.id, engineers, self.used, self.satisfied, self.workers)
+        return Claim(self.id, engineers, self.used, self.satisfied, self.workers, self.suspect)
 
 
 class Searches:

@@ -27,13 +27,17 @@ SLICE_SECONDS = 2.0
 
 @dataclass(frozen=True, slots=True)
 class Claim:
-    """A search that wants workers. It is `satisfied` once it only improves on an answer that it has."""
+    """A search that wants workers.
+
+    It is `satisfied` once it only improves on an answer that it has, and `suspect` while its workers die.
+    """
 
     search: int
     engineers: frozenset[str]
     used: float
     satisfied: bool = False
     workers: int = 0
+    suspect: bool = False
 
 
 def divide(
@@ -65,6 +69,7 @@ def divide(
     # Two workers do not halve a short search's time, so the young are served side by side.
     most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
     most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
+    most |= {claim.search: 1 for claim in claims if claim.suspect}
 
     price = {engineer: _price(own) for engineer, own in owned.items()}
     turns = [((recent.get(name, 0.0) + charged[name] + 1) * price[name], name) for name in owned]
