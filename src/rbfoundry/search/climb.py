@@ -7,6 +7,7 @@ makes no progress starts again from a fresh sample. Only cheap candidates count 
 import numpy as np
 
 from rbfoundry.search import rows
+from rbfoundry.search.courses import Course
 from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
@@ -17,12 +18,11 @@ _NO_CEILING = 30_000
 
 
 class Climb:
-    def __init__(self, shop: Workshop, absent: int) -> None:
-        """For a group that is `absent` nodes short of the whole."""
-        self._shop, self._absent = shop, absent
+    def __init__(self, shop: Workshop, course: Course) -> None:
+        self._shop, self.course = shop, course
         self._chains = rows.blank(shop.settings.batch)
         self._idle = np.zeros(shop.settings.batch, int)
-        self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * (1 - absent / shop.goal.n)
+        self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * course.n / shop.goal.n
         self._generation = 0
 
     def step(self) -> Entries:
@@ -32,7 +32,7 @@ class Climb:
         edited, renewed = np.flatnonzero(~spent), np.flatnonzero(spent)
         children = rows.take(chains, edited)
         shop.edit(children, shop.climbing)
-        children = rows.join(children, shop.sampler.candidates(len(renewed), self._absent))
+        children = rows.join(children, shop.sampler.candidates(len(renewed), shop.goal.n - self.course.n))
         levels = self._screen(children)
 
         owners = np.concatenate([edited, renewed])
@@ -61,7 +61,7 @@ class Climb:
         screens = self._shop.screens
         screens.cost(children)
         levels: Ints = children["level"]
-        levels[children["messages"] > self._ceiling] = 0
+        levels[self.course.price(children) > self._ceiling] = 0
         self._ceiling = min(self._ceiling * self._shop.settings.ceiling_growth, _NO_CEILING)
         screens.attack(children, np.flatnonzero(levels), quota=_ENOUGH, grades=True)
         return levels

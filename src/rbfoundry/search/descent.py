@@ -7,14 +7,15 @@ passed. Cheaper children that fail are near misses, which the policy repairs fro
 import numpy as np
 
 from rbfoundry.search import rows
+from rbfoundry.search.courses import Course
 from rbfoundry.search.niches import Niches, niches_of
 from rbfoundry.search.rows import Entries, Floats, Ints
 from rbfoundry.search.workshop import Workshop
 
 
 class Descent:
-    def __init__(self, shop: Workshop, start: Entries, step_limit: int | None, stall: int) -> None:
-        self._shop, self._step_limit, self._stall = shop, step_limit, stall
+    def __init__(self, shop: Workshop, start: Entries, course: Course) -> None:
+        self._shop, self.course, self.price = shop, course, course.price
         start = rows.take(start, self.price(start).argsort())
         self._niches = Niches(shop)
         self._niches.settle(start, niches_of(start), self.price(start))
@@ -25,7 +26,7 @@ class Descent:
 
     @property
     def exhausted(self) -> bool:
-        return not self._leaders or self._idle > self._stall
+        return not self._leaders or self._idle > self.course.stall
 
     @property
     def leader(self) -> Entries:
@@ -37,13 +38,6 @@ class Descent:
         """Cheapest first."""
         prices = self._niches.prices
         return rows.take(self._niches.holders, prices.argsort()[: np.count_nonzero(prices < np.inf)])
-
-    def price(self, entries: Entries) -> Ints:
-        """Messages, and for each step over the limit as many again as a round of all to all."""
-        price: Ints = entries["messages"].astype(np.intp)
-        if self._step_limit is not None:
-            price += np.maximum(entries["steps"].astype(np.intp) - self._step_limit, 0) * self._shop.goal.n**2
-        return price
 
     def gains(self, entries: Entries) -> Floats:
         """What each passing child is worth to the policy that made it."""
@@ -88,7 +82,10 @@ class Descent:
         shop, parents, misses = self._shop, self._niches.holders, self._near_misses
         repairs = int(shop.settings.batch * shop.settings.repair_share) if len(misses) else 0
         direct = shop.settings.batch - repairs
-        picks = [self._niches.pick(direct), len(parents) + shop.dice.below(repairs, len(misses))]
+        picks = [
+            self._niches.pick(direct, self.course.greed),
+            len(parents) + shop.dice.below(repairs, len(misses)),
+        ]
         children = rows.take(rows.join(parents, misses), np.concatenate(picks))
         levels, digests = children["level"].copy(), children["digest"].copy()
         shop.edit(children, shop.descending)

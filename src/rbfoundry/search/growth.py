@@ -3,13 +3,10 @@
 The extra nodes either join a role, or form a new role that only listens.
 """
 
-from collections.abc import Iterator
 
 import numpy as np
 
-from rbfoundry.language.theorems import impossible_together
 from rbfoundry.search import rows
-from rbfoundry.search.goal import Goal
 from rbfoundry.search.rows import (
     ABSENT,
     ACTION,
@@ -40,18 +37,6 @@ from rbfoundry.search.rows import (
 
 _STRETCHES = 24  # for each role
 _TELLINGS = 8  # for each count that listeners might wait for
-
-
-def group_sizes(goal: Goal, dice: Dice) -> Iterator[int]:
-    """The sizes to search in: by turns the whole group, and one near the least that the faults allow."""
-    faults, least = max(model.f for model in goal.models), goal.n
-    while least > faults + 2 and not impossible_together(goal.for_group(least - 1).models):
-        least -= 1
-    if dice.generator.random() < 0.5:
-        yield goal.n
-    while True:
-        yield min(int(dice.generator.integers(least, least + 3 * faults // 2 + 1)), goal.n)
-        yield goal.n
 
 
 def grown(entry: Entries, faults: int, dice: Dice) -> Entries:

@@ -44,10 +44,10 @@ class Niches:
             self.holders[niche] = entries[index]
             self.prices[niche] = self.holders["bar"][niche] = price
 
-    def pick(self, count: int) -> Ints:
+    def pick(self, count: int, greed: float) -> Ints:
         """Indices into `holders`. The cheap are favoured, and those that have not been tried for long."""
         settings, prices = self._shop.settings, self.prices + 1
-        odds = (prices.min() / prices) ** settings.greed / (1 + self._visits) ** settings.boredom
+        odds = (prices.min() / prices) ** greed / (1 + self._visits) ** settings.boredom
         odds /= odds.sum()
         self._visits += odds
         return np.repeat(np.arange(_NICHES), self._shop.dice.generator.multinomial(count, odds))

@@ -1,5 +1,8 @@
 """Makes a candidate as short as it can be at no more cost, before a person is asked to read it."""
 
+from collections.abc import Iterator
+from itertools import permutations
+
 import numpy as np
 
 from rbfoundry.search import rows
@@ -41,45 +44,42 @@ def polish(shop: Workshop, entry: Entries) -> Entries:
 
 
 def _clutter(entries: Entries) -> Ints:
-    """Rules, tests and roles first; then relays and rings; then the roles that sending rules name."""
+    """Rules, tests and roles first; then relays and rings; then the roles that rules are at."""
     pruned = entries["pruned"]
     extras = (pruned[:, :, ACTION] == RELAY) + (pruned[:, :, NEXT] > 0).astype(int)
-    clutter: Ints = 64 * entries["bulk"] + (8 * extras + np.bitwise_count(pruned[:, :, AT])).sum(axis=1)
+    named = np.bitwise_count(pruned[:, :, AT])
+    clutter: Ints = 64 * entries["bulk"] + (8 * extras + named).sum(axis=1)
     return clutter
 
 
 def _simplifications(entry: Entries) -> Entries:
     plain = rows.plain(entry)
     lines, sizes = plain["rules"][0].tolist(), plain["sizes"][0].tolist()
-    changes: list[tuple[int, list[int]]] = []
-    for slot, line in enumerate(lines):
-        if line[ACTION] == OFF:
-            continue
-        first, second = slice(TESTED, TESTED + TEST_WIDTH), line[SECOND_TEST]
-        options: list[list[tuple[slice, list[int]]]] = [[(slice(ACTION, ACTION + 1), [OFF])]]
-        if line[ACTION] == RELAY:
-            options.append([(slice(ACTION, ACTION + 1), [SEND])])
-        if line[NEXT]:
-            options.append([(slice(NEXT, NEXT + 1), [0])])
-        if second[0]:
-            dropped = (SECOND_TEST, [0] * TEST_WIDTH)
-            options += [[dropped], [dropped, (first, second)]]
-        options += [
-            [(slice(AT, AT + 1), [line[AT] & ~(1 << role)])] for role in range(ROLES) if line[AT] >> role & 1
-        ]
-        for option in options:
-            changed = line.copy()
-            for columns, values in option:
-                changed[columns] = values
-            changes.append((slot, changed))
-    merges = [
-        (old, new)
-        for old in range(1, ROLES)
-        for new in range(1, ROLES)
-        if old != new and sizes[old] * sizes[new]
-    ]
+    changes = [(slot, simpler) for slot, line in enumerate(lines) for simpler in _simpler(line)]
+    merges = list(permutations([role for role in range(1, ROLES) if sizes[role]], 2))
     variants = rows.take(plain, np.zeros(len(changes) + len(merges), np.intp))
     variants["rules"][np.arange(len(changes)), [slot for slot, _ in changes]] = [line for _, line in changes]
     for index, (old, new) in enumerate(merges, len(changes)):
         variants["sizes"][index, [old, new]] = 0, sizes[old] + sizes[new]
     return variants
+
+
+def _simpler(line: list[int]) -> Iterator[list[int]]:
+    """The rule with one thing less: itself, its `relay`, its `next`, a test, or a role."""
+
+    def changed(column: int, *values: int) -> list[int]:
+        return [*line[:column], *values, *line[column + len(values) :]]
+
+    if line[ACTION] == OFF:
+        return
+    yield changed(ACTION, OFF)
+    if line[ACTION] == RELAY:
+        yield changed(ACTION, SEND)
+    if line[NEXT]:
+        yield changed(NEXT, 0)
+    if line[TESTED] and line[AT] == 1:  # the origin need not wait for a message from itself
+        yield changed(TESTED, 0)
+    if line[SECOND_TEST][0]:
+        yield changed(TESTED + TEST_WIDTH, 0)
+        yield changed(TESTED, *line[SECOND_TEST], 0)
+    yield from (changed(AT, line[AT] & ~(1 << role)) for role in range(ROLES) if line[AT] >> role & 1)

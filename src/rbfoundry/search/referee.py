@@ -59,6 +59,10 @@ class Referee:
         """Whether a verified protocol of this cost would be a new answer."""
         return self._goal.admits(messages, steps) and not _beaten(messages, steps, self._front)
 
+    def wants(self, entry: Entries) -> bool:
+        """The same for a costed entry, which must be of the whole group."""
+        return not rows.absent(entry) and self.wanted(*rows.cost(entry))
+
     def nearer(self, messages: int, steps: int) -> bool:
         """Whether a protocol of this cost would be the best thing to show for a search with no answer."""
         fast_enough = self._goal.max_steps is None or steps <= self._goal.max_steps
@@ -130,7 +134,7 @@ class Referee:
 
     def _note(self, entry: Entries, form: Canonical) -> bytes:
         shop, story = self._shop, None
-        if not rows.absent(entry) and self.wanted(*rows.cost(entry)):
+        if self.wants(entry):
             tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
             story = Story(VOCABULARY, trail_of(entry), tries)
         names = {

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 
 import numpy as np
 
@@ -13,9 +14,9 @@ from rbfoundry.language.parse import parse
 from rbfoundry.search import codec, rows
 from rbfoundry.search.audits import Audits
 from rbfoundry.search.climb import Climb
+from rbfoundry.search.courses import Course, Planner
 from rbfoundry.search.descent import Descent
 from rbfoundry.search.goal import Goal, Harvest
-from rbfoundry.search.growth import group_sizes
 from rbfoundry.search.polish import polish
 from rbfoundry.search.referee import Referee, Ruling
 from rbfoundry.search.rows import Entries
@@ -42,11 +43,10 @@ class Searcher:
         self._goal, self._settings = goal, settings or Settings()
         self._shop = Workshop(goal, seed, self._settings)
         self._referee = Referee(self._shop, checker)
-        self._sizes = group_sizes(goal, self._shop.dice)
-        self._climb = self._new_climb()
+        self._planner = Planner(self._shop)
+        self._climb: Climb | None = None
         self._descent: Descent | None = None
-        self._descents = 0
-        self._elite: dict[int, Entries] = {}  # the cheapest leader for each number of steps
+        self._descended = False
         self._seeds = rows.blank(0)
         self._audits = Audits(self._settings.check_share)
         if weights:
@@ -95,100 +95,70 @@ class Searcher:
             if now >= deadline:
                 return harvest
 
-    def _new_climb(self) -> Climb:
-        return Climb(self._shop, self._goal.n - next(self._sizes))
-
     def _advance(self) -> None:
         if len(self._seeds):
             self._plant_seeds()
         elif self._descent is None:
-            self._finish_climb(self._climb.step())
+            self._climb = self._climb or Climb(self._shop, self._planner.fresh(self._referee.front))
+            self._step_climb(self._climb)
         elif self._descent.exhausted:
             self._end_descent(self._descent)
         else:
             self._consider(self._descent.step())
 
-    def _finish_climb(self, arrived: Entries) -> None:
+    def _step_climb(self, climb: Climb) -> None:
         """A climb seeks out the screens' blind spots, so it goes on until the checker accepts its result."""
-        if not len(arrived):
+        if not len(arrived := climb.step()):
             return
-        cheapest = rows.take(arrived, arrived["messages"].argsort()[:1])
-        if not rows.absent(cheapest) and self._referee.wanted(*rows.cost(cheapest)):
+        cheapest = rows.take(arrived, climb.course.price(arrived).argsort()[:1])
+        if self._referee.wants(cheapest):
             sound = self._propose_answer(cheapest)
         else:
             sound = self._referee.audit(cheapest) is not Ruling.FAILED
         if sound:
-            self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)))
+            self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)), climb.course)
         else:
-            self._climb.expel(cheapest)
+            climb.expel(cheapest)
 
     def _plant_seeds(self) -> None:
         seeds, self._seeds = self._seeds, rows.blank(0)
         self._shop.screens.cost(seeds)
         passed = rows.join(*(self._shop.survivors(self._shop.grow(seed), 2, 2) for seed in seeds[:, None]))
-        if not len(passed):
-            return
         passed = rows.take(passed, passed["messages"].argsort())
-        for index in range(len(passed)):
-            self._honour(passed[index : index + 1])
-        # Once there is an answer, seeds wait their turn: if all workers dropped their work for one, they
-        # would all search the same place.
-        if self._referee.front and self._descents:
-            return
-        current = self._descent
-        if (
-            current is None
-            or current.exhausted
-            or current.price(passed).min() < current.price(current.leader)[0]
-        ):
-            self._begin_descent(passed)
+        for entry in passed[:, None]:
+            self._planner.honour(entry)
+        # Later seeds wait their turn: if all workers dropped their work for one, all would search one place.
+        if self._descended:
+            self._consider(passed, audit=False)
+        else:
+            self._begin_descent(passed, self._planner.whole())
 
-    def _begin_descent(self, start: Entries) -> None:
-        if not len(start):
-            return
-        self._descents += 1
-        stall = self._settings.stall * _luby(self._descents)
-        self._descent = Descent(self._shop, start, self._step_limit(), stall)
-        self._consider(rows.take(start, start["messages"].argsort()))
+    def _begin_descent(self, start: Entries, course: Course) -> None:
+        if len(start):
+            self._descent, self._descended = Descent(self._shop, start, course), True
+            self._consider(rows.take(start, start["messages"].argsort()), audit=False)
 
     def _end_descent(self, descent: Descent) -> None:
-        self._descent = None
+        self._descent = self._climb = None
         self._audits.clear()
-        self._climb = self._new_climb()
         if len(leader := descent.leader):
             if rows.absent(leader):
-                ways = self._shop.grow(descent.parents[:_GROWN])
-                self._begin_descent(self._shop.survivors(ways, 2, _GROWN))
+                grown = self._shop.survivors(self._shop.grow(descent.parents[:_GROWN]), 2, _GROWN)
+                self._begin_descent(grown, replace(descent.course, n=self._goal.n))
                 return
-            self._honour(leader)
+            self._planner.honour(leader)
             if self._referee.nearer(*rows.cost(leader)):
                 self._referee.hand_over(polish(self._shop, leader))
-        dice = self._shop.dice.generator
-        if self._elite and dice.random() < self._settings.revisit:
-            steps = list(self._elite)[dice.integers(len(self._elite))]
-            self._begin_descent(self._shop.survivors(self._elite.pop(steps), 2))
+        if revisit := self._planner.revisit():
+            earlier, course = revisit
+            self._begin_descent(self._shop.survivors(earlier, 2), course)
 
-    def _honour(self, entry: Entries) -> None:
-        steps = int(entry["steps"][0])
-        if not any(
-            held["messages"] < entry["messages"] for most, held in self._elite.items() if most <= steps
-        ):
-            self._elite[steps] = entry.copy()
-
-    def _step_limit(self) -> int | None:
-        """Most descents keep to the request's own limit. Some go for speed, or for a gap in the front."""
-        front, dice = self._referee.front, self._shop.dice.generator
-        if dice.random() >= self._settings.haste:
-            return self._goal.max_steps
-        slowest = min(front)[1] if front else 0
-        return int(dice.integers(1, max(slowest, 2)))
-
-    def _consider(self, passed: Entries) -> None:
+    def _consider(self, passed: Entries, *, audit: bool = True) -> None:
         """Hand over those that would be answers, and queue the rest for an audit. Cheapest first."""
-        for index, cost in enumerate(zip(passed["messages"].tolist(), passed["steps"].tolist(), strict=True)):
-            entry = passed[index : index + 1]
-            if rows.absent(entry) or not self._referee.wanted(*cost):
-                self._audits.offer(entry)
+        for entry in passed[:, None]:
+            if not self._referee.wants(entry):
+                if audit:
+                    self._audits.offer(entry)
             elif not self._propose_answer(entry):
                 self._disown(entry)
         leader = self._descent.leader if self._descent else rows.blank(0)
@@ -227,10 +197,3 @@ class Searcher:
             if self._referee.audit(chosen) is Ruling.FAILED:
                 self._disown(chosen)
             self._audits.spend(time.perf_counter() - started)
-
-
-def _luby(index: int) -> int:
-    """1, 1, 2, 1, 1, 2, 4, ...: restart lengths that are near the best for any spread of running times."""
-    while index & (index + 1):
-        index -= (1 << (index.bit_length() - 1)) - 1
-    return (index + 1) // 2
