@@ -14,6 +14,7 @@ import math
 import os
 import random
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -90,6 +91,7 @@ class Bench:
     remote: Cluster | None
     answers: list[tuple[api.Question, api.Found]] = field(default_factory=list)
     results: dict[str, Any] = field(default_factory=dict)
+    until_logged: list[float] = field(default_factory=list)
 
     def command(self, *words: object) -> subprocess.CompletedProcess[str]:
         sized = ["--workers", self.workers] if self.workers is not None and words[0] != "down" else []
@@ -154,10 +156,11 @@ class Bench:
         return wait if protocols else math.inf, protocols
 
     def timed_call(self, client: Client, question: api.Question) -> float:
-        started = time.perf_counter()
-        answer = client.search(question).answer
+        sent, started = time.time(), time.perf_counter()
+        request = client.search(question)
         wait = time.perf_counter() - started
-        protocols = answer.protocols if answer else ()
+        self.until_logged.append(request.submitted - sent)
+        protocols = request.answer.protocols if request.answer else ()
         self.answers += [(question, protocol) for protocol in protocols]
         return wait if protocols else math.inf
 
@@ -264,7 +267,8 @@ def load(bench: Bench, name: str = "load", strikes: Strikes | None = None) -> No
         over.set()
         if striking:
             striking.result()
-        bench.report(name, waits, solvable, **meter.rates())
+        reached = statistics.median(bench.until_logged[-len(waits) :])
+        bench.report(name, waits, solvable, p50_to_ledger=reached, **meter.rates())
         bench.require_saved(clients[0], since)
 
 

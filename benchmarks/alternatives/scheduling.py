@@ -25,12 +25,13 @@ DESIGNS = {
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("cluster/shares.py", "_price(own) for", "1 for")],
     # A worker knows only the keys that it checked itself.
-    "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(search.family, work.keys)", "pass")],
+    "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(family, keys)", "pass")],
     # Orders go out with the answer to the next heartbeat.
     "paced-orders": [("cluster/coordinator.py", "self._release(seat.stamp.worker)", "pass")],
     # A new search gets every free worker at once.
     "all-at-once": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 9999,")],
     "eight-first": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 8,")],
+    "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 4,")],
     # New searches are divided like old ones, so a popular one takes most of the workers.
     "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
     # Workers search on while a winner is proved.

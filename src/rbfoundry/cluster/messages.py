@@ -43,10 +43,9 @@ class Orders(Struct, array_like=True, frozen=True):
 
 
 class Work(Struct, array_like=True, frozen=True):
-    """What a worker did for one search since its last poll. `keys` are those that it checked, packed."""
+    """What a worker did for one search since its last poll."""
 
     effort: Effort
-    keys: bytes = b""
     last_failure: str = ""
 
 
@@ -55,7 +54,7 @@ class Poll(Message, frozen=True):
 
     `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
     `job` is the id of its job, and `policy` the digest of its weights. It is `stalled` while the ledger keeps
-    it from searching.
+    it from searching. `keys` are those that it has checked since its last poll, by family of fault models.
     """
 
     stamp: Stamp
@@ -71,6 +70,7 @@ class Poll(Message, frozen=True):
     proving: tuple[int, ...] = ()
     progress: dict[str, Any] = {}
     stalled: bool = False
+    keys: dict[str, bytes] = {}
 
 
 class Policy(Struct, array_like=True, frozen=True):

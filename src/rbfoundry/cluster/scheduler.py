@@ -113,7 +113,8 @@ class Scheduler:
                 search.failures.extend([work.last_failure] if work.last_failure else [])
                 if search_id == seat.search and now - seat.since >= SURVIVAL_SECONDS:
                     search.losses = 0
-                self._gossip.hear(search.family, work.keys)
+        for family, keys in poll.keys.items():
+            self._gossip.hear(family, keys)
         if (
             arrived
             and poll.job

@@ -15,7 +15,7 @@ from itertools import product
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Known
-from rbfoundry.catalog.records import VerdictRecord
+from rbfoundry.catalog.records import VerdictRecord, family_of
 from rbfoundry.cluster.apart import ChildFailed
 from rbfoundry.cluster.gossip import pack_key, unpack_keys
 from rbfoundry.cluster.messages import Policy, SearchOrder, Work
@@ -148,11 +148,12 @@ class Search:
         self._session.add(self._hold_passes(harvest.found, records))
         failed = [record.key for record in records if record.outcome == "failed"]
         keys = [pack_key(record.key, record.outcome == "verified") for record in records]
+        if keys:
+            self._session.untold[family_of(self._goal.models)] += b"".join(keys)
         self._work = Work(
             added(
                 self._work.effort, Effort(0, 0, harvest.screened, len(records), len(records) - len(failed))
             ),
-            self._work.keys + b"".join(keys),
             failed[-1] if failed else self._work.last_failure,
         )
         self._session.tally.update(proposed=harvest.screened, checked=len(records))

@@ -7,7 +7,7 @@ so is the session: what it had not saved would not count, and is dropped.
 import asyncio
 import logging
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from rbfoundry.catalog.commands import Offer, Receipt, SaveVerdicts, Write
@@ -39,6 +39,8 @@ class Session:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
         self.writers = 1
         self.audits = 1.0
+        self.untold: defaultdict[str, bytes] = defaultdict(bytes)
+        """Checked keys for the next heartbeat. They outlast their search: others of its family go on."""
         self.has_room = asyncio.Event()
         self.has_room.set()
         self._unsaved: list[VerdictRecord] = []

@@ -133,6 +133,8 @@ class _Shift:
             self._direct_job()
 
     def _heartbeat(self) -> Poll:
+        keys = dict(self._session.untold)
+        self._session.untold.clear()
         return Poll(
             self._session.stamp,
             BUILDS,
@@ -147,6 +149,7 @@ class _Shift:
             has_shard=self._host.busy,
             progress=self._prover.progress,
             stalled=self._session.is_stalled,
+            keys=keys,
         )
 
     def _direct_searches(self, keys: bytes) -> None:
