@@ -70,9 +70,10 @@ class Disk:
         self._count_as_synced()
 
     def swap_for(self, other: Path) -> None:
-        """What the disk held is kept beside it."""
-        if self.folder.exists():
+        """What the disk held before the first swap is kept beside it."""
+        if self.folder.exists() and not self._before.exists():
             shutil.move(self.folder, self._before)
+        self.empty()
         shutil.move(other, self.folder)
         self._count_as_synced()
 

@@ -7,7 +7,6 @@ number more than the two that are promised. Faults of the other roles run beside
 import asyncio
 import contextlib
 import itertools
-import shutil
 import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -135,14 +134,14 @@ class Striker:
             await self.kill(order)
 
     async def backup(self, order: list[str]) -> None:
-        """It is taken under load with a replica down, and restored when the run is over."""
+        """It is asked for just as the leader dies, and restored when the run is over."""
         await self._stop("kill", order[:1])
-        shutil.rmtree(self._rig.backup, ignore_errors=True)
-        since = time.monotonic()
+        since, backup = time.monotonic(), self._rig.folder / f"backup-{len(self._rig.backups) + 1}"
         async with self._owed("no backup had been made"):
-            while not self._rig.backup.exists():
+            while not backup.exists():
                 with contextlib.suppress(LedgerUnavailable):
-                    await ledger_admin.back_up(self._rig.ledger, self._rig.backup)
+                    await ledger_admin.back_up(self._rig.ledger, backup)
+        self._rig.backups.append(backup)
         self._log.add(BackedUp(since, time.monotonic()))
 
     async def old_disks(self, order: list[str]) -> None:

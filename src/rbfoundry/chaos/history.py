@@ -93,7 +93,7 @@ class BackedUp(Event):
 
 
 class Restored(Event):
-    """What a new ledger holds that was made from the last backup."""
+    """What a new ledger holds that was made from a backup. These come in the order of the backups."""
 
     verdicts: list[tuple[int, Mark]]
     requests: list[str]

@@ -1,6 +1,7 @@
-"""The last act of a run that took a backup: the ledger is restored from it, and read."""
+"""The last act of a run that took backups: the ledger is restored from each, and read."""
 
 import contextlib
+from pathlib import Path
 
 from rbfoundry.chaos.history import Mark, Restored
 from rbfoundry.chaos.record import read_requests, read_verdicts
@@ -8,11 +9,11 @@ from rbfoundry.chaos.rig import REPLICAS, Rig
 from rbfoundry.ledger.storage.restore import restore
 
 
-async def restore_and_read(rig: Rig) -> Restored:
-    """One replica keeps its disk of the old ledger, which is ahead of the backup and must not count."""
+async def restore_and_read(rig: Rig, backup: Path) -> Restored:
+    """One replica keeps its disk of another ledger, which must not count."""
     await rig.kill(rig.everyone)
-    restored = rig.folder / "restored"
-    restore(rig.backup, restored)
+    restored = backup.with_suffix(".restored")
+    restore(backup, restored)
     stray = next(name for name in REPLICAS if rig.disks[name].folder.exists())
     for name in REPLICAS:
         if name != stray:

@@ -33,7 +33,7 @@ class Rig(Processes):
         self._commands: dict[str, list[str]] = {}
         self._addresses = {name: self._reserve() for name in (*REPLICAS, *COORDINATORS)}
         self._sites = {name: self._reserve() for name in COORDINATORS}
-        self.backup = folder / "backup"
+        self.backups: list[Path] = []
         self._credentials = folder / "credentials"
         ensure_credentials(self._credentials)
         self.ledger = LedgerClient(

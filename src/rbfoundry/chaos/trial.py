@@ -36,9 +36,9 @@ async def run_trial(
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
-            if rig.backup.exists():
+            for backup in rig.backups:
                 try:
-                    log.add(await asyncio.wait_for(restore_and_read(rig), load.patience))
+                    log.add(await asyncio.wait_for(restore_and_read(rig, backup), load.patience))
                 except (InputError, TimeoutError) as error:
-                    log.add(Stuck(time.monotonic(), f"the backup could not be restored: {error!r}"))
+                    log.add(Stuck(time.monotonic(), f"{backup.name} could not be restored: {error!r}"))
     return [calls, strikes]

@@ -20,8 +20,9 @@ from rbfoundry.chaos.record import Load
 from rbfoundry.core.model import Model
 
 FAULTS = (
-    *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "new epoch", "storm"),
+    *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
     *("empty disk", "old disk", "barely old disk", "full disk"),
+    *("clock set back, empty disk", "clock set back, old disk"),
 )
 POWER_LOSSES = ("power loss", "power loss of all")
 """These need images: a controller overwrites its files in place, and syncs them in native code."""

@@ -55,10 +55,18 @@ class GroupFacts:
                         Got(printed.get("text", ""), printed, starts[node], self.lost_disks[node])
                     )
 
-    def outlived_its_disk(self, text: str) -> bool:
-        """Whether the origin later lost the disk on which it took this line."""
-        origin, disk = self.sent.get(text, ("", 0))
-        return disk < self.lost_disks[origin]
+    def delivered(self) -> set[str]:
+        """A line may vanish with its origin's disk, if no other controller had delivered it."""
+        return {
+            one.text
+            for node, events in self.got.items()
+            for one in events
+            if node != one.printed["origin"] or one.disk == self.lost_disks[node]
+        }
+
+
+def _number(text: str) -> int:
+    return int(text.rpartition("/")[2])
 
 
 def _noticed(history: History) -> Counter[str]:
@@ -81,21 +89,21 @@ def _noticed(history: History) -> Counter[str]:
 
 
 def accepted_lines_arrive(facts: GroupFacts, finding: Finding) -> None:
-    _demand_everywhere(
-        facts, finding, {t for t in facts.accepted if not facts.outlived_its_disk(t)}, "accepted"
-    )
+    """A lost disk may take only its last lines with it: those that nobody has overtaken."""
+    last: Counter[tuple[str, int]] = Counter()
+    for text in facts.delivered() & facts.sent.keys():
+        last[facts.sent[text]] = max(last[facts.sent[text]], _number(text))
+    owed = {
+        text
+        for text, (origin, disk) in facts.sent.items()
+        if text in facts.accepted and (disk == facts.lost_disks[origin] or _number(text) < last[origin, disk])
+    }
+    _demand_everywhere(facts, finding, owed, "accepted")
     finding.rests_on(facts.faults["kill all"], "restarts of all")
 
 
 def all_deliver_the_same(facts: GroupFacts, finding: Finding) -> None:
-    """A line may vanish with its origin's disk, if no other controller had delivered it."""
-    delivered = {
-        one.text
-        for node, events in facts.got.items()
-        for one in events
-        if node != one.printed["origin"] or one.disk == facts.lost_disks[node]
-    }
-    _demand_everywhere(facts, finding, delivered, "delivered")
+    _demand_everywhere(facts, finding, facts.delivered(), "delivered")
     finding.rests_on(facts.faults["empty disk"], "losses of disks")
     finding.rests_on(facts.faults["cut off"], "partitions")
 
@@ -136,17 +144,20 @@ def nothing_comes_twice(facts: GroupFacts, finding: Finding) -> None:
 
 
 def each_origin_keeps_its_order(facts: GroupFacts, finding: Finding) -> None:
+    """Only a line that its origin took on a later disk may overtake another, which must then be marked."""
     for node, events in facts.got.items():
-        highest: dict[str, int] = {}
+        highest: dict[str, tuple[int, int]] = {}
         seen: set[str] = set()
         for text, printed, _, _ in events:
             if text in facts.sent and text not in seen:
                 seen.add(text)
-                origin, number = printed["origin"], int(text.rpartition("/")[2])
-                late, flagged = number < highest.get(origin, 0), printed.get("late")
-                excused = flagged is not False and facts.outlived_its_disk(text)
-                finding.demand(excused or not (late or flagged), f"{node} got {text} out of order: {printed}")
-                highest[origin] = max(number, highest.get(origin, 0))
+                (origin, disk), flagged = facts.sent[text], printed.get("late")
+                latest_disk, number = highest[origin] = max(
+                    highest.get(origin, (0, 0)), (disk, _number(text))
+                )
+                in_order = number == _number(text) and not flagged
+                excused = disk < latest_disk and flagged is not False
+                finding.demand(in_order or excused, f"{node} got {text} out of order: {printed}")
     finding.rests_on(facts.faults["new epoch"], "changes of epoch")
 
 

@@ -50,16 +50,14 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     keys = {mark.key for mark in facts.positions if mark.outcome == "verified"}
     for proof in (proof for shown in facts.handed_out().values() for _, proof in shown):
         finding.demand(proof.key in keys, f"the pass for {proof.key[:16]} was handed out, and is not saved")
-    _backup_is_whole(facts, finding)
-
-
-def _backup_is_whole(facts: Facts, finding: Finding) -> None:
-    """It holds all that was saved before it was asked for, in the same places, and nothing from after it."""
     backups, restores = facts.history.of(BackedUp), facts.history.of(Restored)
-    finding.rests_on(len(restores), "backups restored", min(len(backups), 1))
-    if not (backups and restores):
-        return
-    backup, restored = backups[-1], restores[-1]
+    finding.rests_on(len(restores), "backups restored", len(backups))
+    for backup, restored in zip(backups, restores, strict=True) if len(backups) == len(restores) else ():
+        _backup_is_whole(facts, finding, backup, restored)
+
+
+def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored: Restored) -> None:
+    """It holds all that was saved before it was asked for, in the same places, and nothing from after it."""
     held = {mark: position for position, mark in restored.verdicts}
     for mark, at in facts.saved_at.items():
         if at < backup.since and not facts.is_hidden(mark):
