@@ -32,6 +32,12 @@ The comparison with Spin needs millions of states, and Bracha now has 49, so it 
 flatters the rate, since each state is generated once. The benchmark therefore also runs a stage with 7 transitions a
 state, where Spin's model has 9.5. The states still differ: one of ours costs three fixed points.
 
+That stage sometimes fell short of twice Spin's rate. A profile put a third of its time in the visited set, half of it in the
+comparison of a duplicate, which waited on memory. The set now fetches the candidates of a whole batch ahead when most states
+are duplicates, and successors are written once, by words. In alternate runs that gave 1.29 to 1.40 million states a second
+against 1.02 to 1.20. The tree's rate did not change. Huge pages were our first guess, and on a busy machine they lost at n=8 (1.1
+million against 1.5) and gained nothing certain at n=9.
+
 ## Accounts
 
 The balancing function must not trust the checker's list of placements, and the ledger calls it for every pass.

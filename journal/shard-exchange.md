@@ -19,45 +19,99 @@ stored this many before the violation:
 | 200,000 | | 2,597,140 | 4,158,545 |
 | 4,096 | 71,427 | 104,625 | 136,126 |
 
-A shard now takes its newest states once it has 500,000 waiting, and its oldest until then, to keep work in hand.
-Three shards found the violation at n=20 after 1.2 million states.
+A range takes its newest states once it has 32,000 waiting, and its oldest until then, to keep work in hand.
 
-The gain is less certain than that table suggests. In the simulator (`benchmarks/alternatives/shard_orders.py`, n=12, four
-shards) both orders met the violation after 3,000 to 5,400 expansions, and on 194 machines the twin failed after 928,943
-states, before any shard had its reserve. Uneven delays already let some branches run far ahead. Newest first stays, so that
-finding a violation does not rest on such luck.
+The gain is less certain than that table suggests, since uneven delays and ranges taken in turn already let some branches run
+far ahead. In the simulator, at n=12 on ten shards, the violation came after 28,093 expansions, and after 42,685 with the oldest
+first. Newest first stays, so that finding a violation does not rest on such luck.
 
-## Efficiency: a miss
+## Who owns a state
 
-| Where | Measured | Target |
-|---|---|---|
-| 32 processes | 37 to 45% | 60% |
-| 8 machines, n=15 | about 35% | |
-| 194 machines, n=19 | about 13% | 50% |
+### The problem
 
-The guess was that messaging in Python and TLS would be the limit. On 194 machines they were not the main one: a
-typical worker process ran for under half of the time. A fixed split by hash moves at the pace of its slowest machine,
-and on shared hosts that machine changes from run to run. The 0.15 s speed test that weighs the ranges did not predict
-it: in each run one machine was the slowest shard for half of the time or more, with 7 to 10 million states waiting.
+The first design hashed the whole state, so every successor travelled. It reached 37 to 45% parallel efficiency on 32
+processors and 13% on 194 machines. There, a worker's share was 16 s of work, its process ran for 42 to 57 s and the
+network tunnel for 13 s more. So perfect balance would have given about 25%: the messages had to go. The rest of the
+125 s was waiting for one slow machine. A 0.15 s speed test weighed the ranges, and never predicted which that would be.
+It is in the history, at commit 429ed82.
 
-The first run at that size, n=18, suggested a second effect. Starved shards flushed every part-filled outbox ten times a
-second, so the slowest shard had the most small messages to read for each state it expanded, and the rate fell to
-12 million a second. Now a part-filled batch goes only to a peer that has acknowledged everything, and a busy peer
-acknowledges seldom. The next run, at n=19, averaged 41 million a second against 26, and fenced nobody where the first
-had fenced 4 healthy workers. The spaces differ and each ran once, so that is a hint and not a measured gain.
+### Options
 
-On 32 processes, separate checks that exchange nothing reach only 66 to 72% of one core's rate each. The shards also
-sat idle for about 5 s at both n=16 and n=17. The cause of that is not known, and it is the first thing to profile.
+| Option | Messages | A slow machine | Outcome |
+|---|---|---|---|
+| A cache of states sent lately | The same, as a tree has no duplicates | The same | Not built. |
+| Compressed or larger batches | Fewer bytes, but each state is still handled at both ends | The same | Not built. |
+| Idle shards expand a busy one's frontier | Twice as many for what is lent | Fixed | Not built. It was our plan, until the sum above. |
+| Hash the bits that few steps change | Few | The same | Built. |
+| That, and move ranges that are not begun | Few | Fixed | Chosen. |
 
-Huge pages for the store (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) gave nothing on a busy machine: 7.0 and 7.1 s
-against 7.1 and 5.2 s, for two shards at n=13.
+`python -m benchmarks.alternatives.shard_orders` runs the last two beside the first design's hash: Bracha at n=12, ten
+simulated workers.
 
-What should close most of the gap is letting an idle shard expand a slice of a busy one's frontier, since expansion is
-the larger cost and needs no visited set. The borrower would have to keep what it borrowed in order to regenerate from it,
-and the lender would have to take a slice back when the borrower is fenced. That is not built.
+| | Whole state | Key | Key and moves |
+|---|---|---|---|
+| Bytes posted for each state | 21.0 | 0.12 | 0.12 |
+| Time with one worker at half speed, over all at full speed | 1.79 | 2.01 | 1.06 |
+
+The best possible in the last row is 1.05. A key alone is worse there than no key, so the two came together.
+
+We read the abstracts of two earlier works, after building ours. A [Dartmouth report](https://digitalcommons.dartmouth.edu/cs_tr/144/)
+also partitions by a random walk and remaps classes of states at run time.
+[Orzan, van de Pol and Espada](https://ir.cwi.nl/pub/14576) predict the crossing steps by abstract interpretation, and
+accept some imbalance.
+
+### Choosing the key
+
+No bit is named in the code. A beam of 1,280 states goes down the space, and estimates how many steps change each bit.
+It puts Bracha at n=19 at 5.1 billion states, which is right, and at n=16 and n=17 it is 14% and 18% high.
+
+- Drawing the beam at random lost most families on the way down. The key at n=19 then had 69 bits, with an estimated 154
+  million crossing steps. Drawing one state from each stretch of a level, and asking for 20 regions a range in place of 64,
+  gave 47 bits and 4.5 million.
+- We left out bits that hardly vary, since they add no regions. That was wrong where such a question is asked on the way
+  to the regions: part of the way stayed inside ranges, and fed the others all through the run. Finished ranges were
+  unpacked up to five times and ended at 8 to 11 bytes a state. With those bits in the key they end at 2.6.
+- The same rule doubled the crossings in a space that is not a tree, so it applies only when crossings are few.
+- The estimate can be far too hopeful under symmetry, where one step sets many bits. On four shards the spread of the
+  ranges' sizes showed 36 regions a range for Bracha, 16 with a vote sent round a ring, and 1 to 5 for two small spaces of
+  `optimistic.rbp`. So the director can give a key up, and start again without one.
+
+Without a tree the key helps little: at `--reduce placements`, n=9, on four shards of a busy machine, a state took
+2.06 µs with it and 2.53 µs without.
+
+### Moving a range
+
+Shipping a range's states would need a second protocol, with faults in the middle of it. A move is instead a small loss:
+the old owner drops the range and the new one has it generated again. For that a range must take its books with it, so each
+has its own store, and each travelling state carries a 4-byte label. The other way, for the old owner to go on answering
+for what it had sent, needs no label. But it counts those successors twice, and tests could no longer demand the tallies of
+a single process.
+
+A speed is measured by the clock while the shard has work, so it sees a busy neighbour or a slow host.
+
+### The grid
+
+With almost nothing to send, the cost left is per peer. A mutual TLS handshake took 8 ms of processor time, both ends
+together, on a busy machine, against 0.055 ms for a small message. For 200 workers that is 1.6 s each. When 200 processes
+tried it at once on one overloaded machine, they had stored a million states after 44 s, and 34 healthy shards had been
+fenced. A row and a column need 28 peers. Relays are stateless and unreliable, since the links already resend.
 
 ## Memory
 
-States are exact and there are no parent pointers, so a state costs its width plus 5 to 11 bytes of index. The widths that
-reach billions of states here are 24 to 27 bytes, which puts 32 bytes just out of reach: 33.2 at n=17 with the processes
-counted. A 128-bit fingerprint would fit, but regeneration needs the states themselves.
+A state at n=17 is 24 bytes and its index 5 to 11, so 32 bytes was out of reach without compression. Fingerprints would
+fit, but are not exact, and regeneration needs states. Neighbours in a finished range differ in a few bits:
+
+| Codec, on 27-byte states | Bytes a state | ns a state |
+|---|---|---|
+| zlib, level 1 | 5.3 | 162 |
+| LZ4 | 8.4 | 41 |
+| Zstandard, level 1 | 1.8 | 37 |
+
+We use Zstandard at level -1 with a small table, which in a second test gave up about a byte a state for a third less time.
+It is 7% of a shard's time. The border stays unpacked, since every loss and move sends duplicates to nearly all ranges.
+
+## The idle seconds
+
+The first design's shards sat idle for about 5 s of a 31 s run on 32 processors, and we did not know why. In three later runs it
+was 5.5 to 6.2 s, beside 0.9 to 1.7 s now, with the same start, end and transport. So we put it down to the fixed split: each
+shard waited for whichever processor was sharing its core with the busiest neighbour. We did not trace it directly.

@@ -14,10 +14,11 @@ one crash loses a whole PReach run, and answers it with a replicated database.
 |---|---|---|---|
 | Start again | none | all the work so far, at every loss | The work is not kept. |
 | A copy of each range on a second worker | twice the memory, and twice the traffic in a tree | small | Of 20 workers lost among 200, about 2 have their copy on another of the 20, so it needs a fallback anyway. |
-| Each sender logs its batches to disk | 27 bytes a successor: 710 MB a worker at n=19, and eight times that for each state in a space with 7 duplicates a state | small | Not built. It is the next step if late losses matter. |
-| Survivors expand their states again | none | up to one more pass | Chosen. |
+| Each sender logs its batches to disk | 27 bytes a successor: 710 MB a worker at n=19, and eight times that for each state in a space with 7 duplicates a state | small | Not built. |
+| Survivors expand all their states again | none | up to one more pass | The first design. |
+| Survivors expand again only the slices that sent something | none | the lost share, where [a key](shard-exchange.md#who-owns-a-state) keeps steps at home; otherwise as above | Chosen. |
 
-The first three rows are arithmetic, not measurements. The chosen design, measured:
+The first three rows are arithmetic, not measurements. The first design, measured as time over a calm run's:
 
 | Loss | 32 processes, n=17 | 194 machines, n=19 |
 |---|---|---|
@@ -26,14 +27,22 @@ The first three rows are arithmetic, not measurements. The chosen design, measur
 | A tenth killed one by one | 1.69 | |
 | A tenth killed at 90% | 1.95 | |
 
-The design was chosen before the kernel existed, on a guess that expansion would be 40% of a shard's time. These ratios put it well
-above that, which is why a late loss comes so close to twice the time. Losses later still, or during the second pass,
-can exceed it.
+It was chosen before the kernel existed, on a guess that expansion would be 40% of a shard's time. These ratios put it well
+above that, which is why a late loss came so close to twice the time. We expected to need the logs on disk. A key made them
+needless: the states that send anything are few, and are their own log. States expanded over a calm run's, with one of ten
+simulated workers killed (`python -m benchmarks.alternatives.shard_orders`):
+
+| Killed | Whole-state hash | Key |
+|---|---|---|
+| half way | 1.53 | 1.09 |
+| at 90% | 1.94 | 1.13 |
+
+What remains of a late loss is the 5 s of silence. So when the rest are idle and a recovery is cheap, the director waits a quarter of that.
 
 ## When to regenerate
 
-A shard regenerates only when it has no frontier, so that one pass can serve several losses. The other way, at once, is in
-`benchmarks/alternatives/shard_orders.py`. States expanded over a calm run's, with 3 of 30 simulated workers killed, median of three seeds:
+A thin border is expanded again at once. A thick one waits until the shard has no frontier, so that one pass can serve several
+losses. The other way, at once, is in `benchmarks/alternatives/shard_orders.py` at commit 429ed82. States expanded over a calm run's, with 3 of 30 simulated workers killed, median of three seeds:
 
 | Killed | When idle | At once |
 |---|---|---|
@@ -47,11 +56,11 @@ its outboxes, which starved its peers into beginning theirs. It now flushes firs
 ## The accounts
 
 A first sketch counted recoveries in columns of their own. It is simpler to make a recovery leave no mark: never reset
-`generated`, do not count regenerated successors, and strike a fenced sender's batches from `received` and `duplicates`.
+`generated`, do not count regenerated successors, and strike what an ended tenure sent from `received` and `duplicates`.
 The balancing function then knows nothing of faults, and tests can demand the very same tallies as a single process.
 
 Writing the planted fault "counters reset by a recovery" showed a hole. If a recovery zeroes a lost range's `generated`
-and also forgets to regenerate, both sides of that range start from nothing and can balance. Each shard now keeps two
+and also forgets to regenerate, both sides of that range start from nothing and can balance. Each range now keeps two
 grand totals apart from its rows.
 
 The accounts earned their keep on the first real run. A slip in the binding made every outbox look empty, so the
