@@ -20,7 +20,7 @@ class Descent:
         self._niches = Niches(shop)
         self._niches.settle(start, niches_of(start), self.price(start))
         self._leaders = [start[:1].copy()]  # each one cheaper than the last
-        self._near_misses = rows.blank(0)
+        self.children = self._near_misses = rows.blank(0)  # of the last generation
         self._seen: set[int] = set()
         self._idle = 0
 
@@ -50,6 +50,7 @@ class Descent:
         best = int(self.price(self.leader)[0])
         heat = shop.settings.warming * self._idle * int(self.leader["messages"][0])
         children, levels_before, digests_before = self._breed()
+        self.children = children
         niches = niches_of(children)  # by the steps of a run with no faults, which is all that is known yet
         order = self._rank(children, niches, children["digest"] != digests_before, best, heat)
         tried = order[: shop.screens.attack(children, order, quota=shop.settings.passes)]

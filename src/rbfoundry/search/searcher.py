@@ -48,7 +48,7 @@ class Searcher:
         self._descent: Descent | None = None
         self._descended = False
         self._seeds = rows.blank(0)
-        self._audits = Audits(self._settings.check_share)
+        self._audits = Audits(self._shop.screens, self._settings.check_share)
         if weights:
             self.set_weights(weights)
 
@@ -105,6 +105,7 @@ class Searcher:
             self._end_descent(self._descent)
         else:
             self._consider(self._descent.step())
+            self._audits.offer(self._descent.children)
 
     def _step_climb(self, climb: Climb) -> None:
         """A climb seeks out the screens' blind spots, so it goes on until the checker accepts its result."""
@@ -129,18 +130,18 @@ class Searcher:
             self._planner.honour(entry)
         # Later seeds wait their turn: if all workers dropped their work for one, all would search one place.
         if self._descended:
-            self._consider(passed, audit=False)
+            self._consider(passed)
         else:
             self._begin_descent(passed, self._planner.whole())
 
     def _begin_descent(self, start: Entries, course: Course) -> None:
         if len(start):
             self._descent, self._descended = Descent(self._shop, start, course), True
-            self._consider(rows.take(start, start["messages"].argsort()), audit=False)
+            self._consider(rows.take(start, start["messages"].argsort()))
 
     def _end_descent(self, descent: Descent) -> None:
         self._descent = self._climb = None
-        self._audits.clear()
+        self._audits.offer(rows.blank(0))
         if len(leader := descent.leader):
             if rows.absent(leader):
                 grown = self._shop.survivors(self._shop.grow(descent.parents[:_GROWN]), 2, _GROWN)
@@ -153,13 +154,10 @@ class Searcher:
             earlier, course = revisit
             self._begin_descent(self._shop.survivors(earlier, 2), course)
 
-    def _consider(self, passed: Entries, *, audit: bool = True) -> None:
-        """Hand over those that would be answers, and queue the rest for an audit. Cheapest first."""
+    def _consider(self, passed: Entries) -> None:
+        """Hand over those that would be answers. Cheapest first."""
         for entry in passed[:, None]:
-            if not self._referee.wants(entry):
-                if audit:
-                    self._audits.offer(entry)
-            elif not self._propose_answer(entry):
+            if self._referee.wants(entry) and not self._propose_answer(entry):
                 self._disown(entry)
         leader = self._descent.leader if self._descent else rows.blank(0)
         if len(leader) and rows.absent(leader) and leader["digest"][0] in passed["digest"]:
@@ -192,8 +190,11 @@ class Searcher:
 
     def _audit(self, searched: float) -> None:
         self._audits.earn(searched)
-        while (chosen := self._audits.take()) is not None:
+        while True:
             started = time.perf_counter()
-            if self._referee.audit(chosen) is Ruling.FAILED:
+            chosen = self._audits.take()
+            if chosen is not None and self._referee.audit(chosen) is Ruling.FAILED:
                 self._disown(chosen)
             self._audits.spend(time.perf_counter() - started)
+            if chosen is None:
+                return
