@@ -75,6 +75,22 @@ async def test_an_archived_instance_still_owes_its_messages(tmp_path):
         assert all(rig.payloads(name, "a") == [b"slow"] for name in "bcd")
 
 
+async def test_an_instance_is_dropped_only_once_it_owes_nothing(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        rig.deafen("a")
+        stream, data = rig.stream("a"), value(1, b"open")
+        rig.lie("a", "cd", stream, 0, ALL_TYPES, data)
+        await rig.settle()
+        kept = [len(rig.runtime(name).instances) for name in "bcd"]
+        assert (rig.payloads("b"), kept) == ([b"open"], [1, 0, 0])  # b has delivered without an echo
+        for data in value(1, b"close"), value(1, b"other"):
+            rig.lie("a", "bcd", stream, 0, ALL_TYPES, data)
+        await rig.settle()
+        assert [len(rig.runtime(name).instances) for name in "bcd"] == [0, 0, 0]
+        assert [rig.nodes[name].health().messages_sent for name in "bcd"] == [6, 6, 6]
+
+
 async def test_a_flood_is_bounded_and_honest_traffic_goes_on(tmp_path):
     async with Rig(tmp_path, cached_instances=100, cached_streams=10, undecided_values=500) as rig:
         await rig.send("b", [b"first"])

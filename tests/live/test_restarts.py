@@ -179,6 +179,23 @@ async def test_a_peer_past_its_backlog_is_declared_faulty_and_catches_up_or_repo
         assert rig.nodes["a"].health().faults_left == 1
 
 
+async def test_a_node_that_is_catching_up_notices_a_second_dropped_backlog(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("d")
+        await rig.start("d")
+        await rig.settle()
+        links = [rig.runtime(name).links.by_peer[3] for name in "abc"]
+        for link in links:
+            link.channel.writable = False
+        await rig.send("a", numbered(5))
+        await until(lambda: all(len(rig.events[name]) == 5 and not rig.runtime(name).busy for name in "abc"))
+        for link in links:
+            link.outbox.abandon()
+            link.declared_faulty = link.channel.writable = True
+        await until(lambda: rig.payloads("d") == numbered(5))
+        await until(lambda: rig.nodes["a"].health().faults_left == 1)
+
+
 async def test_messages_cross_any_number_of_resets(tmp_path):
     async with Rig(tmp_path) as rig:
         async with Traffic(rig, "b") as traffic:

@@ -82,6 +82,11 @@ class CatchUp:
         if not self.wanted:
             self.ask_everyone()
 
+    def on_gap(self, peer: int) -> None:
+        """What it reported or served may be among the lost frames."""
+        self.on_loss()
+        self._peers[peer].ask = True
+
     def on_discard(self) -> None:
         """This node dropped something at one of its limits, which peers may think they have served."""
         self._ask_again = True
@@ -151,6 +156,7 @@ class CatchUp:
             instance.receive(peer, _WITNESS, index)
             if instance.received[_WITNESS, index].bit_count() > self._config.liars:
                 self._order.decide(stream, seq, instance, value)
+                self._instances.drop_if_done(stream, seq, instance)
 
     def tick(self, now: float, mark: bytes) -> None:
         if self._ask_again and now > self._asked_at + _ASK_AGAIN_SECONDS:
@@ -188,7 +194,8 @@ class CatchUp:
 
     def _serve(self, peer: int) -> None:
         state, outbox = self._peers[peer], self._links.by_peer[peer].outbox
-        room, allowance = self._config.limits.link_memory_bytes // 2 - outbox.backlog_bytes, _SERVED_A_TICK
+        limits, allowance = self._config.limits, _SERVED_A_TICK
+        room = min(limits.link_memory_bytes, limits.backlog_bytes) // 2 - outbox.backlog_bytes
         while state.owed and room > 0 and allowance > 0:
             allowance -= 4  # for the look-up
             stream = next(iter(state.owed))
@@ -196,7 +203,7 @@ class CatchUp:
             saved = self._history.stream(stream)
             if saved is None or start >= min(stop, saved.taken):
                 continue
-            values = self._frame_of_values(saved.row, max(start, saved.floor), stop)
+            values = self._frame_of_values(saved.row, max(start, saved.floor), stop, min(room, FRAME_BYTES))
             if values:
                 self._doubt.on_send(read_head(saved.name).origin, max(value for _, value in values))
             self._send(peer, Witness(saved.name, values, saved.floor))
@@ -208,12 +215,12 @@ class CatchUp:
             if len(state.served) > _MAX_RANGES:
                 del state.served[next(iter(state.served))]
 
-    def _frame_of_values(self, row: int, start: int, stop: int) -> list[tuple[int, bytes]]:
+    def _frame_of_values(self, row: int, start: int, stop: int, room: int) -> list[tuple[int, bytes]]:
         values: list[tuple[int, bytes]] = []
         size = 0
         for seq, value in islice(self._history.values(row, start, stop), FRAME_ITEMS):
             size += len(value)
-            if values and size > FRAME_BYTES:
+            if values and size > room:
                 break
             values.append((seq, value))
         return values

@@ -39,9 +39,11 @@ class Engine:
         for seq, kind, value in batch.items:
             if kind >= self._types:
                 raise Malformed("a message of an unknown type")
-            instance = stream.instances.get(seq) or self._instances.open(stream, seq, sender)
-            if instance is None:
-                if seq >= stream.floor:
+            instance = stream.instances.get(seq)
+            if instance is None and stream.last_archived < seq < stream.taken:
+                continue  # the usual way to be done with it
+            if instance is None and (instance := self._instances.open(stream, seq, sender)) is None:
+                if seq >= stream.taken:
                     self._over_limit(sender, stream)
                 continue
             index: int | None = instance.small_index
@@ -66,6 +68,8 @@ class Engine:
             self.send(stream, seq, kind, value, ranks)
         if delivered:
             self._decide(stream, seq, instance, value)
+        if delivered or (sends and instance.decided):
+            self._instances.drop_if_done(stream, seq, instance)
 
     def send(self, stream: Stream, seq: int, kind: int, value: bytes, ranks: int) -> None:
         turned = ranks << stream.origin

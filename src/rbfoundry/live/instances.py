@@ -1,7 +1,8 @@
 """The streams and instances that a node knows of, in a cache of bounded size over an archive on disk.
 
 Knows nothing of rules or peers. An instance holds its values' digests, never a liar's payloads: the message
-that makes a rule hold carries the value that the rule then sends.
+that makes a rule hold carries the value that the rule then sends. An instance in which no message could make
+this node act any more is dropped, and the rest are kept for as long as the history has their stream.
 """
 
 from collections import defaultdict, deque
@@ -9,6 +10,7 @@ from hashlib import sha256
 
 import msgspec
 
+from rbfoundry.core.protocol import Action
 from rbfoundry.core.step import Node, Program
 from rbfoundry.live.config import STRANGER, Config
 from rbfoundry.live.history import History
@@ -18,6 +20,7 @@ from rbfoundry.live.wire import FIRST_LIFE, Malformed, encode, read_head, stream
 
 _SMALL_VALUE_BYTES = 1024  # also the unit of an instance's weight in the cache
 _EVICTIONS = 32  # at least this many at a time
+_AGE_LIMIT = 4  # an instance is archived at the latest when so many cachefuls have come after it
 
 _Masks = dict[tuple[int, int], int]
 _decode_state = msgspec.msgpack.Decoder(
@@ -67,6 +70,14 @@ class Instance(Node[int]):
         self.digests, self.introducers, self.decided, self.waiting = state[5:]
 
 
+def _duties(program: Program, config: Config) -> list[tuple[int, int]] | None:
+    """(type, receivers) of all that `program` can ever send. None if liars can make it relay more."""
+    sends = [rule for rule in program.rules if rule.action is not Action.DELIVER and rule.targets]
+    if config.liars and any(rule.action is Action.RELAY for rule in sends):
+        return None
+    return [(rule.type, rule.targets) for rule in sends]
+
+
 class Stream:
     """`active` says that this node takes part, because it cannot have done so in an earlier life."""
 
@@ -96,18 +107,19 @@ class Instances:
     def __init__(self, config: Config, life: bytes, history: History, scratch: Scratch) -> None:
         self._config, self._life, self._history, self._scratch = config, life, history, scratch
         self._programs = [Program(config.protocol, rank) for rank in range(config.n)]
+        self._duties = [_duties(program, config) for program in self._programs]
         self.pacing = Pacing(config)
         self._streams: dict[bytes, Stream] = {}
         self.by_id: dict[bytes, Stream] = {}  # the same ones
         self._idle: dict[bytes, None] = {}  # streams that may have no instance in memory, oldest first
-        self._cached: deque[tuple[Stream, int]] = deque()
+        self._cached: deque[tuple[Stream, int]] = deque()  # oldest first, and some are gone
         self._weight = 0
         self._undecided: defaultdict[tuple[int, int], int] = defaultdict(int)  # by (first sender, origin)
         # Every value that an honest node sends is the broadcast, or was locked by some node for some type.
         self._max_values = config.n * len(config.protocol.types) + 2
 
     def __len__(self) -> int:
-        return len(self._cached)
+        return sum(len(stream.instances) for stream in self._streams.values())
 
     def stream(self, name: bytes) -> Stream:
         stream = self._streams.get(name)
@@ -132,11 +144,11 @@ class Instances:
         return instance
 
     def open(self, stream: Stream, seq: int, sender: int) -> Instance | None:
-        """Find or make an instance. None if it is forgotten, or is new and `sender` is over its limit."""
+        """Find or make an instance. None if it is done with, or is new and `sender` is over its limit."""
         if seq < stream.floor:
             return None
         instance = self.find(stream, seq)
-        if instance is None and not self._over_limit(stream, sender):
+        if instance is None and seq >= stream.taken and not self._over_limit(stream, sender):
             instance = self._add(stream, seq, Instance(stream.program))
         return instance
 
@@ -144,6 +156,20 @@ class Instances:
         instance.decided = True
         for sender in instance.introducers:
             self._undecided[sender, stream.origin] -= 1
+
+    def drop_if_done(self, stream: Stream, seq: int, instance: Instance) -> None:
+        """Delivering is not finishing: it must also have sent everything that it ever could."""
+        if stream.active:
+            duties = self._duties[stream.program.rank]
+            if duties is None or instance.delivered is None:
+                return
+            for kind, receivers in duties:
+                if receivers & ~instance.sent.get((kind, instance.locks.get(kind, -1)), 0):
+                    return
+        if seq < stream.taken and stream.instances.get(seq) is instance:
+            self._remove(stream, seq)
+            if seq <= stream.last_archived:
+                self._scratch.unarchive(stream.id, seq)
 
     def index(self, stream: Stream, instance: Instance, value: bytes, sender: int) -> int | None:
         """The number by which `instance` knows `value`. None if it is new and `sender` is over its limit."""
@@ -178,7 +204,7 @@ class Instances:
 
     def trim(self) -> None:
         limits = self._config.limits
-        if self._weight > limits.cached_instances:
+        if self._weight > limits.cached_instances or len(self._cached) > _AGE_LIMIT * limits.cached_instances:
             self._archive(limits.cached_instances - _EVICTIONS)
         while len(self._idle) > limits.cached_streams:
             name = next(iter(self._idle))
@@ -205,15 +231,20 @@ class Instances:
         self._weight += 1
         return instance
 
-    def _archive(self, weight: int) -> None:
+    def _remove(self, stream: Stream, seq: int) -> Instance:
+        instance = stream.instances.pop(seq)
+        self._weight -= instance.weight
+        if not stream.instances:
+            self._idle[stream.name] = None
+        return instance
+
+    def _archive(self, room: int) -> None:
         rows = []
-        while self._cached and self._weight > weight:
+        while self._cached and (self._weight > room or len(self._cached) > _AGE_LIMIT * room):
             stream, seq = self._cached.popleft()
-            instance = stream.instances.pop(seq)
-            self._weight -= instance.weight
-            if seq >= stream.floor:
-                rows.append((stream.id, seq, instance.freeze()))
-                stream.last_archived = max(stream.last_archived, seq)
-            if not stream.instances:
-                self._idle[stream.name] = None
+            if seq in stream.instances:
+                instance = self._remove(stream, seq)
+                if seq >= stream.floor:
+                    rows.append((stream.id, seq, instance.freeze()))
+                    stream.last_archived = max(stream.last_archived, seq)
         self._scratch.archive(rows)

@@ -20,6 +20,7 @@ from rbfoundry.live.scratch import Scratch
 from rbfoundry.live.wire import FIRST_LIFE, Count, Malformed, Mark, Token, encode
 
 _HEADER = struct.Struct("!QQ")  # frames received, and this frame's number (0 if it is not sent again)
+_EMPTY_FRAME = encode([])
 _ACKNOWLEDGE_BYTES = 256 << 10
 _FIRST_RETRY_SECONDS, _LAST_RETRY_SECONDS = 0.02, 1.0
 _MAX_STRANGERS = 128  # connections that have not finished the handshake
@@ -51,7 +52,10 @@ class Listener(Protocol):
         """Raises Malformed if it shows that the peer lies."""
 
     def on_loss(self) -> None:
-        """A peer restarted, or it dropped its backlog for this node: some frames may never come."""
+        """A peer restarted: some frames may never come."""
+
+    def on_gap(self, peer: int) -> None:
+        """Frames from `peer` will never come: it dropped its backlog, or they went to an earlier life."""
 
     def alarm(self, text: str) -> None: ...
 
@@ -142,7 +146,11 @@ class Links(Owner):
         for channel in self.channels():
             if now - channel.heard_at > silence:
                 channel.close()
-        for link in self.by_peer.values():
+        for peer, link in self.by_peer.items():
+            if link.declared_faulty and link.channel and not link.outbox.backlog_bytes:
+                self.send(
+                    peer, _EMPTY_FRAME
+                )  # its number shows the gap, and its acknowledgement clears the peer
             if link.unacknowledged_bytes or now - link.spoke_at > silence / 10:
                 self._acknowledge(link)
                 link.spoke_at = now
@@ -245,7 +253,7 @@ class Links(Owner):
                 self._listener.on_met(peer, frame[:0] if number else frame[_HEADER.size :])
             if number > link.received:
                 if number > link.received + 1:
-                    self._listener.on_loss()
+                    self._listener.on_gap(peer)
                 link.received = number
                 self._listener.on_body(peer, frame[_HEADER.size :])
         except Malformed as error:

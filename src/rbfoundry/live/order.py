@@ -123,6 +123,7 @@ class Order:
                 else:
                     self._history.hold(self._row(stream), stream.taken, by_protocol, value)
                     self._count(stream, stream.taken + 1)
+                self._instances.drop_if_done(stream, stream.taken - 1, instance)
             while name := self._scratch.unblock(stream.id, stream.delivered):
                 if self._may_begin(follower := self._instances.stream(name)):
                     streams.append(follower)

@@ -144,6 +144,9 @@ class Runtime:
     def on_loss(self) -> None:
         self.catch_up.on_loss()
 
+    def on_gap(self, peer: int) -> None:
+        self.catch_up.on_gap(peer)
+
     def on_body(self, peer: int, body: memoryview) -> None:
         for section in read_frame(body):
             if isinstance(section, Batch):

@@ -52,6 +52,9 @@ class Scratch:
         ).fetchone()
         return row[0] if row else None
 
+    def unarchive(self, stream: bytes, seq: int) -> None:
+        self._db.execute("DELETE FROM archive WHERE stream = ? AND seq = ?", (stream, seq))
+
     def last_archived(self, stream: bytes) -> int:
         (last,) = self._db.execute("SELECT max(seq) FROM archive WHERE stream = ?", (stream,)).fetchone()
         return -1 if last is None else int(last)

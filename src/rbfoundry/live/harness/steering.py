@@ -38,8 +38,8 @@ class SteeredEngine(Engine):
 
     def _release(self, name: bytes, crashers: int) -> None:
         self._steered = False
-        for value in sorted(self._values):
-            stream, instance, index = self._open(name, value)
+        opened = {value: self._open(name, value) for value in sorted(self._values)}
+        for value, (stream, instance, index) in opened.items():
             self.run(stream, 0, instance, stream.program.rules, index, value)
         for sender, kind, value in sorted(self._arrived):
             if not crashers >> sender & 1:
