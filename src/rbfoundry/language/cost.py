@@ -29,9 +29,8 @@ def cost(protocol: Protocol, model: Model) -> Cost:
     for number, delivered in enumerate(_rounds(protocol, every_lane, alive, sent)):
         if steps is None and delivered == alive:
             steps = number
-    return Cost(
-        sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items()), steps
-    )
+    messages = sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items())
+    return Cost(messages, steps)
 
 
 def floodable(protocol: Protocol, model: Model) -> bool:
@@ -98,27 +97,27 @@ def _rounds(
     protocol: Protocol, every_lane: int, alive: list[int], sent: dict[tuple[int, int], int]
 ) -> Iterator[list[int]]:
     """Run in rounds until nothing changes. Yields, after each, the lanes in which each rank has delivered."""
-    n = protocol.n
-    classes = protocol.classes()
+    n, classes = protocol.n, protocol.classes()
     # Interchangeable nodes get the same messages, so each class has one inbox: [type][sender] -> lanes.
     inboxes = [[[0] * n for _ in protocol.types] for _ in classes]
     members = [ranks(part) for part in classes]
     work = [(rule, index) for rule in protocol.rules for index, part in enumerate(classes) if rule.at & part]
-    fired = [0] * len(work)
-    delivered = [0] * n
-    changed: set[tuple[int, int]] = set()  # (class, type) of the inboxes that the last round added to
+    fired, delivered = [0] * len(work), [0] * n
+    changed = [0] * len(protocol.types)  # by type: the nodes whose inboxes the last round added to
     while True:
         firing: list[tuple[Rule, int, int]] = []
         for slot, (rule, index) in enumerate(work):
-            if rule.tests and not any((index, test.type) in changed for test in rule.tests):
+            lanes, news = every_lane, 0
+            for kind, _, _ in rule.tests:
+                news |= changed[kind]
+            if rule.tests and not news & classes[index]:
                 continue
-            lanes = every_lane
             for kind, count, senders in rule.tests:
                 lanes &= _at_least(count, senders, inboxes[index][kind], every_lane)
             if lanes != fired[slot]:
                 fired[slot] = lanes
                 firing.append((rule, index, lanes))
-        changed = set()
+        changed = [0] * len(changed)
         for rule, index, lanes in firing:
             if rule.action is Action.DELIVER:
                 for rank in members[index]:
@@ -130,20 +129,20 @@ def _rounds(
                     sent[rank, rule.type] = sent.get((rank, rule.type), 0) | targets
             for receiver, part in enumerate(classes):
                 if targets & part:
-                    changed.add((receiver, rule.type))
+                    changed[rule.type] |= part
                     inbox = inboxes[receiver][rule.type]
                     for rank in members[index]:
                         inbox[rank] |= lanes & alive[rank]
         yield delivered
-        if not changed:
+        if not any(changed):
             return
 
 
 def _at_least(count: int, senders: int, inbox: list[int], every_lane: int) -> int:
     """The lanes in which at least `count` of `senders` have been heard."""
     heard = [lanes for rank, lanes in enumerate(inbox) if lanes and senders >> rank & 1]
-    if len(heard) < count:
-        return 0
+    if len(heard) < count or heard.count(every_lane) >= count:
+        return 0 if len(heard) < count else every_lane
     # Count whichever is smaller: the senders heard, or the ones missing.
     spare = len(heard) - count
     flip = every_lane if spare < count else 0
