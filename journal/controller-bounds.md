@@ -28,12 +28,31 @@ origin's flood, would be slowed by the same rule, and honest traffic would queue
 therefore n times the others'. A first try, with 8,192 values and a factor of 8, still let Bracha's echoes swamp
 the group: a median of 7 s, on an overloaded machine.
 
-With the final settings, on a quiet machine and the discovered protocol, the median under either flood is 7 to
-10 ms and the busiest node is at 0.6 to 0.7 of a core. The p99 is still 76 to 125 ms in a six-second run. We
-think that this is the unslowed start of the flood, but did not measure it apart.
+That gave a median of 7 to 10 ms under either flood, but a p99 of 79 to 135 ms. We had put it down to the
+unslowed start of the flood, without measuring. A timeline of the delays showed that this was half right:
+
+- For a flood of echoes it was the start: 4,096 values from each liar, read at full speed by every node at once.
+  A short pause now begins at 256 values. It is 50 µs a value, which costs an honest burst little.
+- For an origin's flood the spikes came every two seconds, to the end of the run. The origin was held to 125 values
+  a second, but they came a frame of 256 at a time. Each honest node passed those on, was charged 0.5 ms for each,
+  and had all its traffic paused for 128 ms. The rule meant to spare honest nodes held for the mean rate and not
+  for the burst. They now have an allowance of 600 values.
+
+| p99 at 500 alarms a second, quiet 32-core AMD EPYC, three runs | Before | After |
+|---|---|---|
+| A flood of echoes | 92, 106, 79 ms | 40, 38, 42 ms |
+| An origin's flood | 135, 123, 126 ms | 21, 15, 18 ms |
+
+The long pause cannot begin below an honest origin's window of 2,048: with one node dead, the origin's own echo
+may be needed, and it queues behind its broadcasts. So a protocol that multiplies messages still feels the start of
+a flood. With Bracha's at 100 alarms a second, delays were 1 to 1.7 s for the first 1.5 s (one run, a busy machine).
 
 ## Other things learned
 
 - The first limit counted instances. A liar could open a million thin ones and then fatten each with dozens of
   values, so it now counts values.
 - Pruning a fixed number of log rows for each commit would fall behind just when commits are large.
+- A peer could ask for the list of streams at every tick, and each answer synced the disk inside the event loop.
+  The answer now waits for the next ordinary sync.
+- A dropped backlog shows as a gap in the frame numbers, so it showed only if another frame followed, and a node
+  that was already catching up did not ask again. An empty frame now follows, and each gap asks again.

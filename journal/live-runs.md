@@ -15,16 +15,48 @@ Nodes are forked from one process that has imported the runtime: sixteen are up 
 
 ## Catching wrong protocols unaided
 
-A process can be killed once, but a run can hold hundreds of instances. So each of a liar's broadcasts gets its
-own plan, and each of a crasher's loses other messages. One stuck instance would hide all behind it, so liars use
-a new stream for each, and the audit reads the protocol's deliver steps as well as what the programs got.
+A process can be killed once, but a run can hold hundreds of instances. Version 0.1.0 drew a plan for each of a
+liar's broadcasts, and delayed messages at random. Its test of a wrong echo quorum at n=5 failed one run in five,
+and the cap on attacks was raised from 256 to 640 without a measurement. Counting the violating instances in 20
+runs of one seed showed the cause:
 
-Of the same 80 failed protocols from the known answers, one run each:
+| Attacks | Violating instances in a run | Runs with none |
+|---|---|---|
+| 256 | 0 to 3 | 7 of 20 |
+| 640 | 1 to 9 | 0 of 20, but 2 of 40 over other seeds |
 
-| Harness | Caught |
+The same plans gave other results each time. The attack needs two camps of an exact size, which a draw seldom
+gives, and neither camp may hear the other before it has taken its lock, which was left to a race. More attacks only
+thinned the tail, and not at all in a large group, where messages set the cap: at n=16, 39 of 40 runs confirmed
+that protocol.
+
+Longer delays between the camps would have depended on the load. Drills remove the race instead. A rule tests one
+value and only turns true, so while one value travels, the order of messages cannot matter. A drill lets value 1
+reach some nodes, then value 0 reach all, then value 1 reach all, each until the group is quiet. Instances are
+independent, so any node can play a liar or a crasher in one, and each drill has its own placement. All share one
+stream and skip the disk, so 560 of them cost about what 250 of the old attacks did.
+
+As the outcome is a function of the plan, we could tune the plans on a model of the drills, in 11 s for all 522
+failed protocols of the known answers:
+
+| Plans | Caught |
 |---|---|
-| Random delays; each crasher loses messages by itself | 66 |
-| Crashers share a plan, liars may fall silent together, and some messages wait until all else is quiet | 70 |
+| Each node hears its camp's value first | 460 |
+| Who hears early is drawn for each type, and some may not deliver early | 472 |
+| Deliver steps come last, and the liars favour the same nodes with every type | 480 |
+
+Then with real processes, on a 32-core machine at a load of 20 to 60:
+
+| One plain run each | 0.1.0 | With drills |
+|---|---|---|
+| 11 wrong example cases, 40 seeds | 399 of 440 | 440 of 440 |
+| The 522, on which the plans were tuned | 442 | 484 |
+| 300 failed near misses that were not used for tuning | 281 | 283 |
+
+The last row says that the gain is in dependability and in exact thresholds, more than in reach.
+
+A run did not get cheaper. At n=16 its 4 CPU-seconds are spread over start-up (1.0), the calm (0.4), the drills
+(0.9), the storm (1.0) and the repair (0.6). The foundry's own runs get a lower priority instead.
 
 Letting the checker steer would catch all, and `--trace` does. The plain run stays blind on purpose: it is the one
 piece of evidence that owes nothing to either checker.
