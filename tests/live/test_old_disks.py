@@ -13,8 +13,6 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.live import Group, Keys, Replayed, load_bundle
 from tests.live.rig import MODELS, Rig, numbered, until
 
-SEEDS = 2
-
 
 async def lose_the_last_moments(rig, origin, payloads):
     """Node b delivers `payloads` and dies before any peer has a mark of it. Its disk goes back."""
@@ -183,7 +181,7 @@ async def test_a_repeat_of_what_the_history_no_longer_holds_is_not_delivered_aga
 
 
 @MODELS
-@pytest.mark.parametrize("seed", range(SEEDS))
+@pytest.mark.parametrize("seed", range(2))
 async def test_any_mix_of_stops_and_old_copies_under_traffic(tmp_path, protocol, fault, seed):
     """Only b's disk goes back, to a copy of any age. Its program sometimes has a position."""
     rng, sent = random.Random(seed), []

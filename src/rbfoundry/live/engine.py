@@ -18,9 +18,8 @@ class Engine:
     def __init__(
         self, config: Config, instances: Instances, decide: Decide, over_limit: Callable[[int, Stream], None]
     ) -> None:
-        self.outgoing: defaultdict[tuple[bytes, int], list[Message]] = defaultdict(
-            list
-        )  # by (stream, receivers)
+        # By (stream, receivers).
+        self.outgoing: defaultdict[tuple[bytes, int], list[Message]] = defaultdict(list)
         self._n, self._me, self._types = config.n, config.me, len(config.protocol.types)
         self._instances, self._decide, self._over_limit = instances, decide, over_limit
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from operator import itemgetter
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from rbfoundry.core.protocol import ranks
 from rbfoundry.live.catchup import CatchUp
@@ -44,6 +44,14 @@ from rbfoundry.live.wire import (
 TICK_SECONDS = 0.025
 _VALUE = itemgetter(2)
 _MARK_SECONDS = 1.0  # how often the peers' marks are saved
+
+
+class _Commit(NamedTuple):
+    """What is on disk once its sync has ended."""
+
+    position: int
+    accepted: int
+    advanced: Counts
 
 
 class Supervisor(Protocol):
@@ -83,9 +91,7 @@ class Runtime:
         self._over: set[tuple[int, int]] = set()
         self._durable = history.position
         self._flush_due = self._stopped = False
-        self._syncing: tuple[int, int, Counts] | None = (
-            None  # the position, broadcasts and counts that it saves
-        )
+        self._syncing: _Commit | None = None
         self._syncer = Syncer(history, partial(self._guarded, self._on_synced))
         self._timer: asyncio.TimerHandle | None = None
         self._marks_due: float | None = None
@@ -154,9 +160,8 @@ class Runtime:
             self._guarded(self.on_section, peer, section)
         if self.engine.outgoing or (self._history.dirty and self._syncing is None):
             self.flush_soon()
-        if (pause := self.instances.pacing.pauses.pop(peer, 0)) and (
-            channel := self.links.by_peer[peer].channel
-        ):
+        pause = self.instances.pacing.pauses.pop(peer, 0)
+        if pause and (channel := self.links.by_peer[peer].channel):
             channel.pause_seconds = min(pause, self.config.limits.silence_seconds / 3)
 
     def on_section(self, peer: int, section: Section) -> None:
@@ -231,7 +236,7 @@ class Runtime:
         self.links.send(peer, frame)
 
     def _commit(self) -> None:
-        self._syncing = self._history.position, self.origin.accepted, self.order.advanced
+        self._syncing = _Commit(self._history.position, self.origin.accepted, self.order.advanced)
         self.order.advanced = {}
         self.instances.forget(self._history.prune(self.config.limits.history_bytes, self._durable))
         self._history.commit()

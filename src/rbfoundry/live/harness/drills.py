@@ -86,6 +86,7 @@ class _Planner:
         favourites = ranks(everyone & ~mask(faulty))
         rng.shuffle(favourites)
         camp = self._some(favourites, self._sends_to[0])
+        camp |= crashers & rng.choice((everyone, rng.getrandbits(self._n)))
         rivals = everyone & ~camp if 0 in liars or rng.random() < 0.5 else everyone
         two_values = liars and rng.random() < 0.5
         reach: dict[int, Reach] = {node: [] for node in faulty}
@@ -112,20 +113,8 @@ class _Planner:
         """The first few `favourites` in the `audience`: often one, half, or all but one."""
         members = [node for node in favourites if audience >> node & 1] or favourites
         total, rng = len(members), self._rng
-        return mask(
-            members[
-                : rng.choice(
-                    (
-                        1,
-                        rng.randint(1, 3),
-                        total // 2,
-                        total - 1,
-                        rng.randint(1, total),
-                        rng.randint(1, total),
-                    )
-                )
-            ]
-        )
+        sizes = 1, rng.randint(1, 3), total // 2, total - 1, rng.randint(1, total), rng.randint(1, total)
+        return mask(members[: rng.choice(sizes)])
 
     def _place(self) -> list[int]:
         """Liars first. The worst are all in one set, all senders to one node, or a chain of senders."""
