@@ -23,7 +23,7 @@ class Measuring:
             raise Rejected("it is bad")
         return b"%d %d" % (len(command), os.getpid())
 
-    def split(self, command: bytes) -> list[bytes]:
+    def split(self, command: bytes, most: int) -> list[bytes]:
         return [command[:5000], command[5000:]] if len(command) > 5000 else []
 
     def join(self, findings: list[bytes]) -> bytes:
@@ -98,7 +98,8 @@ def test_the_catalog_says_the_same_of_a_batch_whole_or_in_parts():
     keys = [f"{number:064x}" if number % 7 else "not a key" for number in range(100)]
     batch = tuple(VerdictRecord(key, model, "", "failed", "build", b"body") for key in keys)
     command = encode(SaveVerdicts(Stamp("worker", "life", 1), batch))
-    parts = catalog.split(command)
-    assert len(parts) > 1
-    assert catalog.join([catalog.vet(part) for part in parts]) == catalog.vet(command)
-    assert catalog.split(b"malformed") == []
+    for most in (1, 3, 4):
+        parts = catalog.split(command, most)
+        assert len(parts) == most
+        assert catalog.join([catalog.vet(part) for part in parts]) == catalog.vet(command)
+    assert catalog.split(b"malformed", 8) == []

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import islice
+from itertools import islice, pairwise
 from typing import Union, assert_never, get_args
 
 from msgspec import Raw
@@ -28,7 +28,7 @@ _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
 _VETTED = Union[_VettedBatch, *(kind for kind in get_args(_COMMANDS) if kind is not c.SaveVerdicts)]  # type: ignore[valid-type]
 _PROBLEMS = list[str | None]
 _BATCH = tuple[str, Raw, list[Raw]]
-_VETTED_TOGETHER = 32
+_SMALLEST_PART = 20
 
 
 class Catalog:
@@ -45,17 +45,18 @@ class Catalog:
             batch = message.verdicts if isinstance(message, c.SaveVerdicts) else ()
             return encode([admission.problem_with(verdict) for verdict in batch])
 
-    def split(self, command: bytes) -> list[bytes]:
+    def split(self, command: bytes, most: int) -> list[bytes]:
         try:
             name, stamp, batch = decode(command, _BATCH)
         except InputError:
             return []
         if name != c.SaveVerdicts.__name__:
             return []
-        if len(batch) <= 2 * _VETTED_TOGETHER:
+        count = min(len(batch) // _SMALLEST_PART, most)
+        if count <= 1:
             return [command]
-        starts = range(0, len(batch), _VETTED_TOGETHER)
-        return [encode((name, stamp, batch[at : at + _VETTED_TOGETHER])) for at in starts]
+        cuts = [len(batch) * part // count for part in range(count + 1)]
+        return [encode((name, stamp, batch[start:end])) for start, end in pairwise(cuts)]
 
     def join(self, findings: list[bytes]) -> bytes:
         return encode([problem for part in findings for problem in decode(part, _PROBLEMS)])

@@ -38,6 +38,7 @@ SCRUB_TICKS = 24 * 3600 * 20
 HOLD_SECONDS = 0.25
 """How long a call waits here for a leader, or for room, before its client is told to try again."""
 MAX_BACKLOG = 20_000
+MAX_DEFERRED = 16
 
 _log = logging.getLogger(__name__)
 
@@ -230,6 +231,10 @@ class Life:
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
 
     def _apply(self) -> None:
+        """The leader waits for a follower's acknowledgement, and nobody for its state, which comes second."""
+        behind = self.machine.commit - self._service.state.applied.op
+        if self._syncing and self.machine.leader not in (None, self.machine.index) and behind < MAX_DEFERRED:
+            return
         try:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()

@@ -29,11 +29,15 @@ SMALL_BYTES = 512
 WINDOW_BYTES = 512 << 10
 """How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
 WAVE_SECONDS = 0.008
-"""The least time between two waves of bulk. The commands of a wave share their messages and their syncs."""
+"""How long bulk is gathered after a wave. The commands of a wave share their messages and their syncs."""
+WAVE_BYTES = 64 << 10
+"""This much is worth a wave at once."""
+BEHIND_BYTES = 4 << 20
 MAX_WAITING_BYTES = 256 << 20
 BUSY_SHARE = 0.1
 BUSY_SECONDS = 0.25
-MAX_ASSISTANTS = 12
+MAX_PARTS = 8
+MAX_ASSISTANTS = 24
 ANSWER_SECONDS = 10.0
 IDLE_SECONDS = 300.0
 
@@ -59,7 +63,9 @@ class Intake:
         """Call `save` with the findings on a command when its turn has come, or return its rejection."""
         self._waiting_bytes += len(command)
         try:
-            if self._vetting is None or not (parts := self._vetting.split(command)):
+            # Parts shorten a command's wait, and cost the leader time that it cannot spare when far behind.
+            most = 1 if self._waiting_bytes > BEHIND_BYTES and self.vetter.assisted else MAX_PARTS
+            if self._vetting is None or not (parts := self._vetting.split(command, most)):
                 vetted = await self.vetter.vet(command, urgent=True)
                 return vetted if vetted.rejection is not None else await save(vetted.answer)
             findings = []
@@ -83,7 +89,7 @@ class _Window:
         self._loop = asyncio.get_running_loop()
         self._entered = self._left = 0
         self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
-        self._resting = False
+        self._rest: asyncio.TimerHandle | None = None
 
     def enter(self, size: int) -> asyncio.Future[None]:
         """Call `leave` afterwards, even if the wait was cancelled."""
@@ -97,17 +103,22 @@ class _Window:
         self._wave()
 
     def _wave(self) -> None:
-        if self._resting:
+        if not self._has_room_for_next():
             return
-        while self._queue and self._queue[0][0] - self._left < WINDOW_BYTES:
-            self._resting = True
+        if self._rest is not None:
+            if self._entered - self._queue[0][0] < WAVE_BYTES:
+                return
+            self._rest.cancel()
+        while self._has_room_for_next():
             if not (turn := self._queue.popleft()[1]).done():
                 turn.set_result(None)
-        if self._resting:
-            self._loop.call_later(WAVE_SECONDS, self._rested)
+        self._rest = self._loop.call_later(WAVE_SECONDS, self._rested)
+
+    def _has_room_for_next(self) -> bool:
+        return bool(self._queue) and self._queue[0][0] - self._left < WINDOW_BYTES
 
     def _rested(self) -> None:
-        self._resting = False
+        self._rest = None
         self._wave()
 
 
@@ -122,9 +133,13 @@ class Vetter:
         self._own_turn_due = False
         self._last_job_at = self._period_start = self._period_used = 0.0
 
+    @property
+    def assisted(self) -> bool:
+        return bool(self._idle or self._busy)
+
     def vet(self, command: bytes, *, urgent: bool = False) -> asyncio.Future[Outcome]:
         job: _Job = command, self._loop.create_future()
-        if urgent and (len(command) <= SMALL_BYTES or not (self._idle or self._busy)):
+        if urgent and (len(command) <= SMALL_BYTES or not self.assisted):
             self._vet_here(job)
         else:
             (self._jobs.appendleft if urgent else self._jobs.append)(job)

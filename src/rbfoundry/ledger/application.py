@@ -78,10 +78,10 @@ class Vetting(Protocol):
     def vet(self, command: bytes) -> bytes:
         """Runs once, at the leader and perhaps in a process of its own, before the command enters the log."""
 
-    def split(self, command: bytes) -> list[bytes]:
-        """For bulk, which nobody waits for, the commands to vet side by side in its place. Never raises.
+    def split(self, command: bytes, most: int) -> list[bytes]:
+        """For bulk, which nobody waits for, up to `most` commands to vet side by side in its place.
 
-        Any other command has no parts, and goes ahead of bulk.
+        Any other command has no parts, and goes ahead of bulk. Never raises.
         """
 
     def join(self, findings: list[bytes]) -> bytes:

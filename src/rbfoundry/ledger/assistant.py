@@ -38,6 +38,7 @@ def main(module: str, name: str, *sockets: str) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     application = getattr(importlib.import_module(module), name)()
     gc.freeze()
+    gc.set_threshold(50_000)
     descriptors = [int(text) for text in sockets]
     while descriptors:
         own = descriptors.pop()
