@@ -48,11 +48,10 @@ class Descent:
         """One generation. Returns the new candidates that passed, cheapest first."""
         shop = self._shop
         best = int(self.price(self.leader)[0])
-        heat = shop.settings.warming * self._idle * int(self.leader["messages"][0])
-        children, levels_before, digests_before = self._breed()
-        self.children = children
+        self.children, levels_before, digests_before = self._breed()
+        children = self.children
         niches = niches_of(children)  # by the steps of a run with no faults, which is all that is known yet
-        order = self._rank(children, niches, children["digest"] != digests_before, best, heat)
+        order = self._rank(children, niches, children["digest"] != digests_before, best)
         tried = order[: shop.screens.attack(children, order, quota=shop.settings.passes)]
         passed = self._confirm(children, tried, best)
         fresh = rows.take(children, passed)
@@ -61,7 +60,7 @@ class Descent:
         self._keep_near_misses(children, tried, levels_before[tried])
 
         prices = self.price(fresh)
-        self._niches.settle(fresh, niches[passed], prices, heat)
+        self._niches.settle(fresh, niches[passed], prices)
         self._idle += 1
         if len(fresh) and prices[0] < best:
             self._leaders.append(fresh[:1].copy())
@@ -80,33 +79,29 @@ class Descent:
 
     def _breed(self) -> tuple[Entries, Ints, Ints]:
         """Costed children, with their parents' levels and digests."""
-        shop, parents, misses = self._shop, self._niches.holders, self._near_misses
+        shop, misses = self._shop, self._near_misses
         repairs = int(shop.settings.batch * shop.settings.repair_share) if len(misses) else 0
         direct = shop.settings.batch - repairs
-        picks = [
-            self._niches.pick(direct, self.course.greed),
-            len(parents) + shop.dice.below(repairs, len(misses)),
-        ]
-        children = rows.take(rows.join(parents, misses), np.concatenate(picks))
+        parents = self._niches.pick(direct, self.course.greed)
+        children = rows.join(parents, rows.take(misses, shop.dice.below(repairs, len(misses))))
         levels, digests = children["level"].copy(), children["digest"].copy()
         shop.edit(children, shop.descending)
         children["opening"][:direct] = children["choice"][:direct]
         shop.screens.cost(children)
         return children, levels, digests
 
-    def _rank(self, children: Entries, niches: Ints, changed: Ints, best: int, heat: float) -> Ints:
+    def _rank(self, children: Entries, niches: Ints, changed: Ints, best: int) -> Ints:
         """The children worth screening: would-be leaders, then those that improve a niche, then the rest."""
         settings, prices = self._shop.settings, self.price(children)
         held = np.minimum(self._niches.prices[niches], np.maximum(children["bar"], settings.slack * best))
-        hopeful = np.flatnonzero(changed & (children["level"] > 0) & (prices <= held + 3 * heat))
+        hopeful = np.flatnonzero(changed & (children["level"] > 0) & (prices <= held))
         merit = (
             prices
             + settings.bulk_price * children["bulk"]
             - best * (prices < held)
             - 9 * best * (prices < best)
         )
-        noise = heat * self._shop.dice.generator.standard_normal(len(hopeful))
-        order: Ints = hopeful[(merit[hopeful] + noise).argsort()]
+        order: Ints = hopeful[merit[hopeful].argsort()]
         return order
 
     def _confirm(self, children: Entries, tried: Ints, best: int) -> Ints:

@@ -3,24 +3,27 @@
 import numpy as np
 
 from rbfoundry.search import rows
-from rbfoundry.search.rows import ACTION, COUNT, DELIVER, TESTED, TYPE, Entries, Ints
+from rbfoundry.search.rows import ACTION, COUNT, DELIVER, TESTED, Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
-_SLOWEST = 4  # steps; slower candidates share a niche
-_HIGHEST = 7  # count; higher ones share a niche
-_NICHES = 8 * _SLOWEST * _HIGHEST
-_TIE = 0.5  # a newcomer wins a tie, so that the search drifts
+_SLOWEST = 3  # steps; slower candidates share a niche
+_NO_COUNT = 33
+_NICHES = 509  # shapes are hashed to these
+_DRIFT = 1  # a newcomer that is no longer than by this wins a tie, so that the search drifts
 
 
 def niches_of(entries: Entries) -> Ints:
-    """By the lowest count that delivers, by steps, and by having several roles, a ring or feedback."""
+    """By the lowest count that delivers, the lowest and highest that send, steps, and forming a ring."""
     pruned = entries["pruned"]
-    delivers = (pruned[:, :, ACTION] == DELIVER) & (pruned[:, :, TESTED] > 0)
-    lowest = np.where(delivers, pruned[:, :, COUNT], _HIGHEST).min(axis=1, initial=_HIGHEST).astype(np.intp)
-    steps = np.clip(entries["steps"], 1, _SLOWEST)
-    divided = np.bitwise_count(entries["occupied"]) > 2
-    feeds = ((pruned[:, :, TYPE] == pruned[:, :, TESTED]) & (pruned[:, :, COUNT] > 1)).any(axis=1)
-    niches: Ints = 8 * (_SLOWEST * (lowest - 1) + steps - 1) + 4 * feeds + 2 * divided + entries["ringed"]
+    counts, delivers = pruned[:, :, COUNT], pruned[:, :, ACTION] == DELIVER
+    traits = (
+        np.where(delivers & (pruned[:, :, TESTED] > 0), counts, _NO_COUNT).min(axis=1),
+        np.where(~delivers & (counts > 1), counts, _NO_COUNT).min(axis=1),
+        (counts * ~delivers).max(axis=1),
+        np.minimum(entries["steps"], _SLOWEST),
+        entries["ringed"],
+    )
+    niches: Ints = np.ravel_multi_index(traits, [_NO_COUNT + 4] * len(traits), mode="wrap") % _NICHES
     return niches
 
 
@@ -29,28 +32,21 @@ class Niches:
         self._shop = shop
         self.holders = rows.blank(_NICHES)
         self.prices = np.full(_NICHES, np.inf)
-        self._visits = np.zeros(_NICHES)
 
-    def settle(self, entries: Entries, niches: Ints, prices: Ints, heat: float = 0.0) -> None:
-        """Each entry takes its niche if it is cheaper than the holder, or is as good to within the heat."""
-        shop = self._shop
-        allowances = (_TIE + heat * shop.dice.generator.standard_exponential(len(entries))).tolist()
+    def settle(self, entries: Entries, niches: Ints, prices: Ints) -> None:
+        """Each entry takes its niche if it is cheaper than the holder, or as cheap and hardly longer."""
         for index, (niche, price) in enumerate(zip(niches.tolist(), prices.tolist(), strict=True)):
             extra_bulk = int(entries["bulk"][index] - self.holders["bulk"][niche])
-            if price < self.prices[niche]:
-                self._visits[niche] = 0
-            elif price + shop.settings.bulk_price * extra_bulk > self.prices[niche] + allowances[index]:
-                continue
-            self.holders[niche] = entries[index]
-            self.prices[niche] = self.holders["bar"][niche] = price
+            if (price, extra_bulk) <= (self.prices[niche], _DRIFT):
+                self.holders[niche] = entries[index]
+                self.prices[niche] = self.holders["bar"][niche] = price
 
-    def pick(self, count: int, greed: float) -> Ints:
-        """Indices into `holders`. The cheap are favoured, and those that have not been tried for long."""
-        settings, prices = self._shop.settings, self.prices + 1
-        odds = (prices.min() / prices) ** greed / (1 + self._visits) ** settings.boredom
-        odds /= odds.sum()
-        self._visits += odds
-        return np.repeat(np.arange(_NICHES), self._shop.dice.generator.multinomial(count, odds))
+    def pick(self, count: int, greed: float) -> Entries:
+        """Copies of holders. The greater the greed, the more of them are the cheapest."""
+        held = np.flatnonzero(self.prices < np.inf)
+        odds = ((self.prices.min() + 1) / (self.prices[held] + 1)) ** greed
+        copies = self._shop.dice.generator.multinomial(count, odds / odds.sum())
+        return rows.take(self.holders, held.repeat(copies))
 
     def purge(self, digest: int) -> None:
         """Evict one candidate, and any other that the screens can now fail."""

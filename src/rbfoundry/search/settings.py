@@ -16,16 +16,14 @@ class Settings:
     passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
     greed: float = 4.0  # how much a niche's odds fall with its price
     revisit_greed: float = 40.0  # the same, in a descent from an earlier leader
-    boredom: float = 0.7  # how much they fall with the generations spent on it without progress
     slack: float = 1.5  # the most that a child may cost to open a niche, as a multiple of the best
     near_misses: int = 48  # cheaper children that failed, kept for a generation to be repaired
     repair_share: float = 0.25
-    warming: float = 0.0005  # noise on the price, as a share of it, for each generation without progress
     bulk_price: float = 0.3  # messages that a rule, test or role is worth
     stall: int = 6  # generations without progress before the shortest descents end
     leader_effort: int = 10
     haste: float = 0.1  # the share of descents that put the fewest steps before the fewest messages
-    revisit: float = 0.35  # the share of descents that start from an earlier leader
+    revisit: float = 0.25  # the share of descents that start from an earlier leader
 
     # Exhaustive checks.
     check_share: float = 0.2  # of the time, on parents that are not yet answers
