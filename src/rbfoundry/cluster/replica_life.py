@@ -75,6 +75,7 @@ class Life:
         self._sync_jobs: queue.SimpleQueue[SyncJob | None] = queue.SimpleQueue()
         threading.Thread(target=self._run_syncs, daemon=True).start()
         self._spawn(self._tick())
+        self._spawn(self._scrub())
         self._ask_for_turn()
 
     # Calls from the network
@@ -280,12 +281,17 @@ class Life:
             await asyncio.sleep(TICK_SECONDS)
             with self._step():
                 self.machine.tick()
-                self._volume.scrub(restart=ticks % SCRUB_TICKS == 0)
+                if ticks % SCRUB_TICKS == 0:
+                    self._volume.scrub(restart=True)
                 if ticks % 4 == 0:
                     self._measure_space()
                 # Replicas that share a disk take turns.
                 if (ticks + self.machine.index * CHECKPOINT_TICKS // REPLICAS) % CHECKPOINT_TICKS == 0:
                     self._checkpoint()
+
+    async def _scrub(self) -> None:
+        while not self._ended:
+            await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
 
     def _measure_space(self) -> None:
         self._free_bytes = shutil.disk_usage(self._volume.folder).free

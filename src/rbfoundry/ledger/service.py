@@ -29,6 +29,7 @@ class Read:
     respond: Respond
     may_wait: bool
     beat: int = 0
+    early: Outcome | Wait | None = None
     waiting: Wait | None = None
 
 
@@ -78,6 +79,9 @@ class Service:
             while self._reads and self._reads[0].beat <= beat:
                 self._run(self._reads[0])
                 self._reads.popleft()
+            if self._reads and (oldest := self._reads[0]).early is None and not oldest.may_wait:
+                # Any state since it arrived will do, so the answer is found while the followers are asked.
+                oldest.early = state.query(oldest.query, oldest.role)
         return state.applied.op < machine.commit
 
     @property
@@ -89,7 +93,7 @@ class Service:
             self._run(read)
 
     def _run(self, read: Read) -> None:
-        result = self.state.query(read.query, read.role)
+        result = read.early or self.state.query(read.query, read.role)
         self._unwatch(read)
         if not isinstance(result, Wait):
             read.respond(result)

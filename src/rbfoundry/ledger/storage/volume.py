@@ -18,8 +18,8 @@ from rbfoundry.ledger.storage.table import RocksTable
 
 VERIFIED_AT_OPEN = 96 << 20
 """Bytes checked before a table is used. `scrub` checks the rest."""
-SCRUB_BYTES = 128 << 10
-"""About half a millisecond of work, since queries wait behind it."""
+SCRUB_BYTES = 32 << 10
+"""About a tenth of a millisecond of work, since queries wait behind it."""
 MAX_UNFLUSHED_BYTES = 48 << 20
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
