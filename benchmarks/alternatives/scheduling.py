@@ -29,9 +29,9 @@ DESIGNS = {
     # Orders go out with the answer to the next heartbeat.
     "paced-orders": [("cluster/coordinator.py", "self._release(seat.stamp.worker)", "pass")],
     # A new search gets every free worker at once.
-    "all-at-once": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 9999,")],
-    "eight-first": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 8,")],
-    "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 16,", "WORKERS_A_SECOND = 4,")],
+    "all-at-once": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 9999,")],
+    "sixteen-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 16,")],
+    "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 4,")],
     # New searches are divided like old ones, so a popular one takes most of the workers.
     "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
     # Workers search on while a winner is proved.

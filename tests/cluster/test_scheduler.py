@@ -104,6 +104,8 @@ def test_hopeless_requests_make_way_for_a_new_one_but_are_not_starved(engineer):
     world.run(30)
     world.submit("new", engineer, budget=50, seconds=999)
     world.run(0)
+    assert world.budgets()[50] == shares.FIRST_WORKERS
+    world.run(TICK)
     assert world.budgets()[50] >= 15
     world.run(30)
     assert world.budgets().keys() == {20, 21, 22, 50}
@@ -159,7 +161,7 @@ def test_a_search_that_kills_its_workers_gets_one_until_one_lasts():
     world.run(0)
     world.submit("other", "bob", budget=21, seconds=99)
     for _ in range(4):
-        for name in [name for name, orders in world.orders.items() if orders.search.shape.budget == 20]:
+        for name in [name for name, o in world.orders.items() if o.search and o.search.shape.budget == 20]:
             world.scheduler.lose(name)
         world.run(TICK)
     assert world.budgets()[20] <= 1

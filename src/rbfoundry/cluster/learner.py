@@ -27,7 +27,7 @@ from rbfoundry.core.trace import Trace
 from rbfoundry.search.learner import Learner
 
 PAGE = 1024
-PAGES_AT_ONCE = 8
+PAGES_AT_ONCE = 16
 PUBLISH_SECONDS = 0.5
 CHECKPOINT_SECONDS = 1.0
 _DIGEST_BYTES = 32
@@ -121,14 +121,15 @@ class LearnerProcess:
                 await self._read(catalog, wait=5.0)
 
     async def _read(self, catalog: CatalogClient, wait: float) -> None:
-        """When it is far behind, it asks for several pages at once."""
+        """When it is far behind, it asks for several pages at once, and learns while the rest come."""
         student = self._student
         starts = range(student.position, max(self._end, student.position + 1), PAGE)[:PAGES_AT_ONCE]
         queries = [ReadVerdicts(start, PAGE, "feed", student.lineage) for start in starts]
-        for page in await asyncio.gather(*(catalog.query(query, wait=wait) for query in queries)):
-            student.read(page)
-            self._end = page.end
-            await asyncio.sleep(0)
+        async with asyncio.TaskGroup() as tasks:
+            for coming in [tasks.create_task(catalog.query(query, wait=wait)) for query in queries]:
+                student.read(page := await coming)
+                self._end = page.end
+                await asyncio.sleep(0)
         if wait and self._end - student.position < PAGE // 4:
             await asyncio.sleep(0.05)  # Fuller pages cost the ledger less.
 

@@ -4,6 +4,7 @@ Each imports what only it needs when it is called. A parent that forks many impo
 """
 
 import asyncio
+import gc
 import importlib
 import os
 import socket
@@ -82,6 +83,7 @@ def run_learner(layout: Layout, folder: Path, metrics: socket.socket | None) -> 
     from rbfoundry.cluster.learner import LearnerProcess
 
     os.nice(LEARNER_NICENESS)
+    gc.set_threshold(50_000, 20, 20)  # Pages make many short-lived objects, and no cycles.
     learner = LearnerProcess(layout, folder)
     serve_metrics(metrics, learner.samples)
     uvloop.run(learner.run())

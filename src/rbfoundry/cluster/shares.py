@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 YOUNG_SECONDS = 0.25
 """Most searches end within this many worker-seconds, so until then a search keeps its first worker."""
-FIRST_WORKERS, WORKERS_A_SECOND = 16, 8
+FIRST_WORKERS, WORKERS_A_SECOND = 8, 8
 """A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
 all find an easy answer at once, and their proofs would queue in front of the reply."""
 AGES = (2.0, 8.0, 32.0, 128.0)
