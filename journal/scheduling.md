@@ -68,3 +68,41 @@ do, so it now polls for 0.5 s with 1 s of grace, which doubles after each silent
 would only be sent twice. On a busy machine with 16 workers, alternating, the p99 went from 5.5, 5.9 and 5.9 s to 3.2, 3.7 and 3.3 s.
 The price is four times as many polls from a waiting client. Sending each call to both coordinators would hide the rest, but doubles
 the ledger's load all the time; it was not built.
+
+## Half a second to take over
+
+Under faults the median was still 1.6 s, which was two timers: the client's 1.5 s and the standby's 1.5 s. Both were long because a false
+alarm seemed dear. It is not: every call is idempotent, and workers keep their searches across coordinators. So the client now tries the other
+coordinator when an answer is 0.3 s late, the standby leads after 0.5 s without a pulse, and each worker keeps a call waiting at the standby,
+which is answered the moment it leads.
+
+| 200 requests, quiet machine, 32 workers | Release, p50 | p99 | Short timers, p50 | p99 |
+|---|---|---|---|---|
+| `faults` | 1.60, 1.64, 1.76 s | 2.26, 2.50, 2.64 s | 1.08, 1.38, 1.18 s | 2.30, 2.69, 1.78 s |
+| `pauses` | 1.83, 2.27, 3.28 s | 3.69, 3.60, 4.05 s | 1.70, 1.70, 1.54 s | 2.16, 2.89, 2.03 s |
+
+The tail of `faults` did not move until the search itself got faster. The prices:
+
+- An idle cluster of four workers uses 24% of a core instead of 13%, for the pulses.
+- On an overloaded machine, clients leave a coordinator that is only slow. In the worst burst seen, 146 of 180 calls were sent twice.
+  It cannot get worse than twice, since the second coordinator gets 3 s.
+- Two overloaded coordinators could take the lead from each other for ever, so one that has just lost it waits 2 s.
+
+A worker that does not poll again within 0.25 s of its answer keeps its orders but is no longer counted, so its search gets a second worker.
+Waiting to be sure that it had gone took 4 s.
+
+## Young searches
+
+Slices of 2 worker-seconds had been chosen for searches of many seconds. On four workers, 20 hopeless requests each held a worker for
+one or two of them before any easy one had its turn. A slice is now as long as the search has run, from 0.25 s to 2 s, and new searches are served side
+by side instead of the most popular taking most workers. On four cores the burst's p99 went from 5.3, 6.3 and 5.9 s to 4.3, 3.3 and 3.8 s,
+and its **median got worse**, from 0.74, 0.39 and 0.87 s to 1.25, 0.89 and 1.27 s. The tail is the target, so it stays.
+
+I also added an age at 0.25 s, so that new searches would go before second tries. That was wrong: an engineer with a flood of unstarted
+searches kept the top weight, and another's one request, once past 0.25 s, got nothing until the whole flood had had its turn.
+
+## A search that kills its workers
+
+By accident, I ran one version's Python on another's C module. The one request crashed all 32 workers, took each again as it restarted,
+and so would have stopped every other request for good. Any bug in the search's C code could do that. A search that loses eight workers
+in a row now gets one, and pays a worker-second for each further loss. It is not closed, since nothing has been searched.
