@@ -113,5 +113,5 @@ It is 7% of a shard's time. The border stays unpacked, since every loss and move
 ## The idle seconds
 
 The first design's shards sat idle for about 5 s of a 31 s run on 32 processors, and we did not know why. In three later runs it
-was 5.5 to 6.2 s, beside 0.9 to 1.7 s now, with the same start, end and transport. So we put it down to the fixed split: each
+was 5.5 to 6.2 s, beside 1.2 to 1.7 s with a key and moves, over the same transport. So we put it down to the fixed split: each
 shard waited for whichever processor was sharing its core with the busiest neighbour. We did not trace it directly.
