@@ -14,6 +14,7 @@ from rbfoundry.search.workshop import Workshop
 _ENOUGH = 8  # passes in one generation
 _REFIT_EVERY = 6  # generations
 _NEARLY = 2  # a candidate this many trials from the top teaches the sampler
+_PATIENCE = 3  # a climb may go this many times as long without progress as its descent
 _NO_CEILING = 30_000
 
 
@@ -23,7 +24,12 @@ class Climb:
         self._chains = rows.blank(shop.settings.batch)
         self._idle = np.zeros(shop.settings.batch, int)
         self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * course.n / shop.goal.n
-        self._generation = 0
+        self._generation = self._highest = self._stalled = 0
+
+    @property
+    def exhausted(self) -> bool:
+        """The chains can all end up in one dead end."""
+        return self._stalled > _PATIENCE * self.course.stall
 
     def step(self) -> Entries:
         """One generation. Returns the candidates that passed."""
@@ -47,6 +53,9 @@ class Climb:
         arrived = np.flatnonzero(chains["level"] == shop.screens.top_level)
         shop.screens.attack(chains, arrived, effort=shop.settings.leader_effort)
         passed = rows.take(chains, arrived[chains["level"][arrived] == shop.screens.top_level])
+        highest = int(chains["level"].max())
+        self._stalled = 0 if highest > self._highest else self._stalled + 1
+        self._highest = max(highest, self._highest)
         self._duel()
         return passed
 

@@ -23,7 +23,8 @@ def trials_for(models: Sequence[Model]) -> list[Trial]:
     """The cheap trials first. Totality against one liar comes early, so that hopeless candidates rank low."""
     lying = [model for model in models if model.liars]
     trials = [Trial(kind, model.liars) for kind in (Kind.FLOOD, Kind.INTEGRITY) for model in lying]
-    trials += [Trial(Kind.TOTALITY, 1, grading=True) for model in lying if model.f > 1]
+    if lying and max(model.f for model in models) > 1:
+        trials.append(Trial(Kind.TOTALITY, 1, grading=True))
     for kind in (Kind.VALIDITY, Kind.TOTALITY):
         trials += [Trial(kind, model.liars, model.crashes, model.uniform) for model in models]
     return list(dict.fromkeys(trials))[-lib.TRIALS :]

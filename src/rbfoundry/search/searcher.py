@@ -99,7 +99,8 @@ class Searcher:
         if len(self._seeds):
             self._plant_seeds()
         elif self._descent is None:
-            self._climb = self._climb or Climb(self._shop, self._planner.fresh(self._referee.front))
+            if self._climb is None or self._climb.exhausted:
+                self._climb = Climb(self._shop, self._planner.fresh(self._referee.front))
             self._step_climb(self._climb)
         elif self._descent.exhausted:
             self._end_descent(self._descent)
