@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import multiprocessing
 import random
+import signal
 import tempfile
 import time
 from collections import defaultdict
@@ -137,7 +138,10 @@ def cpu_seconds(rig: Rig, leader: int) -> list[float]:
 @click.option("--every", default=1.0, show_default=True, help="Mean seconds between a worker's batches.")
 @click.option("--seconds", default=10, show_default=True, help="Time at each rate.")
 @click.option("--processes", default=8, show_default=True, help="The workers are spread over this many.")
-def main(rates: tuple[int, ...], workers: int, every: float, seconds: int, processes: int) -> None:
+@click.option("--pause-leader", is_flag=True, help="Freeze the leader for 2 s at each rate.")
+def main(
+    rates: tuple[int, ...], workers: int, every: float, seconds: int, processes: int, pause_leader: bool
+) -> None:
     samples = real_verdicts(500)
     passes = random.Random(1).sample([sample for sample in samples if sample.outcome == "verified"], 100)
     winners = itertools.cycle([Evidence(one, recheck_of(one)) for one in passes])
@@ -158,6 +162,10 @@ def main(rates: tuple[int, ...], workers: int, every: float, seconds: int, proce
         leader = (await client.ledger.health()).leader
         await asyncio.sleep(start - time.monotonic())
         used = cpu_seconds(rig, leader)
+        if pause_leader:
+            for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+                await asyncio.sleep(2)
+                rig.send_signal(leader, signal_number)
         batches = list(itertools.chain(*await asyncio.gather(*working)))
         waits, behind = await calling, await learning
         saved = sum(batch.verdicts for batch in batches)

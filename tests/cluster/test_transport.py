@@ -11,8 +11,9 @@ import pytest
 import uvloop
 
 from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.cluster.frames import MAX_FRAME_BYTES
 from rbfoundry.cluster.layout import Address, listen
-from rbfoundry.cluster.transport import MAX_FRAME_BYTES, Channel, Refused, Server, Unreachable
+from rbfoundry.cluster.transport import Channel, Refused, Server, Unreachable
 from rbfoundry.core.errors import InputError
 
 PATIENCE = 60

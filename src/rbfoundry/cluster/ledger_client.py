@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import random
 import shlex
 from collections.abc import Callable, Sequence
 
@@ -28,7 +29,7 @@ WATCH_SECONDS = 0.12
 """A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
 BULK_BYTES, BULK_WATCHES = 8 << 10, 5
 """Larger calls are given several times as long, or every worker would keep asking a busy leader."""
-LOCATE_SECONDS = 0.4
+LOCATE_SECONDS = 0.6
 INSPECT_SECONDS = 2.0
 MAX_PAUSE_SECONDS = 0.1
 
@@ -182,35 +183,50 @@ class LedgerClient:
 
     async def _watch(self) -> None:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
+        watches = BULK_WATCHES
         while self._calls:
             answers = self._answers
-            for _ in range(BULK_WATCHES):
+            for _ in range(watches):
                 await asyncio.sleep(WATCH_SECONDS)
                 if self._small_calls or answers != self._answers:
                     break
-            index = self._target
-            if not self._calls or answers != self._answers:
-                continue
-            own = await self._locate(index, WATCH_SECONDS)
-            while (own is None or own.leader != index) and self._calls and answers == self._answers:
-                if (leader := await self._other_leader(index)) is not None and self._target == index:
+            if self._calls and answers == self._answers:
+                await self._doubt(self._target, answers)
+            watches = BULK_WATCHES * (1 if answers != self._answers else 3)
+
+    async def _doubt(self, index: int, answers: int) -> None:
+        """Ask the leader only once, since it may be silent because it is busy."""
+        own = asyncio.create_task(self._locate(index, ATTEMPT_SECONDS))
+        try:
+            await asyncio.wait([own], timeout=WATCH_SECONDS)
+            while self._calls and answers == self._answers:
+                if own.done() and (said := own.result()) is not None and said.leader == index:
+                    return
+                if (leader := await self._other_leader(index)) is not None and answers == self._answers:
                     self._aim(leader)
-                elif own is not None:
-                    break
-                else:
-                    own = await self._locate(index, WATCH_SECONDS / 2)
+                elif own.done():
+                    return
+        finally:
+            own.cancel()
 
     async def _other_leader(self, suspect: int) -> int | None:
-        """The leader of the latest view that the other replicas know, unless that is the suspect."""
+        """The first other leader that a replica names. Bulk asks one replica, to spare them all a crowd."""
         others = [index for index in range(REPLICAS) if index != suspect]
-        answers = await asyncio.gather(*(self._locate(index, LOCATE_SECONDS) for index in others))
-        named = [(a.era, a.view, a.leader) for a in answers if a is not None and a.leader is not None]
-        leader = max(named)[2] % REPLICAS if named else None
-        return None if leader == suspect else leader
-
-    async def _locate(self, index: int, timeout: float) -> wire.Redirect | None:
+        asked = others if self._small_calls else [random.choice(others)]
+        asking = [asyncio.create_task(self._locate(index, LOCATE_SECONDS, suspect)) for index in asked]
         try:
-            return await self.channels[index].call(wire.Locate(), wire.Redirect, timeout)
+            for answer in asyncio.as_completed(asking):
+                if (said := await answer) is not None and said.leader not in (None, suspect):
+                    return said.leader
+        finally:
+            for task in asking:
+                task.cancel()
+        await asyncio.sleep(WATCH_SECONDS / 4)
+        return None
+
+    async def _locate(self, index: int, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
+        try:
+            return await self.channels[index].call(wire.Locate(suspect), wire.Redirect, timeout)
         except (Unreachable, Refused):
             return None
 

@@ -35,6 +35,9 @@ class Query(_Wire, frozen=True):
 class Locate(_Wire, frozen=True):
     """Answered with a Redirect, which may name the replica itself."""
 
+    suspect: int | None = None
+    """The asker knows of this leader already, and finds it silent. The answer waits a moment for another."""
+
 
 class Redirect(_Wire, frozen=True):
     leader: int | None

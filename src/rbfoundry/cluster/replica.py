@@ -124,7 +124,7 @@ class _Replica:
             case wire.Query():
                 return life.query(request, peer.role) if life else wire.Redirect(None, 0)
             case wire.Locate():
-                return life.locate() if life else wire.Redirect(None, 0)
+                return life.locate(request.suspect) if life else wire.Redirect(None, 0)
             case wire.Inspect():
                 return self._status()
             case wire.Attest():

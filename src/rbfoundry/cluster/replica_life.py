@@ -70,7 +70,8 @@ class Life:
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._syncing = self._fetching = False
-        self._leader_known = asyncio.Event()
+        self._leader: int | None = None
+        self._leader_changed = asyncio.Event()
         self._shown: tuple[str, int] | None = None
         self._sync_jobs: queue.SimpleQueue[SyncJob | None] = queue.SimpleQueue()
         threading.Thread(target=self._run_syncs, daemon=True).start()
@@ -116,10 +117,12 @@ class Life:
 
             return await self._serve(begin)
 
-    async def locate(self) -> wire.Redirect:
-        if self.machine.leader is None:
+    async def locate(self, suspect: int | None = None) -> wire.Redirect:
+        if self.machine.leader in (None, suspect):
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._leader_known.wait(), HOLD_SECONDS)
+                async with asyncio.timeout(HOLD_SECONDS):
+                    while self.machine.leader in (None, suspect):
+                        await self._leader_changed.wait()
         return self._redirect()
 
     def attest(self, attest: wire.Attest) -> None:
@@ -226,7 +229,10 @@ class Life:
                 self._apply()
         except Exception as error:
             self._fail(error)
-        (self._leader_known.clear if machine.leader is None else self._leader_known.set)()
+        if machine.leader != self._leader:
+            self._leader = machine.leader
+            self._leader_changed.set()
+            self._leader_changed.clear()
         if (shown := (self._state_name(), machine.view)) != self._shown:
             self._shown = shown
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)

@@ -1,55 +1,36 @@
 """Typed calls and one-way messages between processes, over mutual TLS.
 
-Owns framing, its bounds, lazy connections and timeouts. Knows nothing of what is sent: payloads are
-MessagePack, decoded by msgspec into a type that the receiver names, so nothing from the network is executed.
+Owns calls, lazy connections and timeouts. Knows nothing of what is sent: payloads are MessagePack, decoded
+by msgspec into a type that the receiver names, so nothing from the network is executed.
 """
 
 import asyncio
-import contextlib
-import enum
 import inspect
 import itertools
 import logging
 import socket
-import struct
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 import msgspec
 
 from rbfoundry.cluster.credentials import Credentials, Role, role_of
+from rbfoundry.cluster.frames import MAX_UNSENT_BYTES, SILENT_PEER_SECONDS, Connection, Kind, framed
+from rbfoundry.cluster.frames import Refused as Refused
 from rbfoundry.cluster.layout import Address
 from rbfoundry.core.errors import InputError
 
-MAX_FRAME_BYTES = 32 << 20
-MAX_UNSENT_BYTES = 32 << 20
-MAX_CORKED_BYTES = 16 << 10
 MAX_CALLS_A_CONNECTION = 4096
 CONNECT_SECONDS = 3.0
 HANDSHAKE_SECONDS = 30.0
-KEEPALIVE_SECONDS = 10
-SILENT_PEER_SECONDS = 30
 
-_HEADER = struct.Struct("!IBQ")  # payload bytes, kind, call number
-_encode_into = msgspec.msgpack.Encoder().encode_into
 _log = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
 
 
-class _Kind(enum.IntEnum):
-    MESSAGE = 1
-    CALL = 2
-    REPLY = 3
-    REFUSAL = 4
-
-
 class Unreachable(Exception):
     """No answer: no connection, a lost one, or a timeout. The call may or may not have run."""
-
-
-class Refused(Exception):
-    """The call was turned down, and sending it again will not help. A handler raises it to say why."""
 
 
 class Peer:
@@ -63,96 +44,6 @@ class Peer:
 
 Handler = Callable[[Any, Peer], object]
 """Takes a decoded request and returns the reply, or an awaitable of it. A one-way message's is dropped."""
-
-
-class _Connection(asyncio.Protocol):
-    """Cuts a TLS stream into bounded frames."""
-
-    transport: asyncio.Transport
-
-    def __init__(self, silent_seconds: int = SILENT_PEER_SECONDS) -> None:
-        self._silent_seconds = silent_seconds
-        self._buffer = bytearray()
-        self._corked: bytearray | None = None
-        self.writable = asyncio.Event()
-        self.writable.set()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        self.transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
-        with contextlib.suppress(OSError):  # The peer may be gone already.
-            _notice_silent_peer(transport.get_extra_info("socket"), self._silent_seconds)
-
-    def pause_writing(self) -> None:
-        self.writable.clear()
-
-    def resume_writing(self) -> None:
-        self.writable.set()
-
-    def data_received(self, data: bytes) -> None:
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= _HEADER.size and not self.transport.is_closing():
-            size, kind, number = _HEADER.unpack_from(buffer)
-            if size > MAX_FRAME_BYTES:
-                self.drop(f"a frame of {size} bytes is over the limit of {MAX_FRAME_BYTES}")
-                return
-            end = _HEADER.size + size
-            if len(buffer) < end:
-                return
-            payload = buffer[_HEADER.size : end]
-            del buffer[:end]
-            self.frame_received(kind, number, payload)
-
-    def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
-        raise NotImplementedError
-
-    def write(self, frame: bytearray) -> None:
-        """The first frame of a turn of the loop leaves at once, and small ones after it share a write."""
-        if self._corked is None:
-            self._corked = frame
-            self._flush()
-            asyncio.get_running_loop().call_soon(self._uncork)
-        else:
-            self._corked += frame
-            if len(self._corked) > MAX_CORKED_BYTES:
-                self._flush()
-
-    def abort(self) -> None:
-        self._flush()
-        self.transport.abort()
-
-    def _flush(self) -> None:
-        if frames := self._corked:
-            self._corked = bytearray()
-            if not self.transport.is_closing():
-                self.transport.write(frames)
-
-    def _uncork(self) -> None:
-        self._flush()
-        self._corked = None
-
-    def drop(self, reason: str) -> None:
-        _log.warning("closing the connection with %s: %s", self.transport.get_extra_info("peername"), reason)
-        self.abort()
-
-
-def _notice_silent_peer(connection: socket.socket, seconds: int) -> None:
-    """Have the kernel end a connection whose far end lost power, instead of retrying for minutes."""
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)
-
-
-def _frame(kind: _Kind, number: int, content: object) -> bytearray:
-    frame = bytearray(_HEADER.size)
-    _encode_into(content, frame, _HEADER.size)
-    if (size := len(frame) - _HEADER.size) > MAX_FRAME_BYTES:
-        raise Refused(f"a message of {size} bytes is over the limit of {MAX_FRAME_BYTES}")
-    _HEADER.pack_into(frame, 0, size, kind, number)
-    return frame
 
 
 class Server:
@@ -198,7 +89,7 @@ class Server:
         return self._server is not None
 
 
-class _Incoming(_Connection):
+class _Incoming(Connection):
     def __init__(self, server: Server) -> None:
         super().__init__()
         self._server = server
@@ -227,7 +118,7 @@ class _Incoming(_Connection):
         self.transport.resume_reading()
 
     def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
-        if kind not in (_Kind.MESSAGE, _Kind.CALL):
+        if kind not in (Kind.MESSAGE, Kind.CALL):
             self.drop(f"a frame of unknown kind {kind}")
             return
         if self._running >= MAX_CALLS_A_CONNECTION:
@@ -245,16 +136,16 @@ class _Incoming(_Connection):
                 task = asyncio.ensure_future(self._finish(kind, number, reply))
                 self._server.tasks.add(task)
                 task.add_done_callback(self._server.tasks.discard)
-            elif kind == _Kind.CALL:
-                self.write(_frame(_Kind.REPLY, number, reply))
+            elif kind == Kind.CALL:
+                self.write(framed(Kind.REPLY, number, reply))
         except Exception as error:
             self._refuse(kind, number, error)
 
     async def _finish(self, kind: int, number: int, pending: Awaitable[object]) -> None:
         try:
             reply = await pending
-            if kind == _Kind.CALL:
-                self.write(_frame(_Kind.REPLY, number, reply))
+            if kind == Kind.CALL:
+                self.write(framed(Kind.REPLY, number, reply))
         except Exception as error:
             self._refuse(kind, number, error)
         finally:
@@ -264,20 +155,20 @@ class _Incoming(_Connection):
         expected = isinstance(error, Refused | InputError)
         if not expected:
             _log.error("a handler failed", exc_info=error)
-        if kind == _Kind.CALL:
+        if kind == Kind.CALL:
             reason = str(error) if expected else f"internal error: {error!r}"
-            self.write(_frame(_Kind.REFUSAL, number, reason[:4000]))
+            self.write(framed(Kind.REFUSAL, number, reason[:4000]))
         elif expected:
             self.drop(str(error))
 
 
-class _Outgoing(_Connection):
+class _Outgoing(Connection):
     def __init__(self, silent_seconds: int) -> None:
         super().__init__(silent_seconds)
         self.calls: dict[int, asyncio.Future[tuple[int, bytearray] | None]] = {}
 
     def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
-        if kind not in (_Kind.REPLY, _Kind.REFUSAL):
+        if kind not in (Kind.REPLY, Kind.REFUSAL):
             self.drop(f"a frame of unknown kind {kind}")
         elif (call := self.calls.get(number)) is not None and not call.done():
             call.set_result((kind, payload))
@@ -317,7 +208,7 @@ class Channel:
     async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float) -> Reply:
         """Send a request once and return its reply. Raises Unreachable or Refused."""
         number = next(self._numbers)
-        frame = _frame(_Kind.CALL, number, request)
+        frame = framed(Kind.CALL, number, request)
         try:
             async with asyncio.timeout(timeout):
                 answer = await self._exchange(number, frame)
@@ -327,7 +218,7 @@ class Channel:
             raise Unreachable(f"{self.address}: the connection was lost")
         kind, payload = answer
         try:
-            if kind == _Kind.REFUSAL:
+            if kind == Kind.REFUSAL:
                 raise Refused(msgspec.msgpack.decode(payload, type=str))
             return msgspec.msgpack.decode(payload, type=reply_type)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -335,7 +226,7 @@ class Channel:
 
     def send(self, message: object) -> None:
         """Send without waiting. The message is lost if the server is down or far behind."""
-        frame = _frame(_Kind.MESSAGE, 0, message)
+        frame = framed(Kind.MESSAGE, 0, message)
         if (connection := self._open_connection()) is not None:
             if connection.writable.is_set():
                 connection.write(frame)

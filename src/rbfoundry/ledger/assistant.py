@@ -36,6 +36,9 @@ def _assist(application: Vetting, descriptor: int) -> None:
 
 def main(module: str, name: str, *sockets: str) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    if sys.platform == "linux":  # Waking an assistant must not take the leader off its core.
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     application = getattr(importlib.import_module(module), name)()
     gc.freeze()
     gc.set_threshold(50_000)
