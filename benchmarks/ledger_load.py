@@ -274,13 +274,17 @@ def main(
         await bench.catch_up()
         for rate in rates:
             await bench.load(f"offered {rate:,}", rate * seconds, rate)
+        replicas = [psutil.Process(process.pid) for process in rig.processes.values()]
+        assistants = sum(one.memory_full_info().pss for r in replicas for one in r.children(recursive=True))
         await bench.look_up(2000)
         if faults:
             await bench.fail_over(rates[-1], "killed")
             await bench.fail_over(rates[-1], "frozen")
             await bench.rebuild()
             await bench.look_up(1000)
-        print(f"largest replica: {bench.peak_memory / 1e9:.2f} GB of memory")
+        print(
+            f"largest replica: {bench.peak_memory / 1e9:.2f} GB of memory; assistants {assistants / 1e9:.2f}"
+        )
         watching.cancel()
         bench.client.ledger.close()
 

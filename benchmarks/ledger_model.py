@@ -7,7 +7,7 @@ import click
 
 from rbfoundry.ledger.model_check import Bounds, check_model
 
-DEFAULT_BOUNDS = ("2,1,0", "2,0,1", "3,0,0")
+DEFAULT_BOUNDS = ("2,2,0", "3,1,0", "2,1,1")
 
 
 @click.command(help=__doc__)

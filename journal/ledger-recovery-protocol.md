@@ -55,4 +55,36 @@ that voter forgetting, with all else healthy, and random storms left the ledger 
 a bug too, in which the end of a short cut healed a longer partition on the same link. With that fixed, and one seed in five aimed at elections in
 calm weather, it catches both, though only about once in a few hundred seeds or worse. So 100,000 seeds is not an idle number.
 
-Spin has the opposite weakness. Two restarts with a second campaign passed 213 million states and 20 GB without finishing.
+## Making the model finish
+
+Spin has the opposite weakness. Two restarts with a second campaign passed 213 million states and 20 GB without finishing. No rule names a
+replica, so most of those states were the same five replicas in another order, and Spin has no symmetry reduction of its own. The first model
+only let the lowest-numbered replicas stand or restart. Now the model sorts the replicas by their state after each step, and renames them in every
+set. Any renaming is sound, so a poor sort key costs states and never a violation. It also clears what a dead campaign leaves behind.
+
+| Campaigns, restarts, outages | Before | Sorted |
+|---|---|---|
+| 2, 1, 0 | 3.3 million | 96,891 |
+| 2, 0, 1 | 13.5 million | 201,712 |
+| 3, 0, 0 | 4.3 million | 86,444 |
+| 2, 2, 0 | over 213 million | 9.9 million, 53 s |
+| 3, 1, 0 | not tried | 34.1 million, 189 s |
+| 2, 1, 1 | not tried | 5.4 million, 438 s |
+
+All eight planted errors are still caught. An outage is slow for its states, because each one is entered by thousands of choices of bad disks.
+
+## A silent leader
+
+A killed leader's connections close, and writes resume in a quarter of a second. A frozen one took 1.3 to 1.4 s: followers waited 1.2 s, and clients 0.8 s.
+A fixed short wait would depose a leader that is merely starved of CPU or behind a slow link, again and again. So a follower waits 0.25 s plus twice the
+longest silence that a leader has lately come back from, and longer after each leader that it gives up on. On a calm ledger that is 0.45 s, and a
+small write was then held for at most 0.45 to 0.47 s.
+
+Making clients as quick went wrong at first. A client that heard nothing asked the leader and all four others, every 60 ms. With 500 workers and a slow leader
+that would be thousands of calls a second, on the one core that was already behind, and four TLS handshakes a worker. Now the leader is asked once, a follower holds
+the question until it has a new leader, and a worker with only a batch to save waits five times as long and asks one follower.
+
+## A backup that missed saved verdicts
+
+The fault trial found it. A backup copied as much as any living replica had applied, on the reasoning that a leader applies before it acknowledges. But that
+leader may just have died, with its successor yet to apply the last entries. The backup now starts with a linearizable read of the last entry's number.

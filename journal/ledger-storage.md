@@ -35,3 +35,27 @@ From forking five replicas to the first saved write takes about 120 ms, where te
 sync take about 11 ms. The rest is opening RocksDB (8 to 40 ms) and 20 TLS handshakes at 9 ms of CPU each under OpenSSL 3.0. Ed25519 keys in place of
 P-256 changed nothing (9.7 against 9.3 ms). Sharing one connection between each pair would halve the handshakes. It was not built, because in a real `search` the
 ledger was ready 60 to 90 ms before the coordinators had finished importing.
+
+Once the rest of a start had become quicker, the ledger was the last to be ready, and the handshakes got a second look. The signatures had been the wrong suspect. This
+machine's OpenSSL is set to prefer P-384 for the key exchange, which it computes with general big-number code.
+
+| Key exchange | CPU for a handshake, both ends, best of 30 |
+|---|---|
+| P-384, the system's preference | 5.4 ms |
+| X25519 | 1.4 ms |
+| P-256 | 1.5 ms. Chosen: the certificates use it already |
+
+Where OpenSSL keeps its own default this gains nothing, and it gives up a newer OpenSSL's post-quantum exchange. Here a replica went from its start to having a leader in 65 to 85 ms
+on a busy machine, where it had been 160 to 220, and was again ahead of the workers. Opening RocksDB is 15 ms of that. It holds the interpreter's lock, so a thread cannot hide it.
+
+## Rows
+
+| Layout (`benchmarks/alternatives/ledger_row_each.py`; busy machine, three runs) | µs to store a verdict | µs to read one for the learner |
+|---|---|---|
+| A row each, decoded (format 1) | 8.4 to 12.1 | 6.9 to 10.2 |
+| A row each, left encoded | 6.8 to 7.4 | 5.3 to 7.0 |
+| A row a batch, decoded | 4.8 to 8.6 | 3.6 to 3.9 |
+| A row a batch, left encoded | 4.9 to 8.2 | 2.4 to 3.2. Chosen |
+
+A row is filed under the position of its last verdict, so one forward seek finds any position, and a row of format 1 is simply a row of one. Nothing is
+migrated. What remains is the index: a random insert and a Bloom test for each key.
