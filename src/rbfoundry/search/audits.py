@@ -11,7 +11,7 @@ from rbfoundry.search.rows import Entries
 from rbfoundry.search.screens import Screens
 
 _SAVINGS = 0.05  # seconds that a climb, or a run of short children, can save up
-_LEAST_BULK = 16  # rules, tests and roles
+_LEAST_BULK = 18  # rules, tests and roles
 
 
 class Audits:

@@ -12,6 +12,8 @@ from rbfoundry.search.niches import Niches, niches_of
 from rbfoundry.search.rows import Entries, Floats, Ints
 from rbfoundry.search.workshop import Workshop
 
+_LONGEST_STRAY = 24  # rules, tests and roles
+
 
 class Descent:
     def __init__(self, shop: Workshop, start: Entries, course: Course) -> None:
@@ -21,6 +23,7 @@ class Descent:
         self._niches.settle(start, niches_of(start), self.price(start))
         self._leaders = [start[:1].copy()]  # each one cheaper than the last
         self.children = self._near_misses = rows.blank(0)  # of the last generation
+        self._strays = rows.blank(0)
         self._seen: set[int] = set()
         self._idle = 0
 
@@ -67,6 +70,11 @@ class Descent:
             self._idle = 0
         return fresh
 
+    def stray_from(self, audited: Entries) -> None:
+        """Breed a few children from a long candidate, so that audits wander off where no other worker is."""
+        if audited["bulk"] < _LONGEST_STRAY:
+            self._strays = rows.take(audited, np.zeros(self._shop.settings.batch // 16, np.intp))
+
     def expel(self, failed: Entries) -> None:
         """Drop a candidate that the checker failed, and any other that its counterexample now fails too."""
         shop, digest = self._shop, int(failed["digest"][0])
@@ -82,7 +90,7 @@ class Descent:
         shop, misses = self._shop, self._near_misses
         repairs = int(shop.settings.batch * shop.settings.repair_share) if len(misses) else 0
         direct = shop.settings.batch - repairs
-        parents = self._niches.pick(direct, self.course.greed)
+        parents = rows.join(self._niches.pick(direct - len(self._strays), self.course.greed), self._strays)
         children = rows.join(parents, rows.take(misses, shop.dice.below(repairs, len(misses))))
         levels, digests = children["level"].copy(), children["digest"].copy()
         shop.edit(children, shop.descending)

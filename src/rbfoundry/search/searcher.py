@@ -190,12 +190,13 @@ class Searcher:
             self._descent.expel(entry)
 
     def _audit(self, searched: float) -> None:
-        self._audits.earn(searched)
+        self._audits.earn(searched * (self._settings.answered_checks if self._referee.front else 1))
         while True:
             started = time.perf_counter()
             chosen = self._audits.take()
-            if chosen is not None and self._referee.audit(chosen) is Ruling.FAILED:
-                self._disown(chosen)
+            if chosen is not None and self._descent is not None:
+                failed = self._referee.audit(chosen) is Ruling.FAILED
+                (self._descent.expel if failed else self._descent.stray_from)(chosen)
             self._audits.spend(time.perf_counter() - started)
             if chosen is None:
                 return
