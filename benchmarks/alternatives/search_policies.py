@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from rbfoundry.check import check
-from rbfoundry.search import codec, rows
+from rbfoundry.search import codec, features, rows
 from rbfoundry.search.referee import Ruling
 from rbfoundry.search.rows import Kind
 from rbfoundry.search.screens import Screens
@@ -92,7 +92,8 @@ class CrossEntropy(Sampling):
     ELITE, STALL = 24, 40
 
     def __init__(self, goal, seed):
-        Searcher.__init__(self, goal, seed, settings=replace(UNLEARNED, learn_rules=True))
+        Searcher.__init__(self, goal, seed, settings=UNLEARNED)
+        self._evidence = np.zeros(features.RULE_VALUES)
         self._best, self._idle = rows.blank(0), 0
 
     def _advance(self):
@@ -116,7 +117,8 @@ class CrossEntropy(Sampling):
         self._best = rows.take(pool, self._score(pool).argsort(kind="stable")[: self.ELITE])
         self._idle = 0 if self._best["messages"].min() < best["messages"].min() else self._idle + 1
         if self._idle % 4 == 0:
-            shop.sampler.observe(self._best)
+            np.add.at(self._evidence, features.describe(self._best)[0], 1)
+            shop.sampler.adopt(self._evidence)
             shop.sampler.refit()
         if self._idle > self.STALL:
             self._best = rows.blank(0)

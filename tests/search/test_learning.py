@@ -134,13 +134,12 @@ def test_the_policy_learns_a_different_edit_for_each_counterexample():
     assert shares[-1] > 0.15  # the policy keeps most of its tries for exploring
 
 
-@pytest.mark.parametrize(("n", "faults"), [(15, "crash:2"), (12, "crash:3")])
-def test_answers_at_one_size_shift_the_rules_drawn_for_another(n, faults):
+def test_answers_at_one_size_shift_the_rules_drawn_for_another():
     feed = [item for seed in range(6) for item in feed_of(goal_for(9, "crash:2", 24, 1), seed, 1)]
-    shop = shop_for(n, faults)
-    before = (shop.sampler.lines(5000)[:, NEXT] == shop.goal.models[0].f).mean()
+    shop = shop_for(15, "crash:2")
+    before = (shop.sampler.lines(5000)[:, NEXT] == 2).mean()
     shop.adopt(Weights.from_bytes(trained(feed).weights()))
-    assert (shop.sampler.lines(5000)[:, NEXT] == shop.goal.models[0].f).mean() > 1.3 * before
+    assert (shop.sampler.lines(5000)[:, NEXT] == 2).mean() > 1.3 * before
 
 
 def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):

@@ -12,8 +12,6 @@ from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
 _ENOUGH = 8  # passes in one generation
-_REFIT_EVERY = 6  # generations
-_NEARLY = 2  # a candidate this many trials from the top teaches the sampler
 _PATIENCE = 3  # a climb may go this many times as long without progress as its descent
 _NO_CEILING = 30_000
 
@@ -24,7 +22,8 @@ class Climb:
         self._chains = rows.blank(shop.settings.batch)
         self._idle = np.zeros(shop.settings.batch, int)
         self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * course.n / shop.goal.n
-        self._generation = self._highest = self._stalled = 0
+        self._highest = self._stalled = 0
+        shop.sampler.refit()
 
     @property
     def exhausted(self) -> bool:
@@ -44,7 +43,8 @@ class Climb:
         owners = np.concatenate([edited, renewed])
         before = np.where(spent, -1, chains["level"])[owners]
         rose = levels > before
-        self._learn(children, len(edited), rose)
+        shop.climbing.observe(children["choice"][: len(edited)])
+        shop.climbing.credit(children, np.flatnonzero(rose[: len(edited)]))
         self._idle += 1
         self._idle[owners[rose]] = 0
         kept = np.flatnonzero(rose | (levels == before) & (levels > 0))
@@ -74,20 +74,6 @@ class Climb:
         self._ceiling = min(self._ceiling * self._shop.settings.ceiling_growth, _NO_CEILING)
         screens.attack(children, np.flatnonzero(levels), quota=_ENOUGH, grades=True)
         return levels
-
-    def _learn(self, children: Entries, edited: int, rose: Ints) -> None:
-        shop, choices = self._shop, children["choice"][:edited]
-        shop.climbing.observe(choices)
-        shop.climbing.reward(choices[rose[:edited]], 1.0)
-        shop.climbing.mark(children, np.flatnonzero(rose[:edited]))
-        if not shop.settings.learn_rules:
-            return
-        good = np.flatnonzero(rose & (children["level"] >= shop.screens.top_level - _NEARLY))
-        if len(good):
-            shop.sampler.observe(rows.take(children, good))
-        self._generation += 1
-        if self._generation % _REFIT_EVERY == 0:
-            shop.sampler.refit()
 
     def _duel(self) -> None:
         chains, duels = self._chains, self._shop.settings.duels

@@ -9,7 +9,7 @@ import numpy as np
 from rbfoundry.search import rows
 from rbfoundry.search.courses import Course
 from rbfoundry.search.niches import Niches, niches_of
-from rbfoundry.search.rows import Entries, Floats, Ints
+from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
 _LONGEST_STRAY = 24  # rules, tests and roles
@@ -42,11 +42,6 @@ class Descent:
         prices = self._niches.prices
         return rows.take(self._niches.holders, prices.argsort()[: np.count_nonzero(prices < np.inf)])
 
-    def gains(self, entries: Entries) -> Floats:
-        """What each passing child is worth to the policy that made it."""
-        settings, saving = self._shop.settings, 1 - self.price(entries) / np.maximum(entries["bar"], 1)
-        return np.where(saving > 0, 1 + settings.saving_gain * saving, settings.neutral_gain)
-
     def step(self) -> Entries:
         """One generation. Returns the new candidates that passed, cheapest first."""
         shop = self._shop
@@ -59,7 +54,7 @@ class Descent:
         passed = self._confirm(children, tried, best)
         fresh = rows.take(children, passed)
         shop.descending.observe(children["choice"])
-        self._reward(fresh, self.gains(fresh))
+        self._reward(fresh)
         self._keep_near_misses(children, tried, levels_before[tried])
 
         prices = self.price(fresh)
@@ -128,13 +123,12 @@ class Descent:
                 confirmed.append(index)
         return np.array(confirmed, np.intp)
 
-    def _reward(self, winners: Entries, gains: Floats) -> None:
-        """Credit the edit that made each winner, and the one that began its repair."""
-        repaired = winners["opening"] != winners["choice"]
-        self._shop.descending.reward(winners["choice"], gains)
-        self._shop.descending.reward(winners["opening"], gains * repaired)
-        self._shop.descending.mark(winners, np.flatnonzero(repaired & (gains > 1)), "opening")
-        self._shop.descending.mark(winners, np.flatnonzero(gains > 1))
+    def _reward(self, passed: Entries) -> None:
+        """Credit the edit that made each cheaper child, and the one that began its repair."""
+        policy, cheaper = self._shop.descending, self.price(passed) < passed["bar"]
+        policy.credit(passed, np.flatnonzero(cheaper & (passed["opening"] != passed["choice"])), "opening")
+        policy.credit(passed, np.flatnonzero(cheaper))
+        policy.reward(passed["choice"][~cheaper], self._shop.settings.neutral_gain)
 
     def _keep_near_misses(self, children: Entries, tried: Ints, levels_before: Ints) -> None:
         shop, levels, top = self._shop, children["level"][tried], self._shop.screens.top_level

@@ -21,7 +21,6 @@ from rbfoundry.search.rows import (
     TESTED,
     TO,
     Entries,
-    Floats,
     Ints,
 )
 
@@ -55,24 +54,8 @@ def family_of(models: Sequence[Model]) -> int:
     return (liars * (_MOST_FAULTS + 1) + faults) * 2 + any(model.uniform for model in models)
 
 
-def _faults_of(family: int) -> tuple[int, int]:
-    """The liars, and all the faults."""
-    return divmod(family // 2, _MOST_FAULTS + 1)
-
-
 def has_liars(family: int) -> bool:
-    return _faults_of(family)[0] > 0
-
-
-def carry(evidence: Floats, source: int, target: int) -> Floats:
-    """One family's evidence as it would be in another: low counts follow the liars, high ones the faults."""
-    liars, faults = np.subtract(_faults_of(target), _faults_of(source))
-    values = np.arange(WIDTH)
-    hops, counts = values[FIRST["next"] + 1 : FIRST["count"]], values[FIRST["count"] :].reshape(-1, OFFSETS)
-    for scale, shift in zip((hops, *counts), (faults, liars, liars // 2, -faults), strict=True):
-        scale[:] = np.clip(scale + shift, scale[0], scale[-1])
-    moved = np.concatenate([values, WIDTH + values, [IRRELEVANT]])
-    return np.bincount(moved, evidence, RULE_VALUES).astype(float)
+    return family // 2 > _MOST_FAULTS
 
 
 def describe(entries: Entries) -> tuple[Ints, Ints]:

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.search import edits, repairs
-from rbfoundry.search.rows import ACTION, DELIVER, FATES, OFF, TESTED, Dice, Entries, Floats, Ints, Kind
+from rbfoundry.search.rows import ACTION, DELIVER, FATES, OFF, TESTED, Dice, Entries, Ints, Kind
 from rbfoundry.search.settings import Settings
 
 NAMES = repairs.NAMES + edits.NAMES
@@ -23,7 +23,7 @@ CHOICES = len(Kind) * FATES * _SHAPES * EDITS
 VOCABULARY = zlib.crc32(repr((_TABLE, NAMES)).encode())
 """Tells numberings of the choices apart, since what was saved under one means nothing under another."""
 
-_FATE, _SHAPE, _EDIT = 1, 2, 3
+_FATE, _SHAPE, _EDIT = _WITHIN_KIND = 1, 2, 3
 _POOLINGS = ((_FATE, _SHAPE), (_EDIT,), (_FATE,), (_SHAPE,))
 _REFIT_AFTER = 1000  # observations
 _SAVED_TRUST = 1.0
@@ -42,10 +42,9 @@ def _advantages(tries: Ints, gains: Ints, prior: _Table, trust: float) -> _Table
     Gains are too rare to judge each choice alone, so the prior is corrected by one factor for each pooling.
     A factor stays near 1 until it rests on `trust` gains.
     """
-    tries, gains, everything = tries.reshape(_TABLE), gains.reshape(_TABLE), (_FATE, _SHAPE, _EDIT)
-    usual = (gains.sum(everything, keepdims=True) + 0.1) / (
-        (tries * prior).sum(everything, keepdims=True) + 10
-    )
+    tries, gains = tries.reshape(_TABLE), gains.reshape(_TABLE)
+    usual = gains.sum(_WITHIN_KIND, keepdims=True) + 0.1
+    usual /= (tries * prior).sum(_WITHIN_KIND, keepdims=True) + 10
     due, odds = tries * usual, prior.copy()
     for axes in _POOLINGS:
         odds *= (gains.sum(axes, keepdims=True) + trust) / ((due * odds).sum(axes, keepdims=True) + trust)
@@ -63,9 +62,14 @@ class EditPolicy:
 
     def adopt(self, tries: Ints, wins: Ints) -> None:
         """Start from the ledger's counts, which are given for both stages."""
-        if self._settings.learn_edits:
-            uniform = np.ones(_TABLE, np.float32)
-            self._prior = _advantages(tries[self._stage], wins[self._stage], uniform, _SAVED_TRUST)
+        settings = self._settings
+        if settings.learn_edits:
+            tries, even = tries[self._stage].reshape(_TABLE), np.ones(_TABLE, np.float32)
+            odds = _advantages(tries, wins[self._stage], even, _SAVED_TRUST) ** settings.conviction
+            # Within a trial, contexts count as often as they were met.
+            met = tries.sum(_EDIT, keepdims=True) + np.float32(0.01)
+            usual = (odds * met).mean(_WITHIN_KIND, keepdims=True) / met.mean(_WITHIN_KIND, keepdims=True)
+            self._prior = (1 - settings.doubt) * odds / usual + settings.doubt
             self._unfitted = _REFIT_AFTER
 
     def choose(self, entries: Entries) -> tuple[Ints, Ints]:
@@ -88,11 +92,13 @@ class EditPolicy:
             np.add.at(self._tries, choices, np.float32(1))
             self._unfitted += len(choices)
 
-    def reward(self, choices: Ints, gains: Floats | float) -> None:
-        np.add.at(self._gains, choices, np.asarray(gains, np.float32))
+    def reward(self, choices: Ints, gain: float) -> None:
+        if self._settings.learn_edits:
+            np.add.at(self._gains, choices, np.float32(gain))
 
-    def mark(self, entries: Entries, index: Ints, field: str = "choice") -> None:
-        """Add the choice in `field` to the trails of the entries that made progress by it."""
+    def credit(self, entries: Entries, index: Ints, field: str = "choice") -> None:
+        """Reward the choice in `field` of the entries that made progress, and add it to their trails."""
+        self.reward(entries[field][index], 1.0)
         trails = entries["trail"]
         trails[index, 1:] = trails[index, :-1]
         trails[index, 0] = 1 + self._stage * CHOICES + entries[field][index]
@@ -105,8 +111,7 @@ class EditPolicy:
 
     def _refit(self) -> None:
         settings = self._settings
-        odds = _advantages(self._tries, self._gains, self._prior, settings.smoothing)
-        odds = odds**settings.sharpness + settings.exploration
+        odds = _advantages(self._tries, self._gains, self._prior, settings.smoothing) + settings.exploration
         odds[Kind.PASSED, :, :, : len(repairs.NAMES)] = 0  # there is no counterexample to repair from
         by_context = odds.reshape(-1, EDITS).astype(float)
         self._context_odds = by_context.sum(axis=1)

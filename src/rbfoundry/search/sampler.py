@@ -1,11 +1,11 @@
-"""Draws whole candidates and single rules from a distribution that is fitted to the candidates that did well.
+"""Draws whole candidates and single rules from a distribution that is fitted to the ledger's answers.
 
 Untrained, it knows only the language: a rule tests a type that an earlier rule sends, and the last delivers.
 """
 
 import numpy as np
 
-from rbfoundry.search import features, rows
+from rbfoundry.search import rows
 from rbfoundry.search.features import FIRST, OFFSETS, REACH, RULE_VALUES, SIZES, WIDTH
 from rbfoundry.search.rows import (
     ABSENT,
@@ -38,7 +38,7 @@ from rbfoundry.search.rows import (
 _BANK = 1024  # rules drawn in advance, of each kind
 _LONGEST = 7  # rules in a fresh candidate
 _PRIOR_RULES = 30  # the untrained distribution weighs as much as this many observed rules
-_LEARNED_RULES = 60  # and each source of evidence at most this many, so that no value is ever ruled out
+_LEARNED_RULES = 60  # and the ledger's at most this many, so that no value is ever ruled out
 
 
 def _untrained(f: int, liars: int) -> Floats:
@@ -64,12 +64,8 @@ class Sampler:
     def __init__(self, n: int, f: int, liars: int, dice: Dice) -> None:
         self._n, self._f, self._liars, self._dice = n, f, liars, dice
         self._untrained = _untrained(f, liars) * _PRIOR_RULES
-        self._observed, self._saved = np.zeros(RULE_VALUES), np.zeros(RULE_VALUES)
+        self._saved = np.zeros(RULE_VALUES)
         self.refit()
-
-    def observe(self, entries: Entries, weight: float = 1.0) -> None:
-        """Count the rules of candidates that did well in the screens."""
-        self._observed += weight * np.bincount(features.describe(entries)[0].ravel(), minlength=RULE_VALUES)
 
     def adopt(self, evidence: Floats) -> None:
         """Take the ledger's counts."""
@@ -80,9 +76,8 @@ class Sampler:
 
     def _draw_rules(self, action: int) -> Lines:
         dice, start = self._dice, WIDTH * (action == DELIVER)
-        mass = self._untrained.copy()
-        for evidence in (self._observed[start : start + WIDTH], self._saved[start : start + WIDTH]):
-            mass += evidence * _LEARNED_RULES / (_LEARNED_RULES + evidence[: SIZES["relay"]].sum())
+        saved = self._saved[start : start + WIDTH]
+        mass = self._untrained + saved * _LEARNED_RULES / (_LEARNED_RULES + saved[: SIZES["relay"]].sum())
 
         def draw(feature: str) -> Ints:
             running = mass[FIRST[feature] : FIRST[feature] + SIZES[feature]].cumsum()

@@ -33,12 +33,12 @@ class Settings:
 
     # Learning.
     learn_edits: bool = True
-    learn_rules: bool = True
-    smoothing: float = 3.0  # gains' worth of trust in the ledger's odds, or in even ones
-    sharpness: float = 1.3  # an edit's odds are its advantage to this power
-    exploration: float = 0.05
-    neutral_gain: float = 0.1
-    saving_gain: float = 10.0
+    learn_rules: bool = True  # from the ledger alone
+    smoothing: float = 1.5  # gains' worth of trust in the ledger's odds, or in even ones
+    conviction: float = 1.5  # the ledger's odds for an edit are its advantage to this power
+    doubt: float = 0.1  # the share of those odds that stays even
+    exploration: float = 0.03
+    neutral_gain: float = 0.1  # for a child that passes but saves nothing; a saving gains 1
 
     # Parts that can be switched off.
     growth: bool = True  # half of the climbs are in a smaller group

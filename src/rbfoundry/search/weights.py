@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.features import FAMILIES, RULE_VALUES, carry, has_liars
+from rbfoundry.search.features import FAMILIES, RULE_VALUES, has_liars
 from rbfoundry.search.policy import CHOICES, VOCABULARY, Stage
 from rbfoundry.search.rows import Floats
 
@@ -21,7 +21,6 @@ _COUNT = np.dtype("<u2")
 _RULES = FAMILIES * RULE_VALUES
 _TOTAL = 3 * _RULES + 2 * 2 * len(Stage) * CHOICES
 _MOST_BYTES = 1 << 20
-_KINSHIP = 0.2  # what an answer under other faults is worth
 
 
 @dataclass(slots=True)
@@ -42,13 +41,9 @@ class Weights:
         return self.counts[2 * _RULES : 3 * _RULES].reshape(FAMILIES, RULE_VALUES)
 
     def rule_evidence(self, family: int) -> Floats:
-        """What the answers of this family and of its kin say of rules, less the share that traces blame."""
-        uses, blames = self.rule_verdicts.astype(float).swapaxes(0, 1)
-        worth = self.rule_answers * (1 + uses) / (1 + uses + blames)
-        evidence: Floats = worth[family]
-        for kin in np.flatnonzero(self.rule_answers.any(axis=1)).tolist():
-            if kin != family and has_liars(kin) == has_liars(family):
-                evidence += _KINSHIP * carry(worth[kin], kin, family)
+        """For each value of a rule's features: its uses in answers, less the share that traces blame."""
+        uses, blames = self.rule_verdicts[family].astype(float)
+        evidence: Floats = self.rule_answers[family] * (1 + uses) / (1 + uses + blames)
         return evidence
 
     def edit_counts(self, family: int) -> Counts:
