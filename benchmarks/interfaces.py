@@ -59,7 +59,7 @@ def report(name: str, runs: int, *actions: Callable[[], object]) -> None:
     """Prints median/worst milliseconds, for the small input and then the large one."""
     columns = [times(action, runs) for action in actions]
     print(
-        f"{name:<22}" + "".join(f"{f'{statistics.median(t):.1f}/{max(t):.0f}':>12}" for t in columns),
+        f"{name:<22}" + "".join(f"{f'{statistics.median(t):.1f}/{max(t):.0f}':>16}" for t in columns),
         flush=True,
     )
 
@@ -235,7 +235,7 @@ def time_fleet(folder: Path, file: Path = EXAMPLE) -> None:
 def main(parts: dict[str, Callable[[Path], None]]) -> None:
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     parser.add_argument("parts", nargs="*", help=f"any of {', '.join(parts)}; all by default")
-    print(f"{'median/worst ms':<22}{'small':>12}{'large':>12}")
+    print(f"{'median/worst ms':<22}{'small':>16}{'large':>16}")
     for name in parser.parse_args().parts or parts:
         with tempfile.TemporaryDirectory() as folder, chdir(folder):
             os.environ |= {"XDG_CONFIG_HOME": folder, "XDG_DATA_HOME": folder}

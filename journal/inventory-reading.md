@@ -74,6 +74,9 @@ All 389 groups were answered and confirmed either way. Half the work costs 2.5% 
 expected the first design to take minutes here, and it did not. Starting from the tightest budget was not built: one hopeless group would
 hold up its whole pair for 120 s.
 
+On the example itself, with its two budgets for each pair, the gain is within the noise: 22.7 to 27.1 s against 23.5 to 33.6 s at 429ed82,
+on a contended host and with a newer search.
+
 At 100,000 rows, reading takes about 4 s and writing the workbook about 6. XlsxWriter wrote it in 3.2 to 3.6 s against openpyxl's 5.6 to
 6.9, and switching the garbage collector off gained nothing. Neither was worth a change, at 24 times the size of the fleet.
 
