@@ -1,6 +1,6 @@
 """Weighs the search on its own, in CPU time on one core, with no cluster. Every answer is proved again.
 
-python -m benchmarks.search policies | ablations | memory | waits | verdicts | records
+python -m benchmarks.search waits | verdicts | records
 """
 
 import math
@@ -9,20 +9,15 @@ import os
 import statistics
 import time
 from collections.abc import Callable
-from functools import cache
 from pathlib import Path
-from typing import NamedTuple
 
 import click
 
-from benchmarks.alternatives import search_policies as others
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.prove import prove
 from rbfoundry.search.goal import Found, Goal
-from rbfoundry.search.learner import Learner
-from rbfoundry.search.screens import trials_for
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.settings import Settings
 
@@ -48,7 +43,7 @@ FAULTS = ("byzantine:1", "byzantine:2", "crash:1", "crash:2", "crash:3")
 # No constant of any policy was tuned on these.
 HELD_OUT = [
     tight(n, fault)
-    for fault, sizes in zip(FAULTS, ((9, 14), (8, 11, 13, 15), (11,), (13,), (10, 14)), strict=True)
+    for fault, sizes in zip(FAULTS, ((9, 14), (11, 13, 15), (13,), (11, 13), (10, 14)), strict=True)
     for n in sizes
 ]
 RECORDS = [
@@ -60,47 +55,6 @@ RECORDS = [
 ]
 
 
-def varied(**changes: object) -> Callable[[Goal, int], Searcher]:
-    return lambda goal, seed: Searcher(goal, seed, settings=Settings(**changes))
-
-
-@cache
-def ledger_of_other_sizes(fault: str) -> tuple[bytes, list[tuple[str, int]]]:
-    """The weights and the proven texts after searches of the same fault model at two other group sizes."""
-    learner, texts = Learner(), []
-    for n in (7, 12):
-        searcher, until = Searcher(tight(n, fault), n), time.process_time() + 4
-        while time.process_time() < until:
-            harvest = searcher.run(SLICE)
-            texts += [(found.source, n) for found in harvest.found]
-            for one in harvest.checked:
-                learner.learn(one.note, one.verdict.trace is None, one.verdict.trace)
-    return learner.weights(), texts
-
-
-def seeded(goal: Goal, seed: int) -> Searcher:
-    searcher = Searcher(goal, seed)
-    for text in ledger_of_other_sizes(goal.models[0].fault)[1]:
-        searcher.add_seed(*text)
-    return searcher
-
-
-MAKERS: dict[str, Callable[[Goal, int], Searcher]] = {
-    "default": Searcher,
-    "cross-entropy": others.CrossEntropy,
-    "annealing": others.Annealing,
-    "sampling": others.Sampling,
-    "no learning": varied(learn_edits=False, learn_rules=False),
-    "no traces": varied(traces=False),
-    "no repair": varied(repair_share=0.0),
-    "no keys": varied(keys=False),
-    "no probes": lambda goal, seed: others.with_checker_for_screens(goal, seed, trials_for(goal.models)),
-    "no screens": lambda goal, seed: others.with_checker_for_screens(goal, seed, []),
-    "ledger weights": lambda goal, seed: Searcher(goal, seed, ledger_of_other_sizes(goal.models[0].fault)[0]),
-    "ledger texts": seeded,
-}
-
-
 def confirm(goal: Goal, found: Found) -> None:
     for model in goal.models:
         verdict = prove(found.source, model)
@@ -109,44 +63,21 @@ def confirm(goal: Goal, found: Found) -> None:
             raise click.ClickException(f"a wrong answer under {model.fault}:\n{found.source}")
 
 
-class Run(NamedTuple):
-    seconds: float  # of CPU, to the first answer; the cap if there was none
-    answered: bool
-    checks: int
-
-
-def first_answer(maker: str, goal: Goal, seed: int, cap: float) -> Run:
-    started, checks = time.process_time(), 0
-    searcher = MAKERS[maker](goal, seed)
+def first_answer(make: Callable[[Goal, int], Searcher], goal: Goal, seed: int, cap: float) -> float:
+    """CPU seconds, or infinity if there was no answer within `cap`."""
+    started = time.process_time()
+    searcher = make(goal, seed)
     while time.process_time() - started < cap:
-        harvest = searcher.run(SLICE)
-        checks += len(harvest.checked)
-        if harvest.found:
+        if found := searcher.run(SLICE).found:
             seconds = time.process_time() - started
-            confirm(goal, harvest.found[0])
-            return Run(min(seconds, cap), seconds < cap, checks)
-    return Run(cap, False, checks)
+            confirm(goal, found[0])
+            return seconds if seconds < cap else math.inf
+    return math.inf
 
 
 def in_parallel(job: Callable, arguments: list[tuple]) -> list:
     with multiprocessing.get_context("fork").Pool(click.get_current_context().obj) as pool:
         return pool.starmap(job, arguments, chunksize=1)
-
-
-def compare(makers: list[str], goals: list[Goal], seeds: int, cap: float) -> None:
-    """The makers take turns, seed by seed, so that a busy spell of the machine slows them alike."""
-    jobs = [(maker, goal, 1000 + seed, cap) for goal in goals for seed in range(seeds) for maker in makers]
-    runs = dict(zip(jobs, in_parallel(first_answer, jobs), strict=True))
-    click.echo(f"Mean CPU seconds to an answer over {seeds} seeds (in brackets, runs stopped at {cap:g} s)")
-    click.echo(f"| request | {' | '.join(makers)} |")
-
-    def cell(maker: str, some: list[Goal]) -> str:
-        own = [run for job, run in runs.items() if job[0] == maker and job[1] in some]
-        missed = sum(not run.answered for run in own)
-        return f"{statistics.mean(run.seconds for run in own):.3f}" + (f" ({missed})" if missed else "")
-
-    for name, some in [*((label(goal), [goal]) for goal in goals), ("all", goals)]:
-        click.echo(f"| {name} | {' | '.join(cell(maker, some) for maker in makers)} |")
 
 
 @click.group(help=__doc__)
@@ -156,53 +87,15 @@ def main(context: click.Context, jobs: int) -> None:
     context.obj = jobs
 
 
-SEEDS = click.option("--seeds", default=20)
-CAP = click.option("--cap", default=10.0, help="CPU seconds for one run.")
-HARD = click.option("--hard", is_flag=True, help="Use the Byzantine record budgets, not the tight ones.")
-
-
-@main.command()
-@SEEDS
-@CAP
-@HARD
-def policies(seeds: int, cap: float, hard: bool) -> None:
-    """The learned policies against the unlearned ones."""
-    makers = ["default", "cross-entropy", "annealing"] + ([] if hard else ["sampling"])
-    compare(makers, RECORDS[:7] if hard else HELD_OUT, seeds, cap)
-
-
-@main.command()
-@SEEDS
-@CAP
-@HARD
-def ablations(seeds: int, cap: float, hard: bool) -> None:
-    """The default with one part switched off."""
-    makers = ["default", "no learning", "no traces", "no repair", "no keys"]
-    compare(
-        makers + ([] if hard else ["no probes", "no screens"]), RECORDS[:7] if hard else HELD_OUT, seeds, cap
-    )
-
-
-@main.command()
-@SEEDS
-@CAP
-def memory(seeds: int, cap: float) -> None:
-    """What a ledger that has served other group sizes is worth."""
-    for fault in FAULTS:
-        ledger_of_other_sizes(fault)  # before the processes fork, and off their clocks
-    compare(["default", "ledger weights", "ledger texts"], HELD_OUT, seeds, cap)
-
-
 @main.command()
 @click.option("--seeds", default=64)
-@CAP
+@click.option("--cap", default=10.0, help="CPU seconds for one run.")
 def waits(seeds: int, cap: float) -> None:
     """Every tight request. Workers search apart, so the wait with several is the least of as many runs."""
     goals = [tight(n, fault) for fault in FAULTS for n in range(7, 17)]
-    runs = in_parallel(
-        first_answer, [("default", goal, 2000 + seed, cap) for goal in goals for seed in range(seeds)]
+    seconds = in_parallel(
+        first_answer, [(Searcher, goal, 2000 + seed, cap) for goal in goals for seed in range(seeds)]
     )
-    seconds = [run.seconds if run.answered else math.inf for run in runs]
     for workers in (1, 2, 32):
         least = sorted(min(seconds[start : start + workers]) for start in range(0, len(seconds), workers))
         click.echo(

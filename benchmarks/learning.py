@@ -1,0 +1,181 @@
+"""Weighs what the search learns, in CPU seconds of one worker to a first answer. Each answer is proved again.
+
+python -m benchmarks.learning policies | ablations | memory [--hard]
+"""
+
+import math
+import os
+import statistics
+import time
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import click
+
+from benchmarks.alternatives import search_policies as others
+from benchmarks.search import FAULTS, HELD_OUT, SLICE, first_answer, goal_for, in_parallel, label, tight
+from rbfoundry.search.goal import Checked, Goal
+from rbfoundry.search.learner import Learner
+from rbfoundry.search.screens import trials_for
+from rbfoundry.search.searcher import Searcher
+from rbfoundry.search.settings import Settings
+
+Maker = Callable[[Goal, int], Searcher]
+
+# Nothing was tuned on these either. Each budget is within about 8% of the cheapest protocol known.
+HARD = [
+    goal_for(13, "byzantine:2", 86),
+    goal_for(13, "byzantine:3", 158),
+    goal_for(15, "byzantine:1,crash:1", 71),
+    goal_for(13, "byzantine:2,crash:1,uniform", 140),
+    goal_for(13, "crash:2,uniform", 44),
+    goal_for(11, "crash:3,uniform", 57),
+    goal_for(13, "crash:3 byzantine:2", 126),
+    goal_for(13, "crash:2 byzantine:1", 57),
+]
+EARLIER = [tight(n, fault) for fault in FAULTS for n in (7, 12)]  # what a ledger has served
+LEDGERS = 4  # the seeds are shared among so many, so that one lucky ledger decides nothing
+SERVING_WORKERS, SERVING_SECONDS = 4, 0.5
+
+
+def varied(**changes: object) -> Maker:
+    return lambda goal, seed: Searcher(goal, seed, settings=Settings(**changes))
+
+
+POLICIES: dict[str, Maker] = {
+    "default": Searcher,
+    "cross-entropy": others.CrossEntropy,
+    "annealing": others.Annealing,
+    "sampling": others.Sampling,
+}
+ABLATIONS: dict[str, Maker] = {
+    "default": Searcher,
+    "no learning": varied(learn_edits=False),
+    "no traces": varied(traces=False),
+    "neither": varied(learn_edits=False, traces=False),
+    "no keys": varied(keys=False),
+    "no growth": varied(growth=False),
+    "no probes": lambda goal, seed: others.with_checker_for_screens(goal, seed, trials_for(goal.models)),
+    "no screens": lambda goal, seed: others.with_checker_for_screens(goal, seed, []),
+}
+
+
+class Served(NamedTuple):
+    """What one request left in a ledger."""
+
+    goal: Goal
+    verdicts: list[Checked]
+    texts: list[str]
+
+
+def serve(goal: Goal, ledger: int) -> Served:
+    verdicts, texts = {}, []
+    for worker in range(SERVING_WORKERS):
+        searcher = Searcher(goal, ledger * SERVING_WORKERS + worker)
+        until = time.process_time() + SERVING_SECONDS
+        while time.process_time() < until:
+            harvest = searcher.run(SLICE)
+            texts += [found.source for found in harvest.found]
+            for one in harvest.checked:
+                verdicts.setdefault(one.key, one)
+    return Served(goal, list(verdicts.values()), texts)
+
+
+def weights_from(served: Iterable[Served], *, traces: bool = True) -> bytes:
+    learner = Learner()
+    for one in (verdict for request in served for verdict in request.verdicts):
+        learner.learn(one.note, one.verdict.trace is None, one.verdict.trace if traces else None)
+    return learner.weights()
+
+
+def faults_of(goal: Goal) -> set[str]:
+    return {model.fault for model in goal.models}
+
+
+def remembering(goals: list[Goal]) -> dict[str, Maker]:
+    """Searches that start from a ledger. Filling and reading it is off their clocks."""
+    ledgers = [in_parallel(serve, [(goal, ledger) for goal in EARLIER]) for ledger in range(LEDGERS)]
+    everything = [weights_from(served) for served in ledgers]
+    traceless = [weights_from(served, traces=False) for served in ledgers]
+    strangers = {
+        goal: [
+            weights_from(r for r in served if not faults_of(r.goal) & faults_of(goal)) for served in ledgers
+        ]
+        for goal in goals
+    }
+
+    def trained(weights: list[bytes], **changes: object) -> Maker:
+        return lambda goal, seed: Searcher(goal, seed, weights[seed % LEDGERS], Settings(**changes))
+
+    def seeded(goal: Goal, seed: int) -> Searcher:
+        searcher = Searcher(goal, seed, everything[seed % LEDGERS])
+        for request in ledgers[seed % LEDGERS]:
+            for text in request.texts if faults_of(request.goal) == faults_of(goal) else ():
+                searcher.add_seed(text, request.goal.n)
+        return searcher
+
+    return {
+        "no learning": ABLATIONS["no learning"],
+        "empty ledger": Searcher,
+        "weights": trained(everything),
+        "of other faults": lambda goal, seed: trained(strangers[goal])(goal, seed),
+        "edits only": trained(everything, learn_rules=False),
+        "rules only": trained(everything, learn_edits=False),
+        "no saved traces": trained(traceless),
+        "weights and texts": seeded,
+    }
+
+
+_compared: dict[str, Maker] = {}  # forked processes inherit it, since closures cannot be sent to them
+
+
+def run(name: str, goal: Goal, seed: int, cap: float) -> float:
+    return first_answer(_compared[name], goal, seed, cap)
+
+
+def compare(makers: dict[str, Maker], goals: list[Goal], seeds: range, cap: float) -> None:
+    """The makers take turns, seed by seed, so that a busy spell of the machine slows them alike."""
+    _compared.update(makers)
+    jobs = [(name, goal, seed, cap) for seed in seeds for goal in goals for name in makers]
+    results = list(zip(jobs, in_parallel(run, jobs), strict=True))
+
+    def row(title: str, some: list[Goal], figure: Callable[[list[float]], str]) -> None:
+        times = [sorted(t for job, t in results if job[0] == name and job[1] in some) for name in makers]
+        click.echo(f"| {title} | {' | '.join(map(figure, times))} |")
+
+    def mean(times: list[float]) -> str:
+        stopped = f" ({times.count(math.inf)})" if math.inf in times else ""
+        return f"{statistics.mean(min(one, cap) for one in times):.3f}{stopped}"
+
+    def quantile(share: float) -> Callable[[list[float]], str]:
+        return lambda times: f"{times[math.ceil(share * len(times)) - 1]:.3f}".replace("inf", f">{cap:g}")
+
+    click.echo(f"CPU seconds over {len(seeds)} seeds. Runs stopped at {cap:g} s (in brackets) count as that.")
+    click.echo(f"| request | {' | '.join(makers)} |")
+    for goal in goals:
+        row(label(goal), [goal], mean)
+    row("mean", goals, mean)
+    for title, share in (("median", 0.5), ("p90", 0.9), ("p99", 0.99)):
+        row(title, goals, quantile(share))
+
+
+@click.command(help=__doc__)
+@click.argument("table", type=click.Choice(["policies", "ablations", "memory"]))
+@click.option("--hard", is_flag=True, help="Use hard fault models and close budgets, not the tight requests.")
+@click.option("--seeds", default=20)
+@click.option("--first-seed", default=1000)
+@click.option("--cap", default=8.0, help="CPU seconds for one run.")
+@click.option("--skip", multiple=True, help="A column to leave out.")
+@click.option("--jobs", default=os.cpu_count(), help="Processes.")
+def main(
+    table: str, hard: bool, seeds: int, first_seed: int, cap: float, skip: tuple[str], jobs: int
+) -> None:
+    click.get_current_context().obj = jobs
+    goals = HARD if hard else HELD_OUT
+    makers = remembering(goals) if table == "memory" else POLICIES if table == "policies" else ABLATIONS
+    kept = {name: maker for name, maker in makers.items() if name not in skip}
+    compare(kept, goals, range(first_seed, first_seed + seeds), cap)
+
+
+if __name__ == "__main__":
+    main()
