@@ -5,12 +5,34 @@ A cut link holds its bytes, as a silent network does, and delivers them late whe
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Collection
+import os
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from itertools import product
+from pathlib import Path
 
 from rbfoundry.cluster.layout import Address, listen
 
 LOOPBACK, SECOND_LOOPBACK = "127.0.0.1", "127.0.0.2"
+
+CallerAt = Callable[[int], Awaitable[str]]
+
+
+def holder_of(port: int, groups: Mapping[int, str]) -> str:
+    """The name of the process group that has connected from `port`, or "".
+
+    psutil takes 75 ms a process for this on a busy machine, and the relays would starve.
+    """
+    rows = re.findall(rf"(?m): \w+:{port:04X} (?:\S+ +){{7}}(\d+)", Path("/proc/net/tcp").read_text())
+    sockets = {f"socket:[{inode}]" for inode in rows}
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if name := groups.get(os.getpgid(int(process))):
+                for descriptor in Path("/proc", process, "fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if os.readlink(descriptor) in sockets:
+                            return name
+    return ""
 
 
 class Network:
@@ -22,18 +44,17 @@ class Network:
 
     async def link(self, caller: str, server: str, address: Address) -> Address:
         """Where `caller` is to look for `server`, which listens at `address`."""
-        return await self._serve(Address(LOOPBACK, 0), lambda port: caller, server, address)
+        return await self._serve(Address(LOOPBACK, 0), caller, server, address)
 
-    async def front(self, server: str, address: Address, caller_at: Callable[[int], str]) -> str:
+    async def front(self, server: str, address: Address, caller_at: CallerAt) -> str:
         """The host that `server` is to advertise with its own port. A caller is known by the port it uses."""
         return (await self._serve(Address(SECOND_LOOPBACK, address.port), caller_at, server, address)).host
 
-    async def _serve(
-        self, near: Address, caller_at: Callable[[int], str], server: str, address: Address
-    ) -> Address:
+    async def _serve(self, near: Address, who: str | CallerAt, server: str, address: Address) -> Address:
         async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.suppress(OSError), contextlib.closing(writer):
-                caller = caller_at(writer.get_extra_info("peername", ("", 0))[1])
+                port = writer.get_extra_info("peername", ("", 0))[1]
+                caller = who if isinstance(who, str) else await who(port)
                 await self._passable(caller, server)
                 far_reader, far_writer = await asyncio.open_connection(*address)
                 await asyncio.gather(

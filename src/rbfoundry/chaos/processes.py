@@ -18,7 +18,7 @@ import psutil
 from rbfoundry.chaos.conditions import set_conditions
 from rbfoundry.chaos.disks import Disk
 from rbfoundry.chaos.images import ImageDisk
-from rbfoundry.chaos.network import LOOPBACK, Network
+from rbfoundry.chaos.network import LOOPBACK, Network, holder_of
 from rbfoundry.cluster.layout import Address
 
 ROOM_LEFT = (0, 0, 1 << 20, 32 << 20)
@@ -99,14 +99,10 @@ class Processes:
                     with contextlib.suppress(ProcessLookupError):
                         resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
 
-    def caller_at(self, names: Iterable[str], port: int) -> str:
+    async def caller_at(self, names: Iterable[str], port: int) -> str:
         """Which of them has a connection from this port. It is nobody's if its process has just died."""
-        for name in names:
-            for process in self._family(name):
-                with contextlib.suppress(psutil.Error):
-                    if any(link.laddr.port == port for link in process.net_connections("tcp4")):
-                        return name
-        return ""
+        groups = {self._processes[name].pid: name for name in names if name in self._processes}
+        return await asyncio.to_thread(holder_of, port, groups)
 
     def _family(self, name: str) -> list[psutil.Process]:
         if name in self._processes and not self.crashed([name]):
