@@ -64,11 +64,10 @@ class Planner:
         if not self._elite or self._random.random() >= settings.revisit:
             return None
         steps = list(self._elite)[self._random.integers(len(self._elite))]
-        course = self.whole()
-        course = replace(course, stall=2 * course.stall, greed=settings.revisit_greed)
-        if self._random.random() < 0.5:  # so that it improves its own point of the front
-            course = replace(course, step_limit=min(steps, course.step_limit or steps))
-        return self._elite.pop(steps), course
+        # Half keep to their own point of the front. The rest are free: the way down may be slower.
+        step_limit = min(steps, self._goal.max_steps or steps) if self._random.random() < 0.5 else None
+        course = self._course(self._goal.n, step_limit)
+        return self._elite.pop(steps), replace(course, stall=2 * course.stall, greed=settings.revisit_greed)
 
     def _course(self, n: int, step_limit: int | None) -> Course:
         self._courses += 1

@@ -18,7 +18,7 @@ class Settings:
     revisit_greed: float = 40.0  # the same, in a descent from an earlier leader
     slack: float = 1.5  # the most that a child may cost to open a niche, as a multiple of the best
     near_misses: int = 48  # cheaper children that failed, kept for a generation to be repaired
-    repair_share: float = 0.25
+    repair_share: float = 0.35
     bulk_price: float = 0.3  # messages that a rule, test or role is worth
     stall: int = 6  # generations without progress before the shortest descents end
     leader_effort: int = 10
