@@ -49,7 +49,7 @@ class Annealing(Sampling):
     the chain that one proposal at a time would give, without numpy's cost for each call.
     """
 
-    def __init__(self, goal, seed, temperature=0.004, cooling=0.98, batch=128):
+    def __init__(self, goal, seed, temperature=0.001, cooling=0.96, batch=128):
         Searcher.__init__(self, goal, seed, settings=replace(UNLEARNED, batch=batch))
         self._hottest, self._cooling = temperature, cooling
         self._current = rows.blank(0)
@@ -89,7 +89,7 @@ class Annealing(Sampling):
 class CrossEntropy(Sampling):
     """A second learned policy, blind to traces: fit the sampler to the best candidates, and mutate those."""
 
-    ELITE, STALL = 24, 40
+    ELITE, STALL = 6, 8
 
     def __init__(self, goal, seed):
         Searcher.__init__(self, goal, seed, settings=UNLEARNED)
