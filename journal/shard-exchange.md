@@ -89,6 +89,13 @@ a single process.
 
 A speed is measured by the clock while the shard has work, so it sees a busy neighbour or a slow host.
 
+`python -m benchmarks.shard_scale kill:0.5 pause:0.5 kill:0.9` tries this on 200 simulated machines whose speeds differ by two,
+and one by five. With messages free of cost it reached 78% efficiency, with 292 moves among 3,200 ranges. Twenty killed or paused half way
+cost 1.12 times the calm run, and twenty killed at 90% cost 1.32.
+
+More ranges were not the plain gain that we expected. With 64 a shard the smaller indexes and lighter compression saved about 7% of the
+time, and Python's scans of the ranges took half of that back, until the order of work was kept between slices.
+
 ### The grid
 
 With almost nothing to send, the cost left is per peer. A mutual TLS handshake took 8 ms of processor time, both ends

@@ -18,6 +18,8 @@ from rbfoundry.shard.plan import Plan
 from rbfoundry.shard.router import Router
 
 SLICE_STATES = 16_384
+SENDING_SLICE_STATES = 4096
+"""Where most successors travel, a whole slice would swell the outboxes."""
 RESERVE_STATES = 32_000
 SMALL_SLICES = 8
 """So few states are not worth packing, and are expanded again without delay."""
@@ -127,16 +129,18 @@ class Holding:
         queue = self.queue()
         arrived = sorted((cell for cell in queue if cell.arrivals), key=lambda cell: -len(cell.arrivals))
         turns = [(cell, cell.arrivals) for cell in arrived] + [(cell, cell.interior) for cell in queue[:1]]
-        left = self._slice_states
+        left = most = (
+            self._slice_states if self.sends_little else min(self._slice_states, SENDING_SLICE_STATES)
+        )
         for cell, frontier in turns:
             if frontier and left and self.violation is None:
                 done, self.violation = cell.expand(frontier, left, self.router)
                 left -= done
-        self._packing_delay = max(0, self._packing_delay - (self._slice_states - left))
+        self._packing_delay = max(0, self._packing_delay - (most - left))
         if not all(cell.waiting for cell, _ in turns):
             self._queue = None
             self._pack_finished()
-        return self._slice_states - left
+        return most - left
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
         """Empty the outboxes that are full, and those of the lives in `flush`, as (life, batch)."""

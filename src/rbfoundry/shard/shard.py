@@ -14,7 +14,7 @@ from rbfoundry.shard.messages import Batch, Bundle, Outgoing, Poll, Report, Timi
 from rbfoundry.shard.plan import Epoch, Plan
 from rbfoundry.shard.relay import ARRIVED, corner
 
-MAX_BACKLOG_BYTES = 128 << 20
+MAX_BACKLOG_BYTES = 32 << 20
 MAX_RELAYED_BYTES = 16 << 10
 SECONDS_PER_SMALL_BATCH = 0.0003
 """A shard would otherwise spend its peers' time on messages that hold a few states each."""
