@@ -81,7 +81,7 @@ class Rig(Processes):
 
 
 @contextlib.asynccontextmanager
-async def running(folder: Path, workers: int, images: bool) -> AsyncIterator[Rig]:
+async def running(folder: Path, workers: int, images: bool = False) -> AsyncIterator[Rig]:
     with contextlib.ExitStack() as cleanup:
         rig = Rig(folder, workers, cleanup, images)
         cleanup.callback(rig.ledger.close)
