@@ -14,7 +14,7 @@ from rbfoundry.search import rows, weights
 from rbfoundry.search.features import family_of
 from rbfoundry.search.learner import Learner
 from rbfoundry.search.notes import read_note
-from rbfoundry.search.policy import EDITS, NAMES
+from rbfoundry.search.policy import CHOICES, EDITS, NAMES, Stage
 from rbfoundry.search.rows import NEXT, Kind
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.weights import Weights
@@ -154,3 +154,7 @@ def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
     before = np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean()
     shop.adopt(Weights.from_bytes(trained(feed * 3).weights()))
     assert np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean() > 1.2 * before
+
+
+def test_every_choice_fits_in_a_trail():
+    assert len(Stage) * CHOICES <= np.iinfo(rows.ENTRY["trail"].base).max
