@@ -13,8 +13,8 @@ from rbfoundry.core.trace import Trace
 from rbfoundry.search import rows, weights
 from rbfoundry.search.features import family_of
 from rbfoundry.search.learner import Learner
-from rbfoundry.search.notes import read_note
-from rbfoundry.search.policy import CHOICES, EDITS, NAMES, Stage
+from rbfoundry.search.notes import Story, read_note
+from rbfoundry.search.policy import CHOICES, EDITS, NAMES, VOCABULARY, Stage
 from rbfoundry.search.rows import NEXT, Kind
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.weights import Weights
@@ -143,17 +143,16 @@ def test_answers_at_one_size_shift_the_rules_drawn_for_another():
 
 
 def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
-    trail = {
-        choice % EDITS
-        for note, verified, _ in feed
-        if verified and (story := read_note(note).story)
-        for choice in story.trail
-    }
+    note = next(note for note in (read_note(item[0]) for item in feed) if note.story)
+    assert note.story.trail
     shop = shop_for(11, "byzantine:2")
     batch = rows.take(screened(shop, CHAIN.format(7)), np.zeros(5000, int))
-    before = np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean()
-    shop.adopt(Weights.from_bytes(trained(feed * 3).weights()))
-    assert np.isin(shop.climbing.choose(batch)[1] % EDITS, list(trail)).mean() > 1.2 * before
+    before = shop.climbing.choose(batch)[1]
+    winner = int(before[before % EDITS == NAMES.index("delete")][0])
+    stories = [Story(VOCABULARY, [winner], tries.tolist()) for tries in before[:640].reshape(10, 64)]
+    notes = [msgspec.structs.replace(note, story=story).to_bytes() for story in stories]
+    shop.adopt(Weights.from_bytes(trained([(note, True, None) for note in notes]).weights()))
+    assert (shop.climbing.choose(batch)[1] == winner).mean() > 10 * (before == winner).mean()
 
 
 def test_every_choice_fits_in_a_trail():

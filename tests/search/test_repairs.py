@@ -13,7 +13,7 @@ CHAIN = (
 
 def repaired(shop, entry, slot, name):
     entry = entry.copy()
-    repairs.apply(entry, np.array([slot]), np.array([repairs.NAMES.index(name)]), shop.dice, 2)
+    repairs.apply(entry, np.array([slot]), np.array([repairs.NAMES.index(name)]), shop.dice, 2, 2)
     shop.screens.cost(entry)
     shop.survivors(entry, 6)
     return entry
@@ -40,11 +40,21 @@ def test_a_starved_node_falls_back_on_what_it_heard():
     assert after["level"] == shop.screens.top_level
 
 
+def test_a_rule_that_liars_fired_waits_for_confirmation():
+    shop = shop_for(10, "byzantine:2")
+    before = screened(shop, CHAIN.format(7))
+    assert before["kind"] == Kind.TOTALITY
+    assert repairs.APTNESS[Kind.TOTALITY, before["fates"][0, 2], -1]
+    after = repaired(shop, before, 2, "wait for all but the faulty of the senders to confirm")
+    assert after["pruned"][0, 2:4, COUNT].tolist() == [8, 7]
+    assert after["messages"] == before["messages"] + 10 * 9
+
+
 def test_no_rule_is_added_that_liars_could_fire_alone():
     shop = shop_for(10, "byzantine:2")
     before = screened(shop, CHAIN.format(3))
     assert before["kind"] == Kind.TOTALITY
-    for name in repairs.NAMES:
+    for name in (name for name in repairs.NAMES if name.startswith("fall back")):
         assert repaired(shop, before, 2, name)["kind"] != Kind.INTEGRITY
 
 

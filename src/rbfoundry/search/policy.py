@@ -112,7 +112,8 @@ class EditPolicy:
     def _refit(self) -> None:
         settings = self._settings
         odds = _advantages(self._tries, self._gains, self._prior, settings.smoothing) + settings.exploration
-        odds[Kind.PASSED, :, :, : len(repairs.NAMES)] = 0  # there is no counterexample to repair from
+        odds[:, :, 0, : len(repairs.NAMES)] = 0  # a rule that runs on broadcast has no count to repair
+        odds[..., : len(repairs.NAMES)] *= repairs.APTNESS[:, :, None]
         by_context = odds.reshape(-1, EDITS).astype(float)
         self._context_odds = by_context.sum(axis=1)
         self._running = (by_context / self._context_odds[:, None]).cumsum()

@@ -3,27 +3,37 @@
 Each makes one rule fare otherwise in that very run. Which one to try, and where, is the policy's business.
 """
 
-from itertools import product
+from itertools import pairwise, product
 
 import numpy as np
 
+from rbfoundry.search._native import lib
 from rbfoundry.search.rows import (
     ACTION,
     ANCHOR,
     AT,
     EVERY_ROLE,
+    FATES,
+    FROM_ALL,
+    FROM_HALF,
     FROM_NONE,
+    NEXT,
     OFF,
     OFFSET,
     RULES,
     SECOND_TEST,
+    SEND,
     SENDERS,
     SET_SIZE,
     TESTED,
+    TO,
     TYPE,
+    TYPES,
     Dice,
     Entries,
+    Floats,
     Ints,
+    Kind,
 )
 
 _FITS = ("fit the count", "fit the counts of all that fared alike")
@@ -35,15 +45,43 @@ _FALLBACKS = tuple(
         ("the sent type", "the tested type", "any type"),
     )
 )
-NAMES = _FITS + _FALLBACKS
+_CONFIRMATIONS = tuple(
+    f"wait for {count} of {nodes} to confirm"
+    for count, nodes in product(("all but the faulty", "a quorum"), ("the senders", "one role"))
+)
+NAMES = _FITS + _FALLBACKS + _CONFIRMATIONS
+_FIRST = np.cumsum([0, len(_FITS), len(_FALLBACKS), len(_CONFIRMATIONS)]).tolist()
 
 
-def apply(entries: Entries, slots: Ints, repairs: Ints, dice: Dice, liars: int) -> None:
+def _aptness() -> Floats:
+    """By failed trial and a rule's fate, each repair's odds against a blind edit: 0 if it is no answer."""
+    table = np.zeros((len(Kind), FATES, len(NAMES)))
+    fits, fallbacks, confirmations = np.split(table, _FIRST[1:-1], axis=2)
+    for kind, helped in product((Kind.QUIET, Kind.VALIDITY, Kind.TOTALITY), (0, lib.HELPED)):
+        fits[kind, [lib.ONE_SHORT + helped, lib.FAR_SHORT + helped]] = 3
+        fallbacks[kind, [lib.ONE_SHORT + helped, lib.FAR_SHORT + helped, lib.UNHEARD + helped]] = 3
+    for kind in (Kind.INTEGRITY, Kind.VALIDITY):  # the rule fired for a forged value
+        fits[kind, [lib.FIRED, lib.FIRED + lib.HELPED]] = 3
+    confirmations[Kind.TOTALITY, lib.FIRED + lib.HELPED :] = 10
+    return table
+
+
+APTNESS = _aptness()
+
+
+def apply(entries: Entries, slots: Ints, repairs: Ints, dice: Dice, liars: int, faults: int) -> None:
     """Make repair `repairs[i]`, if there is such a one, to rule `slots[i]` of each entry, in place."""
-    if len(fits := np.flatnonzero(repairs < len(_FITS))):
+    fits, fallbacks, confirmations = (
+        np.flatnonzero((repairs >= first) & (repairs < end)) for first, end in pairwise(_FIRST)
+    )
+    if len(fits):
         _fit(entries, fits, slots[fits], repairs[fits])
-    if len(rest := np.flatnonzero((repairs >= len(_FITS)) & (repairs < len(NAMES)))):
-        _fall_back(entries, rest, slots[rest], repairs[rest] - len(_FITS), dice, liars)
+    if len(index := fallbacks):
+        _fall_back(entries, index, slots[index], repairs[index] - _FIRST[1], dice, liars)
+    if len(index := confirmations):
+        counts = np.array([(FROM_ALL, -faults), (FROM_HALF, liars // 2 + 1)])
+        count, one_role = np.divmod(repairs[index] - _FIRST[2], 2)
+        _confirm(entries, index, slots[index], counts[count], one_role, dice)
 
 
 def _fit(entries: Entries, index: Ints, slots: Ints, variants: Ints) -> None:
@@ -68,5 +106,27 @@ def _fall_back(entries: Entries, index: Ints, slots: Ints, variants: Ints, dice:
     lines[:, TESTED], lines[:, SENDERS], lines[:, ANCHOR] = tested, EVERY_ROLE, FROM_NONE
     lines[:, OFFSET] = np.where(variants % 6 < 3, count, liars + 1)
     lines[:, SECOND_TEST] = 0
-    free = (entries["pruned"][index, :, ACTION] == OFF).argmax(axis=1)
-    entries["rules"][index, free] = lines
+    _add(entries, index, lines)
+
+
+def _confirm(entries: Entries, index: Ints, slots: Ints, counts: Ints, one_role: Ints, dice: Dice) -> None:
+    """Faulty nodes fired the rule at some nodes only. So its trigger now sends word, and its action waits."""
+    telling, waiting = entries["rules"][index, slots], entries["rules"][index, slots]
+    sent = np.bitwise_or.reduce(1 << entries["pruned"][index, :, TYPE], axis=1)
+    word = np.maximum(dice.member(~sent & (1 << TYPES) - 2), 1)
+    senders, role = (
+        entries["pruned"][index, slots, SENDERS],
+        1 << dice.member(entries["occupied"][index] & ~1),
+    )
+    tellers = np.where(one_role, role, senders | role * (senders == 1))  # the origin alone confirms nothing
+    telling[:, [ACTION, TO, NEXT]] = SEND, EVERY_ROLE, 0
+    telling[:, TYPE] = waiting[:, TESTED] = word
+    telling[:, AT] = waiting[:, SENDERS] = tellers
+    waiting[:, [ANCHOR, OFFSET]], waiting[:, SECOND_TEST] = counts, 0
+    entries["rules"][index, slots] = waiting
+    _add(entries, index, telling)
+
+
+def _add(entries: Entries, index: Ints, lines: Ints) -> None:
+    """Put each line in its entry's first free slot. A full row loses its first rule."""
+    entries["rules"][index, (entries["pruned"][index, :, ACTION] == OFF).argmax(axis=1)] = lines

@@ -53,7 +53,7 @@ class Workshop:
         """Make one edit of the policy's choice to each screened entry, in place."""
         slots, choices = policy.choose(entries)
         edits.apply(entries, slots, choices % EDITS - len(repairs.NAMES), self.dice, self.sampler)
-        repairs.apply(entries, slots, choices % EDITS, self.dice, self._liars)
+        repairs.apply(entries, slots, choices % EDITS, self.dice, self._liars, self.faults)
         entries["choice"] = choices
 
     def grow(self, entries: Entries) -> Entries:
