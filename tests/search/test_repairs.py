@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from rbfoundry.search import repairs, rows
-from rbfoundry.search.policy import EDITS
+from rbfoundry.search.policy import EDITS, NAMES
 from rbfoundry.search.rows import COUNT, Kind
 from tests.search.support import screened, shop_for
 
@@ -64,3 +64,14 @@ def test_a_candidate_that_passed_is_never_repaired():
     assert flood["kind"] == Kind.PASSED
     _, choices = shop.descending.choose(rows.take(flood, np.zeros(2000, int)))
     assert (choices % EDITS).min() == len(repairs.NAMES)
+
+
+def test_the_untrained_policy_goes_for_the_rule_that_the_counterexample_blames():
+    shares = []
+    for traces in (True, False):
+        shop = shop_for(10, "byzantine:2", traces=traces)
+        batch = rows.take(screened(shop, CHAIN.format(7)), np.zeros(4000, int))
+        slots, choices = shop.climbing.choose(batch)
+        passing_on = np.array([name.startswith("pass it on") for name in NAMES])[choices % EDITS]
+        shares.append((passing_on & (slots == 2)).mean())
+    assert shares[0] > 5 * shares[1] > 0

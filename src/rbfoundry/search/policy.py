@@ -36,6 +36,19 @@ class Stage(IntEnum):
     DESCENT = 1
 
 
+def _aptness() -> _Table:
+    """The odds of each choice before anything is learned: high where the edit answers the counterexample."""
+    table = np.ones(_TABLE, np.float32)
+    table[..., : len(repairs.NAMES)] = repairs.APTNESS[:, :, None]
+    table[:, :, 0, : len(repairs.NAMES)] = 0  # a rule that runs on broadcast has no count to repair
+    # What faulty nodes told only some, those can tell the rest.
+    table[Kind.TOTALITY, repairs.HELPED, 1:, [name.startswith("pass it on") for name in NAMES]] = 20
+    return table
+
+
+_APTNESS = _aptness()
+
+
 def _advantages(tries: Ints, gains: Ints, prior: _Table, trust: float) -> _Table:
     """Each choice's gain a try, as a multiple of the usual one among candidates that failed the same trial.
 
@@ -112,9 +125,7 @@ class EditPolicy:
     def _refit(self) -> None:
         settings = self._settings
         odds = _advantages(self._tries, self._gains, self._prior, settings.smoothing) + settings.exploration
-        odds[:, :, 0, : len(repairs.NAMES)] = 0  # a rule that runs on broadcast has no count to repair
-        odds[..., : len(repairs.NAMES)] *= repairs.APTNESS[:, :, None]
-        by_context = odds.reshape(-1, EDITS).astype(float)
+        by_context = (odds * _APTNESS).reshape(-1, EDITS).astype(float)
         self._context_odds = by_context.sum(axis=1)
         self._running = (by_context / self._context_odds[:, None]).cumsum()
         self._unfitted = 0

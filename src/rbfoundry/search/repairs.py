@@ -51,6 +51,7 @@ _CONFIRMATIONS = tuple(
 )
 NAMES = _FITS + _FALLBACKS + _CONFIRMATIONS
 _FIRST = np.cumsum([0, len(_FITS), len(_FALLBACKS), len(_CONFIRMATIONS)]).tolist()
+HELPED = slice(lib.FIRED + lib.HELPED, None)  # the fates of a rule that faulty nodes fired somewhere
 
 
 def _aptness() -> Floats:
@@ -62,7 +63,7 @@ def _aptness() -> Floats:
         fallbacks[kind, [lib.ONE_SHORT + helped, lib.FAR_SHORT + helped, lib.UNHEARD + helped]] = 3
     for kind in (Kind.INTEGRITY, Kind.VALIDITY):  # the rule fired for a forged value
         fits[kind, [lib.FIRED, lib.FIRED + lib.HELPED]] = 3
-    confirmations[Kind.TOTALITY, lib.FIRED + lib.HELPED :] = 10
+    confirmations[Kind.TOTALITY, HELPED] = 10
     return table
 
 
