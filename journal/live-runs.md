@@ -44,13 +44,14 @@ failed protocols of the known answers:
 | Each node hears its camp's value first | 460 |
 | Who hears early is drawn for each type, and some may not deliver early | 472 |
 | Deliver steps come last, and the liars favour the same nodes with every type | 480 |
+| A crasher may side with either camp | 485 |
 
 Then with real processes, on a 32-core machine at a load of 20 to 60:
 
 | One plain run each | 0.1.0 | With drills |
 |---|---|---|
 | 11 wrong example cases, 40 seeds | 399 of 440 | 440 of 440 |
-| The 522, on which the plans were tuned | 442 | 484 |
+| The 522, on which the plans were tuned | 442 | 484, and 483 with the last change |
 | 300 failed near misses that were not used for tuning | 281 | 283 |
 
 The last row says that the gain is in dependability and in exact thresholds, more than in reach.
