@@ -5,6 +5,7 @@ folder entries are all put to the test. A full disk is really full.
 """
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
@@ -13,6 +14,7 @@ import struct
 import subprocess
 import time
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 from rbfoundry.chaos.disks import Disk
@@ -21,6 +23,7 @@ from rbfoundry.core.errors import InputError
 IMAGE_BYTES = 4 << 30
 _OPTIONS = "loop,noauto_da_alloc,commit=600"
 """Without ext4's own rescues of programs that forget to sync."""
+_CLONE_NEWNS = 0x20000
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _KEEP_JOURNAL, _KEEP_NOTHING = 1, 2
 _UNMOUNT_SECONDS = 30.0
@@ -28,6 +31,7 @@ _UNMOUNT_SECONDS = 30.0
 
 class ImageDisk(Disk):
     def __init__(self, place: Path, cleanup: contextlib.ExitStack) -> None:
+        _keep_mounts_private()
         self._image, self._root = place.with_suffix(".ext4"), place.with_suffix(".mounted")
         self._root.mkdir()
         with self._image.open("xb") as image:
@@ -79,6 +83,17 @@ class ImageDisk(Disk):
                 return _run("umount", self._root)
             time.sleep(0.05)
         return _run("umount", self._root)
+
+
+@cache
+def _keep_mounts_private() -> None:
+    """Any sandbox that started meanwhile would get a copy of a mount, and keep a stopped file system alive.
+
+    It holds for this thread and all that it starts. The mounts go when they do, however that happens.
+    """
+    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNS):
+        raise InputError(f"expected root for --images ({os.strerror(ctypes.get_errno())})")
+    _run("mount", "--make-rprivate", "/")
 
 
 def _run(*command: str | Path) -> None:
