@@ -13,9 +13,11 @@ role at once, and looked only at what a client gets. I wrote none of the code un
 | What the writers send | True verdicts on random protocols, about 1.1 ms and 390 bytes each, 9% of them passes | Made-up records. Audits would dispute them, and "no alarm that a client did not cause" could not be checked |
 | Whom to ask | Each replica directly, beside the ordinary client | The client alone. It goes to the leader, so it would seldom meet a replica that answers too early |
 | Cutting links | A relay for each caller and server, which holds bytes and delivers them late | Firewall rules. They need root, and the tests must run anywhere |
-| Power loss | Note each `os.fsync` in a launcher, and cut files back to the noted length | `kill -9`, which keeps the page cache. A switch in the product, which could be left on |
+| Power loss, with root | An ext4 image for each process, shut down without a flush and mounted again, in about 25 ms | Teaching the model below about RocksDB and SQLite through a preloaded library. It would have to imitate renames and writes in place, and would share my guesses about them |
+| Power loss, without | Note each `os.fsync` in a launcher, and cut files back to the noted length | `kill -9`, which keeps the page cache. A switch in the product, which could be left on |
 | Planting bugs | One line replaced in a temporary copy | Flags in the product |
 | Recorder and judge | Two programs that share a file | One. A run on other machines could not be judged, and I could not have judged old histories again after improving the judge |
+| Controllers on separate machines | A recorder beside each, which dies with it and reads its own history to go on | One recorder that drives them all. It needs a way to run commands on other machines, and its own links would be cut |
 
 These are reasons and not measurements: I built only the chosen ones.
 
@@ -33,6 +35,30 @@ failed twice in two tries without the fix. I had also guessed that two equal che
 
 It was caught only because the judge counts `inconclusive` as a broken promise. It is a safe verdict, but a fault had cost a right answer.
 
+**A clock behind a lost disk's.** I added clock jumps for the workers, expecting nothing, since leases and elections use no wall clock.
+The fourth long run disputed two correct protocols. A worker's clock had jumped in the middle of a live run, in which a node came back
+with an empty disk and delivered its own first alarm again. Tags begin with the time, and only the disk remembered the highest.
+Aimed at controllers, the same fault showed worse: every member marked 24 to 90 *new* broadcasts as `late`, which programs are told to discard.
+A replacement box that has not yet set its clock is enough. The same two seeds hold since the fix.
+
+**A backup without four acknowledged verdicts.** The leader acknowledged them and was killed 1 ms later, and the backup was asked for 17 ms
+after that. It copied the new leader's state before those entries were applied there. It showed once in the first nine runs that restored a
+backup, and 12 backups in one run without the fix missed it, so the ledger has a test of its own. A backup now begins with a linearizable read.
+
+**A dying assistant refused a write.** When a replica's vetting assistant had just ended, the next batch got "internal error". Two runs showed it.
+
+Three more came from reading and from comparisons. `check --cluster` and `show` both stopped with an error on a disputed key. And a sharded check
+could count 62,455 states where a local one counted 29,313, because the job carried the protocol as printed, with its rules regrouped. The clients
+only ever sharded Bracha's, whose rules print in order. Random protocols showed it: the default reductions differed on 15 of 1,669.
+
+None of these gave a wrong pass.
+
+## Does the power loss bite?
+
+A power loss that loses nothing would also pass. So I preloaded a library that turns `fdatasync` and `sync_file_range` into nothing, which silences
+RocksDB and the controllers but leaves the ledger's log synced. With `--images`, all five replicas found their state damaged, and the controllers
+lost accepted lines at the first power loss. I did not repeat this control on the separate machines, but the learner's unsynced checkpoint was damaged there in both runs.
+
 ## Where the test itself was too weak
 
 | The first version | How I knew | Now |
@@ -42,7 +68,14 @@ It was caught only because the judge counts `inconclusive` as a broken promise. 
 | Never made a replica fetch a snapshot | None in the logs of a run with 58 faults of replicas: the log stayed under its 16 MiB | Large batches of repeats fill the log but not the ledger. The next long run installed at least 18 |
 | Spared up to 600 unsynced bytes in every power loss | With fsync skipped, the small `floor` file survived, so the replicas refused their short logs and the run could only time out | One fault loses everything unsynced, and another tears |
 | Waited for a lost request for ever | Acknowledging at two ended in a timeout with no final reading | A stuck stage is recorded, and the ledger is read all the same |
+| Sharded only spaces that are trees | Their accounts showed no duplicate at all | A third of them have several duplicates for each state |
+| Excused every late line of a disk that was later lost | It reported 168 breaches in a history with the clock bug, and the stricter rule finds 288 | Only a line from a later disk may overtake |
+
+Twice the test was wrong and blamed the product. One run had no leader for five minutes, but the replicas were idle: the relays' loop spent all its
+time asking psutil which worker had called, at 75 ms a process. That look-up now runs on a thread. And three controllers could not open their files after
+a power loss, because another process had copied the machine's mounts and so kept the stopped file system alive. A script reproduced that at the first
+try, and the images are now mounted in a namespace of their own.
 
 ## What remains untested
 
-The power loss is a model, and cannot see RocksDB's or SQLite's own syncs. The judge shares both checkers with the product.
+No drive has lied about a sync or torn a block. No machine was replaced, and no real build withdrawn, while the clients ran. The judge shares both checkers with the product.
