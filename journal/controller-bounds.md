@@ -43,7 +43,7 @@ unslowed start of the flood, without measuring. A timeline of the delays showed 
 | A flood of echoes | 92, 106, 79 ms | 40, 38, 42 ms |
 | An origin's flood | 135, 123, 126 ms | 21, 15, 18 ms |
 
-A later session on a contended host gave 142, 45 and 53 ms, and 56, 21 and 25 ms.
+A later set of runs on a contended host gave 142, 45 and 53 ms, and 56, 21 and 25 ms.
 
 The long pause cannot begin below an honest origin's window of 2,048: with one node dead, the origin's own echo
 may be needed, and it queues behind its broadcasts. So a protocol that multiplies messages still feels the start of

@@ -44,10 +44,10 @@ cost, and the target is met without it. A program can pack for itself.
 
 ## The redo file, and dropping finished instances
 
-Two sessions on 32-core AMD EPYC virtual machines, each alternating with version 0.1.0. The first had the redo file
+Two sets of runs on 32-core AMD EPYC virtual machines, each alternating with version 0.1.0. The first had the redo file
 and not yet the dropping. The second had both, on a host whose other tenants took much of its first round.
 
-| | 0.1.0 | First session | 0.1.0 | Second session |
+| | 0.1.0 | First set | 0.1.0 | Second set |
 |---|---|---|---|---|
 | Median at 500 a second, ms | 6.1, 5.3, 5.3 | 4.2, 3.9, 4.2 | 28.6, 6.7, 6.4 | 11.3, 7.6, 4.8 |
 | p99, ms | 14.6, 12.4, 13.0 | 12.1, 11.8, 12.4 | 64.4, 19.4, 13.6 | 27.2, 19.0, 15.7 |
@@ -55,18 +55,18 @@ and not yet the dropping. The second had both, on a host whose other tenants too
 | Most alarms a second | 8,000, 9,500, 10,900 | 9,500, 8,800, 9,900 | 6,500, 7,600, 8,500 | 9,500, 11,500, 11,100 |
 | p99 with a restart each second, ms | 18.9, 17.3, 14.3 | 18.0, 16.7, 16.5 | | 66.7, 17.7, 16.7 |
 
-With SQLite committing every time (`database-only`, in the first session) the median was 4.6 to 4.7 ms, the p99 13.8
+With SQLite committing every time (`database-only`, in the first set) the median was 4.6 to 4.7 ms, the p99 13.8
 to 14.5 and the core 0.50 to 0.52. So the redo file is worth about a seventh of the delay, and the rest of the gain
 came from smaller changes, such as a thread of its own for the syncs and reading new entries from memory.
 
-We had expected more. The p99 moved little, and in the second session not measurably. Faster syncs also mean smaller
+We had expected more. The p99 moved little, and in the second set not measurably. Faster syncs also mean smaller
 batches, so the processor's share falls less than the work for each step: what is left is mostly one socket write
 and one read for each message. At 5,000 a second the p99 is 128 to 174 ms on the disk that all sixteen share, and
 41 to 54 ms on a RAM disk in the two calmer rounds, so that tail is mostly the disk's. SQLite's checkpoints still run
 in the event loop, and are the first suspect.
 
 The ratio to Bracha's depends on the length of the run. With 12,000 of Bracha's alarms against 40,000 it was only 1.8
-to 2.1 in the first session, for either version, as a short run hardly reaches the archive. Both now get 40,000,
+to 2.1 in the first set, for either version, as a short run hardly reaches the archive. Both now get 40,000,
 which gives 3.4 to 3.7 for 0.1.0 and 3.5 to 3.9 now.
 
 The first benchmark drew independent gaps for each origin, so a run lasted as long as its unluckiest origin and
