@@ -11,7 +11,7 @@ from rbfoundry.cluster.learner import load_student
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.trace import Trace
 from rbfoundry.search import rows, weights
-from rbfoundry.search.features import family_of
+from rbfoundry.search.features import describe, family_of
 from rbfoundry.search.learner import Learner
 from rbfoundry.search.notes import Story, read_note
 from rbfoundry.search.policy import CHOICES, EDITS, NAMES, VOCABULARY, Stage
@@ -157,3 +157,8 @@ def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
 
 def test_every_choice_fits_in_a_trail():
     assert len(Stage) * CHOICES <= np.iinfo(rows.ENTRY["trail"].base).max
+
+
+def test_a_count_near_the_size_of_its_set_is_the_same_feature_in_any_group():
+    small, large = (screened(shop_for(n, "byzantine:2"), CHAIN.format(n - 2)) for n in (12, 20))
+    assert (describe(small)[0] == describe(large)[0]).all()

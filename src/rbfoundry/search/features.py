@@ -7,13 +7,12 @@ import numpy as np
 from rbfoundry.core.model import Model
 from rbfoundry.search.rows import (
     ACTION,
-    ANCHOR,
     AT,
+    COUNT,
     DELIVER,
     FROM_ALL,
     NEXT,
     OFF,
-    OFFSET,
     RELAY,
     SENDERS,
     SET_SIZE,
@@ -64,6 +63,9 @@ def describe(entries: Entries) -> tuple[Ints, Ints]:
     genes, pruned = entries["rules"][owner, slot].astype(np.intp), entries["pruned"][owner, slot]
     occupied = entries["occupied"][owner, None]
     is_open = genes[:, [AT, TO, SENDERS]] & occupied == occupied
+    # Polishing makes every count absolute, so each is measured afresh from the nearest anchor.
+    offsets = pruned[:, COUNT, None] - pruned[:, SET_SIZE, None] * np.arange(FROM_ALL + 1) // FROM_ALL
+    anchor = np.abs(offsets).argmin(axis=1)
     values = np.column_stack(
         [
             pruned[:, ACTION] == RELAY,
@@ -71,7 +73,7 @@ def describe(entries: Entries) -> tuple[Ints, Ints]:
             pruned[:, TESTED + TEST_WIDTH] > 0,
             is_open,
             np.minimum(pruned[:, NEXT], REACH),
-            genes[:, ANCHOR] * OFFSETS + np.clip(genes[:, OFFSET], -REACH, REACH) + REACH,
+            anchor * OFFSETS + np.clip(np.choose(anchor, offsets.T), -REACH, REACH) + REACH,
         ]
     )
     values += np.array(list(FIRST.values())) + WIDTH * (pruned[:, ACTION, None] == DELIVER)
