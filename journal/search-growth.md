@@ -53,7 +53,7 @@ settings, with a standard error of 2 to 3. With this many knobs, some gains of 4
 
 My guess had been that the schedule of restarts, heat and niches held the gain. It held little: what paid was what can be proposed. Drawing
 counts mostly where the faults make them matter (one more than the liars, all but the faulty) took 24 tight requests from 0.28 s to 0.19 s.
-With all this and the [repairs](search-policy.md), the hard set takes 0.34 s, with 4 of 204 runs unanswered.
+With all this and the [repairs](search-learning.md), the hard set takes 0.34 s, with 4 of 204 runs unanswered.
 
 Three things were found by looking at single slow runs:
 
@@ -65,6 +65,23 @@ Three things were found by looking at single slow runs:
 
 Native code gave little. Evaluating a rule once for each role gained nothing, and AVX-512 gained 1 to 2 times on the attacks alone, which
 was not worth a second code path. Placing no faults in nodes that never send gained up to a third of the attacks' time, and stayed.
+
+## What it came to
+
+The first release and this search, in turn, on a quiet 32-core machine. The last trace repair came later, and is not in these figures.
+
+| | First release | Now |
+|---|---|---|
+| Slowest of 27 whole waits (`benchmarks/waits.py untuned`), three runs | 10.2, 5.1, 10.8 s | 0.68, 0.67, 0.56 s |
+| `benchmarks.grid --cap 4`, tight, one worker: median, p90, runs stopped of 496 | 0.39, 2.7, 31 | 0.06, 0.19, 0 |
+| The same with a step limit | 0.36, 3.6, 44 | 0.06, 0.35, 1 |
+| Close budgets: runs stopped of 188; requests of 47 that four workers all missed | 107; 20 | 12; 1 |
+
+The slowest shapes of the first row were tuned on this time, so the grid is the fairer test. Its close budgets favour the new search, which
+found the cheaper protocol for 46 of 56 shapes, and the dearer for one.
+
+Growth is not free. Switched off, rings came up to 1.7 times sooner for one worker. But then four requests at n=12 and 16 (`crash:3,uniform`, `crash:4,uniform` and
+two of `byzantine:1,crash:1`) went unanswered at 3 s in 58 of 80 runs, against 3. The n=7 record of 56@3 is also slower than it was, 21 s against 1.5 s, and I do not know why.
 
 ## The last record
 

@@ -3,7 +3,6 @@
 The extra nodes either join a role, or form a new role that only listens.
 """
 
-
 import numpy as np
 
 from rbfoundry.search import rows
