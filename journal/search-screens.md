@@ -14,7 +14,7 @@ key, cost, trace and replay. That is 500 to 1,000 candidates a second. The searc
 | Replay old counterexamples | A move-to-front library of attacks, generalised from the checker's traces | Kept as the `no probes` ablation, and as one layer of the product |
 | Make up an attack | A greedy probe builds a quorum-intersection attack for this very candidate | Chosen |
 
-[docs/learning.md](../docs/learning.md#figures) has the times of all three. The library alone helps less than I expected. An
+[The ablations](search-policy.md#what-each-part-is-worth) have the times of all three. The library alone helps less than I expected. An
 attack names ranks and types, and a population of 512 has nearly as many layouts, so it probably catches only close relatives.
 
 The probe has no such trouble. For one placement of the faults and one witness it gives every faulty link to the witness's
