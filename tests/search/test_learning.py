@@ -17,6 +17,7 @@ from rbfoundry.search.notes import Story, read_note
 from rbfoundry.search.policy import CHOICES, EDITS, NAMES, VOCABULARY, Stage
 from rbfoundry.search.rows import NEXT, Kind
 from rbfoundry.search.searcher import Searcher
+from rbfoundry.search.settings import Settings
 from rbfoundry.search.weights import Weights
 from tests.search.support import gather, goal_for, screened, shop_for
 
@@ -29,11 +30,17 @@ CHAIN = (
 
 @pytest.fixture(scope="module")
 def feed():
-    return feed_of(GOAL, 1, 200)
+    """Which candidates are audited depends on timing, so it runs until it holds what the tests need."""
+
+    def enough(total):
+        failures = sum(one.verdict.trace is not None for one in total.checked)
+        return total.found and len(total.checked) >= 200 and failures >= 5
+
+    return feed_of(Searcher(GOAL, 1), enough)
 
 
-def feed_of(goal, seed, least):
-    checked = gather(Searcher(goal, seed), lambda total: total.found and len(total.checked) >= least).checked
+def feed_of(searcher, enough):
+    checked = gather(searcher, enough).checked
     return [(one.note, one.verdict.trace is None, one.verdict.trace) for one in checked]
 
 
@@ -135,7 +142,9 @@ def test_the_policy_learns_a_different_edit_for_each_counterexample():
 
 
 def test_answers_at_one_size_shift_the_rules_drawn_for_another():
-    feed = [item for seed in range(6) for item in feed_of(goal_for(9, "crash:2", 24, 1), seed, 1)]
+    untimed = Settings(check_share=0.0)
+    searchers = [Searcher(goal_for(9, "crash:2", 24, 1), seed, settings=untimed) for seed in range(6)]
+    feed = [item for searcher in searchers for item in feed_of(searcher, lambda total: total.found)]
     shop = shop_for(15, "crash:2")
     before = (shop.sampler.lines(5000)[:, NEXT] == 2).mean()
     shop.adopt(Weights.from_bytes(trained(feed).weights()))
