@@ -22,7 +22,7 @@ from rbfoundry.search.settings import Settings
 
 Maker = Callable[[Goal, int], Searcher]
 
-# Nothing was tuned on these either. Each budget is within about 8% of the cheapest protocol known.
+# Nothing was tuned on these either: harder fault models, and budgets close to the cheapest protocol known.
 HARD = [
     goal_for(13, "byzantine:2", 86),
     goal_for(13, "byzantine:3", 158),
@@ -33,7 +33,11 @@ HARD = [
     goal_for(13, "crash:3 byzantine:2", 126),
     goal_for(13, "crash:2 byzantine:1", 57),
 ]
-EARLIER = [tight(n, fault) for fault in FAULTS for n in (7, 12)]  # what a ledger has served
+# What a ledger has served: tight requests at two other sizes, and the hard models in a smaller group.
+EARLIER = [tight(n, fault) for fault in FAULTS for n in (7, 12)] + [
+    goal_for(10, " ".join(model.fault for model in goal.models), budget)
+    for goal, budget in zip(HARD, (62, 138, 50, 119, 35, 53, 114, 44), strict=True)
+]
 LEDGERS = 4  # the seeds are shared among so many, so that one lucky ledger decides nothing
 SERVING_WORKERS, SERVING_SECONDS = 4, 0.5
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The wait for a tight request starts from an untrained policy, and the whole search is a few tens of thousands of
-candidates. Whatever learns has to pay for itself within about 50 generations of 512.
+The wait for a tight request starts from an untrained policy, and the whole search is a few thousand candidates. Whatever learns has to pay for
+itself within a few generations of 512. [search-learning.md](search-learning.md) has the experiments behind the default; this compares it with the others.
 
 ## What I took from the field
 
@@ -18,66 +18,150 @@ I read abstracts and excerpts only.
 
 ## The options
 
-All four use the same rows, edits, screens and checker. The other three are in `benchmarks/alternatives/search_policies.py`.
+All four use the same rows, blind edits, sampler, screens and checker. The other three are in `benchmarks/alternatives/search_policies.py`.
 
-| Policy | Learns | Sees counterexamples |
+| Policy | Learns | Uses counterexamples |
 |---|---|---|
-| **Default**: a bandit over edits, with niches and repair | Which edit suits which rule; which rules to draw | Yes |
-| Cross-entropy: mutate the 24 best, and refit the sampler to them | Which rules to draw | No |
+| **Default**: a bandit over edits and repairs, with niches and growth | Which edit suits which rule in which failure | Yes |
+| Cross-entropy: mutate the 6 best, and refit the sampler to them | Which rules to draw | No |
 | Annealing: sample until correct, then Metropolis among correct ones | Nothing | No |
 | Sampling of well-connected rule sets | Nothing | No |
 
-Annealing's constants were chosen first, from ten settings of temperature, cooling and batch: my first guess was about four times slower than the
-best. Mean CPU seconds to an answer on requests that nothing was tuned on, 20 seeds each, on a quiet machine. Brackets count the
-runs stopped at 8 s, which enter the mean as 8 s and so flatter their policy.
+The baselines were tuned again on today's edits, over about 900 runs of annealing and 2,000 of cross-entropy. Their old constants were a quarter or more too slow.
+Annealing is best when it is almost greedy.
 
-| Request | Default | Cross-entropy | Annealing | Sampling |
+Every table is in CPU seconds to an answer, on a busy machine, on requests that no constant was fitted on. Brackets count the runs stopped at 5 s, which
+enter the mean as 5 s and so flatter their policy. Tight requests, 30 seeds:
+
+| request | default | cross-entropy | annealing | sampling |
 |---|---|---|---|---|
-| n=9 `byzantine:1` 24 | 0.053 | 0.040 | 0.073 | 0.066 |
-| n=14 `byzantine:1` 39 | 0.036 | 0.022 | 0.084 | 0.080 |
-| n=8 `byzantine:2` 72 | 0.440 | 0.515 | 1.886 | 8.000 (20) |
-| n=11 `byzantine:2` 90 | 0.208 | 0.247 | 1.270 | 2.819 (1) |
-| n=13 `byzantine:2` 102 | 0.160 | 0.178 | 0.894 | 1.231 |
-| n=15 `byzantine:2` 114 | 0.163 | 0.135 | 0.627 | 6.689 (13) |
-| n=11 `crash:1` 20 | 0.027 | 0.024 | 0.094 | 0.022 |
-| n=13 `crash:2` 36 | 0.339 | 1.640 | 5.123 (5) | 4.396 (3) |
-| n=10 `crash:3` 36 | 0.209 | 1.216 | 4.483 (6) | 5.277 (6) |
-| n=14 `crash:3` 52 | 0.293 | 0.955 | 3.886 (4) | 5.317 (7) |
-| All | 0.193 | 0.497 | 1.842 (15) | 3.390 (50) |
+| n=9 `byzantine:1` 24 | 0.019 | 0.013 | 0.033 | 0.010 |
+| n=14 `byzantine:1` 39 | 0.019 | 0.014 | 0.058 | 0.015 |
+| n=11 `byzantine:2` 90 | 0.046 | 0.081 | 0.352 | 0.397 |
+| n=13 `byzantine:2` 102 | 0.062 | 0.074 | 0.348 | 0.481 |
+| n=15 `byzantine:2` 114 | 0.055 | 0.076 | 0.288 | 3.789 (16) |
+| n=13 `crash:1` 24 | 0.011 | 0.016 | 0.098 | 0.006 |
+| n=11 `crash:2` 30 | 0.020 | 0.278 | 2.028 | 0.308 |
+| n=13 `crash:2` 36 | 0.035 | 0.292 | 1.807 (2) | 0.322 |
+| n=10 `crash:3` 36 | 0.020 | 0.376 | 2.063 (1) | 0.340 |
+| n=14 `crash:3` 52 | 0.034 | 0.301 | 2.408 (5) | 0.359 |
+| mean | 0.032 | 0.152 | 0.948 (8) | 0.603 (16) |
+| median | 0.018 | 0.063 | 0.256 | 0.150 |
+| p90 | 0.068 | 0.454 | 3.439 | 1.133 |
+| p99 | 0.321 | 1.074 | >5 | >5 |
 
-The default takes a tenth of annealing's time over all, but only a quarter to a sixth on `byzantine:2`, and a third to three quarters on
-the easiest requests, where plain sampling does as well. Cross-entropy ties with it against liars, and loses on rings. On the seven
-Byzantine record budgets, stopped at 5 s, the default answered 75 of 140 runs, cross-entropy 63 and annealing 2.
+Hard requests, 20 seeds:
+
+| request | default | cross-entropy | annealing | sampling |
+|---|---|---|---|---|
+| n=13 `byzantine:2` 86 | 0.074 | 0.342 | 0.963 | 5.000 (20) |
+| n=13 `byzantine:3` 158 | 0.118 | 0.327 | 2.498 (5) | 5.000 (20) |
+| n=15 `byzantine:1,crash:1` 71 | 0.653 | 5.000 (20) | 5.000 (20) | 5.000 (20) |
+| n=13 `byzantine:2,crash:1,uniform` 140 | 0.270 | 0.818 | 4.334 (15) | 5.000 (20) |
+| n=13 `crash:2,uniform` 44 | 0.226 | 2.391 (3) | 4.307 (14) | 5.000 (20) |
+| n=11 `crash:3,uniform` 57 | 0.379 | 4.187 (14) | 4.688 (18) | 5.000 (20) |
+| n=13 `crash:3 byzantine:2` 126 | 0.811 | 3.556 (9) | 5.000 (20) | 5.000 (20) |
+| n=13 `crash:2 byzantine:1` 57 | 0.080 | 4.471 (17) | 5.000 (20) | 5.000 (20) |
+| mean | 0.326 | 2.636 (63) | 3.974 (112) | 5.000 (160) |
+| median | 0.143 | 2.289 | >5 | >5 |
+| p90 | 0.696 | >5 | >5 | >5 |
+| p99 | 3.516 | >5 | >5 | >5 |
+
+The default takes a thirtieth of annealing's time on the tight requests and at most a twelfth on the hard ones. The aim was a fifth. It is met on 8 of the 10 tight
+requests: on `byzantine:1` the lead is only 1.7 and 3 times, and on `byzantine:2` it is 5 to 8. **Unlearned sampling beats the default on `byzantine:1` and `crash:1`**, and cross-entropy does on `byzantine:1`.
 
 ## What each part is worth
 
-The same requests and seeds, stopped at 4 s. The last column is the seven record budgets, some of which were used in tuning.
+"No traces" takes away the policy's view of the counterexample, the repairs and the library of the checker's attacks. "No learning" keeps them, at their fixed odds.
+Tight requests, 100 seeds:
 
-| Switched off | Mean CPU seconds | Record runs answered, of 140 |
-|---|---|---|
-| Nothing | 0.201 | 76 |
-| Learning | 0.334 | 76 |
-| Traces: the policy's view of them, and the library of the checker's | 0.198 | 71 |
-| Repair of near misses | 0.206 | 75 |
-| Canonical keys | 0.196 | 81 |
-| Probes | 1.117 (21 of 200 stopped) | |
-| All screens | 2.564 (106 stopped) | |
+| request | default | no learning | no traces | neither | no keys | no growth |
+|---|---|---|---|---|---|---|
+| n=9 `byzantine:1` 24 | 0.014 | 0.014 | 0.024 | 0.024 | 0.014 | 0.015 |
+| n=14 `byzantine:1` 39 | 0.014 | 0.015 | 0.024 | 0.029 | 0.015 | 0.018 |
+| n=11 `byzantine:2` 90 | 0.047 | 0.056 | 0.154 | 0.209 | 0.050 | 0.035 |
+| n=13 `byzantine:2` 102 | 0.044 | 0.064 | 0.169 | 0.231 | 0.046 | 0.032 |
+| n=15 `byzantine:2` 114 | 0.045 | 0.057 | 0.133 | 0.228 | 0.046 | 0.038 |
+| n=13 `crash:1` 24 | 0.010 | 0.010 | 0.014 | 0.014 | 0.010 | 0.010 |
+| n=11 `crash:2` 30 | 0.026 | 0.036 | 0.113 | 0.101 | 0.025 | 0.013 |
+| n=13 `crash:2` 36 | 0.026 | 0.026 | 0.189 | 0.122 | 0.026 | 0.014 |
+| n=10 `crash:3` 36 | 0.024 | 0.040 | 0.130 | 0.182 | 0.026 | 0.016 |
+| n=14 `crash:3` 52 | 0.035 | 0.039 | 0.203 (1) | 0.224 | 0.033 | 0.018 |
+| mean | 0.029 | 0.035 | 0.115 (1) | 0.136 | 0.029 | 0.021 |
+| median | 0.016 | 0.016 | 0.048 | 0.047 | 0.016 | 0.016 |
+| p90 | 0.055 | 0.070 | 0.230 | 0.346 | 0.060 | 0.036 |
+| p99 | 0.206 | 0.288 | 1.230 | 1.138 | 0.195 | 0.109 |
 
-Plainly: **most of the gain over annealing is not learning.** Niches, best-first screening and restarts give 5.5 times, and
-learning 1.7 times on top. Showing the policy the counterexample gains nothing measurable here, and on the record budgets neither does
-learning. On n=16 120@2 the unlearned search won, 17 runs answered against 3; my guess, not confirmed, is that the policy learns
-away from `relay`, which that record needs. Traces and repair did matter in an earlier version with greedier niches (n=9 61@3, 30 seeds, stopped at 3 s:
-27 answered, 8 without traces, 0 without repair), and I did not get that back in the time. They stay because they cost nothing.
+Hard requests, 30 seeds:
 
-Keys do not shorten the wait, since few candidates reach the checker. They are for the ledger: among six workers that tell
-each other nothing, 9.7% of checks repeat a key with them and 42% without.
+| request | default | no learning | no traces | neither | no growth |
+|---|---|---|---|---|---|
+| n=13 `byzantine:2` 86 | 0.124 | 0.102 | 0.242 | 0.809 | 0.041 |
+| n=13 `byzantine:3` 158 | 0.111 | 0.293 | 0.967 | 1.848 (3) | 0.149 |
+| n=15 `byzantine:1,crash:1` 71 | 0.723 | 0.616 | 1.482 (3) | 1.553 (2) | 4.905 (29) |
+| n=13 `byzantine:2,crash:1,uniform` 140 | 0.227 | 0.478 | 1.404 | 2.230 (5) | 0.380 |
+| n=13 `crash:2,uniform` 44 | 0.215 | 0.150 | 0.182 | 0.139 | 1.687 (3) |
+| n=11 `crash:3,uniform` 57 | 0.426 | 0.357 | 0.329 | 0.395 | 3.275 (8) |
+| n=13 `crash:3 byzantine:2` 126 | 0.514 | 0.853 (1) | 2.404 (8) | 2.402 (5) | 1.157 (1) |
+| n=13 `crash:2 byzantine:1` 57 | 0.087 | 0.095 | 0.260 | 0.378 | 2.138 (4) |
+| mean | 0.303 | 0.368 (1) | 0.909 (11) | 1.219 (15) | 1.716 (45) |
+| median | 0.138 | 0.157 | 0.448 | 0.673 | 0.761 |
+| p90 | 0.741 | 1.009 | 2.644 | 3.247 | >5 |
+| p99 | 2.295 | 2.564 | >5 | >5 | >5 |
 
-A ledger that has served two other group sizes is worth more than any of this. Its weights take 0.165 s to 0.128 s, and its
-protocols, regrown to the new size, to 0.026 s.
+Screens, on tight requests, with 20 seeds and stopped at 3 s:
 
-## How it got here
+| request | default | no probes | no screens |
+|---|---|---|---|
+| n=9 `byzantine:1` 24 | 0.011 | 0.040 | 0.222 |
+| n=14 `byzantine:1` 39 | 0.015 | 0.042 | 0.386 |
+| n=11 `byzantine:2` 90 | 0.032 | 0.822 | 2.473 (14) |
+| n=13 `byzantine:2` 102 | 0.035 | 0.579 | 2.829 (18) |
+| n=15 `byzantine:2` 114 | 0.035 | 0.490 | 3.000 (20) |
+| n=13 `crash:1` 24 | 0.009 | 0.020 | 0.158 |
+| n=11 `crash:2` 30 | 0.022 | 0.123 | 0.555 |
+| n=13 `crash:2` 36 | 0.032 | 0.105 | 0.688 (1) |
+| n=10 `crash:3` 36 | 0.018 | 0.103 | 0.742 |
+| n=14 `crash:3` 52 | 0.035 | 0.217 | 0.807 (1) |
+| mean | 0.024 | 0.254 | 1.186 (54) |
+| median | 0.015 | 0.081 | 0.574 |
+| p90 | 0.046 | 0.633 | >3 |
+| p99 | 0.175 | 2.390 | >3 |
 
-The figures below are from a busy machine, and differences under a third are noise.
+Plainly: **counterexamples are worth 3 to 4 times, and learning within a first request only 1.2.** In the first release they were worth nothing and 1.7 times. Aiming the repairs made the search
+about six times as fast on such requests (0.19 to 0.03, with new edits and counts too), and what it aims them by is what the bandit used to have to learn. I wanted a larger share for learning and did not get it.
+Keys do not shorten the wait, since few candidates reach the checker.
+
+## What the ledger is worth
+
+Four ledgers had each served the tight requests at n=7 and 12 and the hard models at n=10, for 2 CPU seconds a request. "Of other faults" leaves out the request's own
+fault model, "edits only" ignores what was learned of rules, and "texts" are the protocols found at those sizes. Hard requests, 60 seeds:
+
+| request | no learning | empty ledger | weights | of other faults | edits only | no saved traces | weights and texts |
+|---|---|---|---|---|---|---|---|
+| n=13 `byzantine:2` 86 | 0.121 | 0.105 | 0.091 | 0.100 | 0.099 | 0.107 | 0.048 |
+| n=13 `byzantine:3` 158 | 0.175 | 0.117 | 0.060 | 0.059 | 0.054 | 0.058 | 0.053 |
+| n=15 `byzantine:1,crash:1` 71 | 0.676 | 0.550 | 0.462 | 0.745 (1) | 0.570 | 0.549 | 0.017 |
+| n=13 `byzantine:2,crash:1,uniform` 140 | 0.551 | 0.231 | 0.121 | 0.119 | 0.091 | 0.158 | 0.068 |
+| n=13 `crash:2,uniform` 44 | 0.179 | 0.199 | 0.154 | 0.188 | 0.167 | 0.132 | 0.016 |
+| n=11 `crash:3,uniform` 57 | 0.397 | 0.469 | 0.328 | 0.324 | 0.313 | 0.297 | 0.016 |
+| n=13 `crash:3 byzantine:2` 126 | 0.624 | 0.499 | 0.295 | 0.296 | 0.258 | 0.312 (1) | 0.045 |
+| n=13 `crash:2 byzantine:1` 57 | 0.101 | 0.074 | 0.069 | 0.076 | 0.070 | 0.061 | 0.019 |
+| mean | 0.353 | 0.280 | 0.198 | 0.238 (1) | 0.203 | 0.209 (1) | 0.035 |
+| median | 0.177 | 0.135 | 0.085 | 0.089 | 0.082 | 0.077 | 0.030 |
+| p90 | 0.907 | 0.649 | 0.494 | 0.491 | 0.451 | 0.507 | 0.065 |
+| p99 | 2.313 | 2.305 | 1.650 | 2.557 | 2.234 | 2.824 | 0.112 |
+
+On the tight requests (150 seeds) every column lies between 0.022 and 0.027: they take about five generations, and there is little left to save.
+
+My first run had only the tight requests in its ledgers, and 24 seeds. It showed no gain on the hard requests: 0.293 with weights, 0.280 without. I added the hard models at n=10 after seeing that.
+Since the last repairs, easy requests end too soon to teach much. The same weights had been worth 2.3 to 2.9 times on the tuning requests before them.
+
+The protocols themselves carry more than the weights: eight times on the hard requests.
+
+## How the first release got its search
+
+The figures in this section and the next are from a busy machine, and differences under a third are noise.
 
 1. **One pool of the six cheapest parents** fell into the same committee on nearly every `crash` descent (27 messages at n=8,
    where a ring takes 21). With niches, n=8 `crash:2` went from 0.4 to 1.0 s down to 0.15 to 0.26 s.
@@ -101,35 +185,3 @@ Checking the newest children made workers repeat each other, 6% to 45% among 20 
 same short candidates: for `byzantine:1`, 90% of checks with 3 rules were repeats, and 1% with 8. So the longest go first. Replaying 30 workers' keys for
 one request, the repeats after the first two seconds are 1% to 2% if every key reaches every worker within half a second, and 5% to 10% if only keys seen twice do.
 A cap on the rate of checks cut the repeats by a third and the verdicts by about half, and was dropped.
-
-## The record that was missed
-
-n=16 `crash:3,uniform` reaches 73@4, one message over the record of 72. Ten workers had 10 minutes, and allowing seven roles for 1,600 CPU
-seconds at n=10 to 16 did not help. The 73 belongs to a family that also gives 37 at n=7 and 45 at n=9, both under their
-records, so the 72 is probably of a different shape that these edits do not reach.
-
-## What breadth cost
-
-The baseline commit's 10 s fronts for n=16 `byzantine:2` included 91@3 and 87@5, and today's search usually stops at 96@3. That was
-noticed late, by comparing the two pages of figures. It is real. These are the fewest messages that each of ten lone workers reached in 15 CPU
-seconds under a loose budget, on a busy machine:
-
-| Request | Baseline (six parents, no niches) | Today | Today, with three in four later descents narrow |
-|---|---|---|---|
-| n=16 `byzantine:2` | 94 ×4, 95, 96 ×4, 103 | 96 ×10 | 94, 96 ×9 |
-| n=12 `byzantine:2` | 67, 70, 75 ×4, 76 ×2, 85, 86 | 71, 75, 76 ×8 | 70 ×2, 71, 75, 76 ×6 |
-| n=9 `byzantine:2` | 52, 53 ×4, 54 ×3, 61, 62 | 52, 53 ×3, 57, 59 ×3, 61 ×2 | 52 ×2, 53, 54, 59, 61 ×5 |
-| n=16 `crash:3,uniform` | 74, 83, 86, 92, 94 ×6 | 74 ×9, 76 | 74 ×3, 76, 88 ×2, 91, 92, 94 ×2 |
-
-The protocols that today's search misses all use one message type with `relay`. Three guesses were tested:
-
-- **The screens drop them.** No: all seven that we tried pass today's screens.
-- **Niches spread the effort too thin.** Not alone. Narrow descents (niches drawn by lot, longer patience) recovered a little and lost much more on `uniform`.
-  The baseline's own descent inside today's search gave 96 ×10 and 98.
-- **The edit that inserts a stage now makes committees too easy**, so every descent ends in one. Partly: the baseline with today's edit gave nothing
-  below 96 in 11 runs. But today's search with the old edit and the old descent gave only one 94.
-
-So no single change restores it, and none was shipped. Today's search is kept: it is far better on `uniform`, has fewer bad runs, and the first wait matters
-most. The other design is the baseline commit. Giving each worker one whole style, instead of mixing them within a worker, is the next thing to try.
-
-A full run at the one missed record (n=16 `crash:3,uniform`, 72@4; 32 workers, 10 minutes, a busy machine) also ended at 73@4.
