@@ -16,7 +16,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     "--fault", "faults", metavar="MODEL", multiple=True, help="What the group must survive. May be repeated."
 )
 @click.option("--foundry", metavar="FILE.pub", type=_FILE, help="The public key that signs its bundles.")
-@click.option("--name", help="The group's name.  [default: main]")
+@click.option("--name", help="The group's name.  [default: group]")
 @click.option("--after", metavar="GROUP.json", type=_FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
 def command(
@@ -58,7 +58,7 @@ def command(
         if trusted.startswith("-----"):
             raise InputError(f"{foundry} is a private key: expected the .pub file beside it")
     group, keys = make_group(
-        last.name if last else name or "main",
+        last.name if last else name or "group",
         list(roster.values()),
         faults or (last.faults if last else ()),
         epoch=last.epoch + 1 if last else 1,
