@@ -60,6 +60,9 @@ also partitions by a random walk and remaps classes of states at run time.
 [Orzan, van de Pol and Espada](https://ir.cwi.nl/pub/14576) predict the crossing steps by abstract interpretation, and
 accept some imbalance.
 
+On 200 machines the same check now takes 14.6 to 20.7 s in five calm runs, against 125 s on 194. Three of them, at 15.3 to 17.0 s,
+came before the fix under "Memory". The times of two still earlier runs were lost.
+
 ### Choosing the key
 
 No bit is named in the code. A beam of 1,280 states goes down the space, and estimates how many steps change each bit.
@@ -115,7 +118,9 @@ fit, but are not exact, and regeneration needs states. Neighbours in a finished 
 | Zstandard, level 1 | 1.8 | 37 |
 
 We use Zstandard at level -1 with a small table, which in a second test gave up about a byte a state for a third less time.
-It is 7% of a shard's time. The border stays unpacked, since every loss and move sends duplicates to nearly all ranges.
+It is 7% of a shard's time. On 200 machines the workers still peaked at 32 bytes a state, and we first blamed the allocator. The cause was
+that each compressed chunk kept a buffer as large as its input, which the shard's own count of its memory did not see. A copy of each
+chunk brought it to 9.7. The border stays unpacked, since every loss and move sends duplicates to nearly all ranges.
 
 ## The idle seconds
 

@@ -38,6 +38,11 @@ simulated workers killed (`python -m benchmarks.alternatives.shard_orders`):
 | at 90% | 1.94 | 1.13 |
 
 What remains of a late loss is the 5 s of silence. So when the rest are idle and a recovery is cheap, the director waits a quarter of that.
+On 200 machines a kill at 95% still waited the full 5 s, probably because shards with batches unacknowledged by the dead do not count as idle.
+
+One run there met a case that we had not planned. Twenty paused workers woke after their check had ended, and still held its shards. The
+same check was then asked again. Its director adopted their old plan, fenced the 180 shards that had gone, lost the twenty to a planned
+kill, and ended with the right count in 23.8 s.
 
 ## When to regenerate
 

@@ -1,6 +1,7 @@
 """What makes a check fast or small: keys, relays, moves and packing. None of them may change a tally."""
 
 import math
+import tracemalloc
 from collections import Counter
 
 import pytest
@@ -104,6 +105,18 @@ def test_a_packed_state_is_still_a_duplicate():
     assert (cell.store.books.stored, cell.store.books.duplicates.states) == (before.stored, 1)
     assert (len(cell.store), cell.waiting) == (before.stored.states, 0)
     assert holding.room.used == used + cell.store.bytes_used
+
+
+def test_a_packed_range_takes_no_more_memory_than_it_is_charged():
+    _, cell, _ = packed_cell()
+    cell.unpack()
+    tracemalloc.start()
+    try:
+        cell.pack(128)
+        kept = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert kept < 1.5 * sum(map(len, cell.packed))
 
 
 def test_damage_to_a_packed_range_is_noticed():

@@ -107,7 +107,8 @@ class Cell:
         for part in [*sorted(self.border, key=lambda part: part.start), range(self._noticed, self._noticed)]:
             for low in range(start, part.start, _CHUNK_STATES):
                 states = self.store.states(low, min(low + _CHUNK_STATES, part.start))
-                self.packed.append(compressor.compress(states))
+                # The library's result keeps a buffer as large as its input, so only a copy is kept.
+                self.packed.append(memoryview(compressor.compress(states)).tobytes())
             border.append(self.store.states(part.start, part.stop))
             start = part.stop
         self.packed_states = self._noticed - self.border_states
