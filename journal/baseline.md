@@ -55,4 +55,26 @@ Ten samples of the tuning seed had flattered the tail. They gave a worst wait of
 
 A new seed only draws again from the same 50 tight requests, so `untuned` adds 27 others. It was not run on the baseline.
 Twenty-five took at most 1.9 s, but `byzantine:1,crash:1` took 10.8, 7.4 and 3.8 s at n=12, and 9.6, 4.2 and 6.2 s at n=16. The headline
-does not hold for tight budgets under that model. [The cluster's page](../docs/cluster.md#figures) lists them all.
+does not hold for tight budgets under that model.
+
+## Against the first release
+
+Release `429ed82` and commits `993abf8` and `e5f0d7d`, alternately on the same kind of machine, with `--seed 9203`. The search, the ledger and
+[the request's path](request-path.md) all changed between them. The host's other tenants took much time from all but the `cold` and 4-core rows.
+
+| Scenario | Figure | Release | Later |
+|---|---|---|---|
+| `cold --samples 50` | Median, s | 0.53, 0.57, 0.48 | 0.47, 0.43, 0.40 |
+| | Worst, s | 0.84, 0.79, 0.73 | 0.56, 0.60, 0.46 |
+| `idle --samples 10` | Median, s | 0.16, 0.12, 0.11 | 0.056, 0.052, 0.061 |
+| | Worst, s | 0.25, 0.22, 0.20 | 0.094, 0.097, 0.091 |
+| `load` | p99, s | 1.30, 1.02, 0.89 | 0.66, 0.49, 0.78 |
+| | Checks repeated, % | 8.5, 5.8, 7.0 | 6.1, 8.9, 7.7: **no gain** |
+| `faults` | p99, s | 2.89, 2.28, 2.23 | 1.27, 1.21, 1.29 |
+| `pauses` | p99, s | 4.55, 4.11, 3.91 | 1.20, 1.24, 1.27 |
+| `load` on 4 cores | p99, s | 4.4, 7.3, 5.6 | 1.7, 2.1, 1.6 |
+| `rate --rate-seconds 4` | Thousands of verdicts a minute | 103, 94, 113 | 111, 109, 109: no clear gain |
+| | Candidates a second, millions | 2.07, 2.10, 2.22 | 1.31, 1.39, 1.33: **fewer** |
+
+Dropping the winner's second check had halved the burst's repeats. They came back as the search got faster: a burst now makes far fewer checks,
+and in traced bursts the largest group of repeats was workers reaching the same winner.

@@ -46,7 +46,7 @@ Without it, the same burst on 24 busy workers repeated 2.6 to 3.0% instead of 5.
 | 16, and the others search on during the proof (`no-truce`) | 67, 65, 67 | 121, 141, 179 |
 
 The differences are small, and ten requests are few. Eight had the lowest worst wait in two rounds of three, and leaves the most to
-other requests. An hour earlier, with a search half as fast, all 32 at once gave medians of 73, 101 and 81 ms against 78, 74 and 84 for 16.
+other requests. Earlier, with a search half as fast, all 32 at once gave medians of 73, 101 and 81 ms against 78, 74 and 84 for 16.
 So on 32 workers the cap is worth little. It is there for 500, where every winner's proof costs the leader about 2 ms.
 
 The truce was worth 3 to 13 ms of the median in all three rounds, and 2 to 6 ms in the three earlier ones. It did nothing for a burst.
@@ -54,5 +54,5 @@ The truce was worth 3 to 13 ms of the median in all three rounds, and 2 to 6 ms 
 ## The burst is no longer the search
 
 With the search at a median of 30 ms, 180 requests at once spend their time in the coordinator and the leader: about 0.6 CPU-seconds each,
-and a third to a half of that in `send`. A submit that waits now follows the request from before it is saved, so it needs no read afterwards.
+and about a quarter of that in `send`. A submit that waits now follows the request from before it is saved, so it needs no read afterwards.
 Spreading clients over both coordinators would halve the first. It was not done, because the standby's progress is half a second old.
