@@ -71,3 +71,8 @@ which gives 3.4 to 3.7 for 0.1.0 and 3.5 to 3.9 now.
 
 The first benchmark drew independent gaps for each origin, so a run lasted as long as its unluckiest origin and
 reported about 400 a second for a rate of 500. It now draws a fixed number of uniform times.
+
+## On a quiet host
+
+Five more alternating runs at 500 a second, with almost no waiting for the host's cores, gave a p99 of 11.2 to 12.3 ms against 11.9 to 13.8 for 0.1.0.
+The median was 3.7 to 4.2 ms against 5.1 to 6.1, and the busiest node used 0.45 to 0.49 of a core against 0.56 to 0.62.
