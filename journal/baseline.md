@@ -78,3 +78,17 @@ Release `429ed82` and commits `993abf8` and `e5f0d7d`, alternately on the same k
 
 Dropping the winner's second check had halved the burst's repeats. They came back as the search got faster: a burst now makes far fewer checks,
 and in traced bursts the largest group of repeats was workers reaching the same winner.
+
+## Against the baseline again
+
+The baseline, with its `up` corrected, and commit `3f0adc9`, alternately, with `cold load --samples 50 --seed 5581`. Every answer was proved again.
+The baseline's runs waited more for the host's cores: 12 to 36 s in all, against 0 to 6.
+
+| Scenario | Figure | Baseline | Later |
+|---|---|---|---|
+| `cold` | Median, s | 0.93, 0.90, 0.88 | 0.48, 0.50, 0.36 |
+| | Worst, s | 1.19, 1.06, 1.21 | 0.53, 0.57, 0.43 |
+| `load` | Median, s | 0.33, 0.41, 0.26 | 0.36, 0.29, 0.23: no clear gain |
+| | p99, s | 1.46, 1.12, 1.17 | 0.58, 0.43, 0.40 |
+| | Thousands of verdicts a minute | 45, 47, 44 | 53, 41, 64 |
+| | Checks repeated, % | 10.3, 12.3, 13.7 | 7.5, 9.6, 9.5 |
