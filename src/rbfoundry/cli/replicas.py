@@ -1,14 +1,13 @@
 """The options by which a command reaches the ledger's replicas."""
 
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING
 
 import click
 from click.core import ParameterSource
 
-from rbfoundry.cli.connect import data_option
+from rbfoundry.cli.connect import Command, data_option
 from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -16,7 +15,6 @@ if TYPE_CHECKING:
 
     Addresses = tuple[Address, ...]
 
-Command = TypeVar("Command", bound=Callable[..., Any])
 
 _replicas = partial(
     click.option,

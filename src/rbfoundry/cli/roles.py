@@ -1,11 +1,11 @@
 """The options of the commands that each start one role on one machine."""
 
-from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 import click
 
+from rbfoundry.cli.connect import Command
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.core.errors import InputError
 
@@ -14,7 +14,6 @@ if TYPE_CHECKING:
 
     from rbfoundry.cluster.layout import Layout
 
-Command = TypeVar("Command", bound=Callable[..., object])
 
 _coordinators_option = click.option(
     "--coordinators",

@@ -20,6 +20,8 @@ from typing import Any
 from rbfoundry.core.errors import InputError
 
 AUTHORITY_FILE = "authority.pem"
+CURVE = "prime256v1"
+"""The certificates' own. Where the system prefers P-384, a handshake costs four times as much."""
 VALID_FOR = datetime.timedelta(days=3650)
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
 
@@ -54,8 +56,7 @@ class Credentials:
     def _context(self, side: int) -> ssl.SSLContext:
         context = ssl.SSLContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
-        # The certificates' own curve. Where the system prefers P-384, a handshake costs four times as much.
-        context.set_ecdh_curve("prime256v1")
+        context.set_ecdh_curve(CURVE)
         context.check_hostname = False  # A peer is known by its role, which the transport checks.
         context.verify_mode = ssl.CERT_REQUIRED
         try:

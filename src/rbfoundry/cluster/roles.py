@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING
 
 import uvloop
 
-from rbfoundry.cluster.credentials import Credentials, Role
+from rbfoundry.cluster.credentials import CURVE, Credentials, Role
 from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.telemetry import serve_metrics
 
@@ -47,7 +47,7 @@ def run_coordinator(
         service, tls = Service(coordinator), None
         if not is_loopback(site.getsockname()[0]):
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-            tls.set_ecdh_curve("prime256v1")  # With P-384, 180 new clients cost this loop 0.7 s.
+            tls.set_ecdh_curve(CURVE)  # With P-384, 180 new clients cost this loop 0.7 s.
             tls.load_cert_chain(Credentials(layout.credentials, Role.COORDINATOR).certificate_file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinator.run(listener))

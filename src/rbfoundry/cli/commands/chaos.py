@@ -1,13 +1,14 @@
 """`rbfoundry chaos`: record what clients see while faults strike, and check that against each promise."""
 
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 import click
 
+from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import fault_option, json_option, n_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.roles import made_folder
@@ -21,8 +22,6 @@ if TYPE_CHECKING:
 EXIT_CODES = {"broken": 10, "untested": 20}
 SHOWN_BREACHES = 5
 _FILE = click.Path(path_type=Path, dir_okay=False)
-
-Command = TypeVar("Command", bound=Callable[..., object])
 
 
 _seed_option = click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, show_default=True)
