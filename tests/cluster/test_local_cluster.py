@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -146,6 +147,21 @@ def test_a_request_survives_its_coordinator_its_workers_and_the_learner(site):
         assert until(lambda: client.request(request.id, wait=1).answer).outcome == "found"
         os.kill(site.pid("coordinator-1"), signal.SIGCONT)
         until(lambda: [one.state for one in client.status().coordinators] == ["standby", "active"])
+
+
+def test_workers_that_cannot_write_use_up_no_try_of_a_live_run(site):
+    with site.up(workers=4) as client:
+        until(lambda: len(client.status().workers) == 4)
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        for number in (1, 2, 3, 4):
+            resource.prlimit(site.pid(f"worker-{number}"), resource.RLIMIT_FSIZE, (0, limits[1]))
+        request = client.submit(api.Question(5, ("crash:1",), 12, seconds=0.2))
+        until(lambda: client.request(request.id).state != "searching" and client.request(request.id).front)
+        assert client.request(request.id, wait=4).state == "confirming"
+        resource.prlimit(site.pid("worker-3"), resource.RLIMIT_FSIZE, limits)
+        *_, request = client.follow(request.id)
+        runs = client.show(request.answer.protocols[0].key).live
+    assert [(run.outcome, run.worker) for run in runs] == [("confirmed", "local-3")]
 
 
 def test_status_says_why_there_is_no_quorum(site):

@@ -3,11 +3,12 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob
-from rbfoundry.cluster import gossip, shares
+from rbfoundry.cluster import gossip, retries, shares
 from rbfoundry.cluster.messages import Orders, Poll, Work
 from rbfoundry.cluster.scheduler import LEASE_SECONDS, SILENT_SECONDS, Scheduler
 from tests.catalog.bench import Bench, evidence
@@ -19,7 +20,7 @@ class World(Bench):
     def __init__(self, workers):
         super().__init__()
         self.now, self.silent, self.quorum, self.unsaved, self.proving = 0.0, set(), True, None, False
-        self.stalled = set()
+        self.stalled, self.setbacks, self.tries = set(), {}, []
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Supervise(self.epoch, {}, (), (self.stamp,)))
         self.stamp = self.stamps.get("w0")
@@ -50,9 +51,12 @@ class World(Bench):
         work = {orders.search.id: Work(api.Effort(proposed=1))} if orders.search else {}
         job, proving = orders.job and orders.job.id, tuple(work) if self.proving else ()
         stalled = name in self.stalled
-        return Poll(
-            self.stamps[name], ("build",), name, 0, work=work, job=job, proving=proving, stalled=stalled
-        )
+        setback = self.setbacks.get(name) if job else None
+        if setback and (name, orders) not in self.tries:
+            self.tries.append((name, orders))
+        poll = Poll(self.stamps[name], ("build",), f"m{int(name[1:]) // 2}:1", 0, work=work, job=job)
+        ended = {"setback": None if setback in orders.final else setback, "handed": orders.handed}
+        return replace(poll, proving=proving, stalled=stalled, **ended)
 
     def budgets(self):
         return Counter(orders.search.shape.budget for orders in self.orders.values() if orders.search)
@@ -209,6 +213,56 @@ def test_a_silent_worker_loses_its_job_and_then_its_lease():
     world.run(LEASE_SECONDS)
     assert world.do(c.SaveVerdicts(world.stamps[holder], ())).stale
     assert world.scheduler.heard(Poll(world.stamps[holder], (), "", 0), world.now)[0] is None
+
+
+def queue_a_live_run(world):
+    world.offer(evidence("bracha"))
+    world.submit("r", seconds=0.1)
+    world.run(1)
+
+
+@pytest.mark.parametrize("kind", [LiveJob, CheckJob, AuditJob])
+def test_a_job_that_workers_are_unable_to_do_finds_the_one_that_can(kind):
+    world = World(6)
+    world.setbacks = dict.fromkeys(world.stamps.keys() - {"w0"}, "unable")
+    world.stalled = {"w0"}
+    world.run(0)
+    if kind is LiveJob:
+        queue_a_live_run(world)
+    elif kind is CheckJob:
+        world.check("k")
+    else:
+        world.save(evidence("bracha").verdict)
+        world.do(c.StartAudit("a"))
+    world.run(retries.PATIENCE_SECONDS + 5)
+    assert {name for name, _ in world.tries} == world.setbacks.keys()
+    assert {orders.final for _, orders in world.tries} == {()}
+    world.stalled = set()
+    world.run(1)
+    assert "w0" in world.holders(kind)
+
+
+def test_each_try_of_a_live_run_is_on_another_machine():
+    world, machines = World(6), set()
+    queue_a_live_run(world)
+    for attempt in (1, 2, 3):
+        (holder,) = world.holders(LiveJob)
+        machines.add(world.scheduler.seats[holder].machine)
+        world.live(world.orders[holder].job.key, "inconclusive", attempt)
+        world.run(TICK)
+    assert len(machines) == 3
+
+
+@pytest.mark.parametrize(("setback", "seconds"), [("crashed", 2), ("unable", retries.PATIENCE_SECONDS + 2)])
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_job_that_nobody_can_do_ends(workers, setback, seconds):
+    world = World(workers)
+    world.setbacks = dict.fromkeys(world.stamps, setback)
+    world.check("k")
+    world.run(seconds)
+    assert setback not in world.tries[0][1].final
+    assert setback in world.tries[-1][1].final
+    assert len(world.tries) <= workers * seconds + 1
 
 
 def test_a_coordinator_that_stood_still_blames_no_worker():

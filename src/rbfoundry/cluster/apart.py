@@ -18,6 +18,10 @@ class ChildFailed(Exception):
     """The computation raised, crashed or was killed."""
 
 
+class NoChild(ChildFailed):
+    """This machine could not start a process."""
+
+
 class Apart:
     """Never forks while one of its threads runs: a lock that the thread held would stay held in the child."""
 
@@ -71,7 +75,7 @@ def _start(name: str, compute: Callable[[], object], nice: int) -> tuple[int, in
         return fork(Child(name, run, keep=[writing])), reading
     except OSError as error:
         os.close(reading)
-        raise ChildFailed(f"the {name} could not start: {error}") from error
+        raise NoChild(f"the {name} could not start: {error}") from error
     finally:
         os.close(writing)
 

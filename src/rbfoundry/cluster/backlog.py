@@ -62,6 +62,9 @@ class Backlog:
     def is_open(self, job: AnyJob) -> bool:
         return job.audit in self._audits if isinstance(job, AuditJob) else self.jobs.get(job.id) == job
 
+    def may_return(self, job_id: str) -> bool:
+        return job_id in self.jobs or (job_id.startswith("audit/") and job_id.split("/")[1] in self._audits)
+
     def give_back(self, job: AnyJob) -> None:
         """A worker has lost a job before finishing it."""
         if isinstance(job, AuditJob) and job.audit in self._audits:

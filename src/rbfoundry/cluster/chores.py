@@ -1,7 +1,11 @@
-"""A worker's jobs: live runs, engineers' checks, proofs to redo, and audits. Each saves its result."""
+"""A worker's jobs: live runs, engineers' checks, proofs to redo, and audits.
+
+Each saves its result, or is handed back so that another worker may try.
+"""
 
 import logging
 import secrets
+import shutil
 import time
 from dataclasses import replace
 from functools import partial
@@ -23,10 +27,11 @@ from rbfoundry.catalog.records import (
     unpack_body,
 )
 from rbfoundry.check import build_id
-from rbfoundry.cluster.apart import Apart, ChildFailed
+from rbfoundry.cluster.apart import Apart, ChildFailed, NoChild
 from rbfoundry.cluster.backlog import is_background
+from rbfoundry.cluster.messages import Setback
 from rbfoundry.cluster.proving import Prover, recheck_of
-from rbfoundry.cluster.session import Session
+from rbfoundry.cluster.session import LeaseOver, Session
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -37,7 +42,8 @@ from rbfoundry.prove import judge
 from rbfoundry.recheck import Recheck
 
 AUDIT_SECONDS = 60.0
-CHECK_ATTEMPTS = 2
+LIVE_BYTES = 64 << 20
+"""With less free than this, a run that did not finish is put down to the disk."""
 LIVE_NICENESS = 5
 """On top of the worker's. A run is many processes, which would crowd out the searches on a small machine."""
 _LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
@@ -47,12 +53,36 @@ _LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
 _log = logging.getLogger(__name__)
 
 
-async def do(job: AnyJob, session: Session, prover: Prover, folder: Path) -> None:
+class _Unable(Exception):
+    """This worker cannot do the job, for a reason that says nothing of the job."""
+
+
+async def do(
+    job: AnyJob, final: tuple[Setback, ...], session: Session, prover: Prover, folder: Path
+) -> Setback | None:
+    """Returns None once a result is saved. A live run or a check saves a `final` setback as its result."""
+    try:
+        await _do(job, final, session, prover, folder)
+    except LeaseOver:
+        raise
+    except Exception as error:
+        _log.exception("a job failed, and is handed back", extra={"job": job.id})
+        return _setback(error)
+    return None
+
+
+def _setback(error: Exception) -> Setback:
+    return "unable" if isinstance(error, _Unable | NoChild | OSError | MemoryError) else "crashed"
+
+
+async def _do(
+    job: AnyJob, final: tuple[Setback, ...], session: Session, prover: Prover, folder: Path
+) -> None:
     match job:
         case LiveJob():
-            await _run_live(job, session, prover.apart, folder)
+            await _run_live(job, final, session, prover.apart, folder)
         case CheckJob():
-            await _check(job, session, prover)
+            await _check(job, final, session, prover)
         case ReproveJob():
             evidence = [await prover.evidence(job.source, model, note=b"") for model in job.models]
             await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
@@ -62,15 +92,23 @@ async def do(job: AnyJob, session: Session, prover: Prover, folder: Path) -> Non
             assert_never(job)
 
 
-async def _run_live(job: LiveJob, session: Session, apart: Apart, folder: Path) -> None:
+async def _run_live(
+    job: LiveJob, final: tuple[Setback, ...], session: Session, apart: Apart, folder: Path
+) -> None:
     from rbfoundry.live import prune_runs, run_live_async  # Most workers never need it.
 
     seed = secrets.randbelow(2**31)
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
     try:
+        folder.mkdir(parents=True, exist_ok=True)
         result = await run_live_async(job.source, job.model, seed=seed, folder=folder, nice=LIVE_NICENESS)
         report = result.to_json()
+        if result.outcome == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
+            raise _Unable(f"the disk is full, and {result.reason}")
     except Exception as error:  # Somebody may be waiting, so it must end in a result.
+        if _setback(error) == "unable" and "unable" not in final:
+            shutil.rmtree(folder, ignore_errors=True)
+            raise
         _log.exception("a live run failed", extra={"key": job.key})
         report = {"outcome": "unfinished", "reason": str(error)}
     outcome = _LIVE_OUTCOMES.get(report["outcome"], "inconclusive")
@@ -79,22 +117,20 @@ async def _run_live(job: LiveJob, session: Session, apart: Apart, folder: Path) 
     await apart.on_thread(partial(prune_runs, folder.parent))
 
 
-async def _check(job: CheckJob, session: Session, prover: Prover) -> None:
-    """Whatever goes wrong, the engineer gets an answer: inconclusive, with the reason."""
+async def _check(job: CheckJob, final: tuple[Setback, ...], session: Session, prover: Prover) -> None:
+    """Whatever goes wrong, the engineer gets an answer in the end: inconclusive, with the reason."""
     question = job.question
     source, model = question.source, Model.parse(question.n, question.fault)
     reduce = Reduction(question.reduce or Reduction.FULL)
-    for _ in range(CHECK_ATTEMPTS):
-        try:
-            evidence = await prover.evidence(
-                source, model, None, reduce, question.max_states, question.shards
-            )
-            body = await prover.apart.in_child("replay", partial(_for_caller, source, evidence), bytes)
-            await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
-            return
-        except (ChildFailed, InputError) as error:
-            nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=str(error))
-    await session.write(c.SaveCheck(session.stamp, job.id, pack_body(nothing.to_json()), None))
+    try:
+        evidence = await prover.evidence(source, model, None, reduce, question.max_states, question.shards)
+        body = await prover.apart.in_child("replay", partial(_for_caller, source, evidence), bytes)
+        await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
+    except (ChildFailed, InputError, OSError, MemoryError) as error:
+        if _setback(error) not in final:
+            raise
+        nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=str(error))
+        await session.write(c.SaveCheck(session.stamp, job.id, pack_body(nothing.to_json()), None))
 
 
 def _for_caller(source: str, evidence: Evidence) -> bytes:

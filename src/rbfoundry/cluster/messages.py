@@ -1,6 +1,6 @@
 """What workers, the learner and the standby say to the active coordinator. None of it is ever stored."""
 
-from typing import Any
+from typing import Any, Literal
 
 from msgspec import Struct
 
@@ -10,6 +10,9 @@ from rbfoundry.catalog.records import AnyJob, Stamp
 from rbfoundry.core.model import Model
 
 AWAIT_LEAD_SECONDS = 10.0
+
+Setback = Literal["unable", "crashed"]
+"""Why a worker hands a job back: trouble of its own, such as a full disk, or what may be the job's fault."""
 
 
 class Message(Struct, array_like=True, frozen=True, tag=True):
@@ -35,11 +38,16 @@ class SearchOrder(Struct, array_like=True, frozen=True):
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing. It forgets any search that is not in `keep`."""
+    """All that a worker should be doing. It forgets any search that is not in `keep`.
+
+    `handed` tells one try of the job from the next. A setback in `final` is saved as the job's result.
+    """
 
     search: SearchOrder | None = None
     job: AnyJob | None = None
     keep: tuple[int, ...] = ()
+    handed: int = 0
+    final: tuple[Setback, ...] = ()
 
 
 class Work(Struct, array_like=True, frozen=True):
@@ -55,6 +63,7 @@ class Poll(Message, frozen=True):
     `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
     `job` is the id of its job, and `policy` the digest of its weights. It is `stalled` while the ledger keeps
     it from searching. `keys` are those that it has checked since its last poll, by family of fault models.
+    `setback` says why it gave up the try of its job that its orders called `handed`.
     """
 
     stamp: Stamp
@@ -71,6 +80,8 @@ class Poll(Message, frozen=True):
     progress: dict[str, Any] = {}
     stalled: bool = False
     keys: dict[str, bytes] = {}
+    setback: Setback | None = None
+    handed: int = 0
 
 
 class Policy(Struct, array_like=True, frozen=True):

@@ -14,7 +14,8 @@ from rbfoundry.catalog.commands import Changes, Supervise
 from rbfoundry.catalog.records import AnyJob, CheckJob, Stamp
 from rbfoundry.cluster.backlog import Backlog, is_background
 from rbfoundry.cluster.gossip import Cursor, Gossip
-from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder
+from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder, Setback
+from rbfoundry.cluster.retries import Retries
 from rbfoundry.cluster.searches import SURVIVAL_SECONDS, Search, Searches, added
 from rbfoundry.cluster.shares import divide
 from rbfoundry.cluster.succession import PULSE_SECONDS
@@ -54,12 +55,18 @@ class Seat:
     since: float = 0.0
     cursor: Cursor = field(default_factory=Cursor)
     job: AnyJob | None = None
+    handed: int = 0
+    final: tuple[Setback, ...] = ()
     progress: dict[str, Any] = field(default_factory=dict)
     lent_to: str | None = None
     lent_at: float = 0.0
     checked: int = 0
     orders: Orders = field(default_factory=Orders)
     number: int = 0
+
+    @property
+    def machine(self) -> str:
+        return self.shard_address.rpartition(":")[0]
 
 
 class Scheduler:
@@ -68,6 +75,7 @@ class Scheduler:
         self.seats: dict[str, Seat] = {}
         self.searches = Searches()
         self.backlog = Backlog()
+        self._retries = Retries()
         self._gossip = Gossip()
         self._now = now
         self._unspent = 0.0
@@ -120,14 +128,16 @@ class Scheduler:
             and poll.job
             and not any(other.job and other.job.id == poll.job for other in self.seats.values())
         ):
-            seat.job = self.backlog.jobs.get(poll.job)
+            seat.job, seat.handed = self.backlog.jobs.get(poll.job), poll.handed
         finished = False
-        if seat.job is not None and seat.job.id == poll.job:
+        if seat.job is not None and (seat.job.id, seat.handed) == (poll.job, poll.handed):
             seat.progress = poll.progress
-            # Any other job ends when the ledger says so.
-            finished = poll.job_done and poll.job not in self.backlog.jobs
-            if finished:
+            if poll.setback:
+                self._retries.note(seat.job.id, stamp.worker, seat.machine, poll.setback, now)
+                self._take_job(seat)
+            elif poll.job_done and poll.job not in self.backlog.jobs:  # Others end when the ledger says so.
                 seat.job = None
+            finished = seat.job is None
         return seat, finished or any(truces) or was_ready != self._is_ready(seat)
 
     def keys_for(self, seat: Seat) -> bytes:
@@ -292,8 +302,12 @@ class Scheduler:
         searching = bool(self.searches.open)
         for seat in usable:
             yields = is_background(seat.job) and (searching or self.backlog.jobs or seat.lent_to)
-            if seat.job and (yields or not self.backlog.is_open(seat.job)):
+            if seat.job and not self.backlog.is_open(seat.job):  # It is done, or its next try is queued.
+                self._retries.note(seat.job.id, seat.stamp.worker, seat.machine, None, self._now)
                 self._take_job(seat)
+            elif yields:
+                self._take_job(seat)
+        self._retries.keep(self.backlog.may_return)
         running = [seat.job for seat in usable if seat.job]
         winners = [request.front[0] for request in self.searches.confirming.values() if request.front]
         awaited = {proof.key for winner in winners for proof in winner.proofs}
@@ -303,8 +317,18 @@ class Scheduler:
             # A worker that has not found this coordinator yet may be hours into one of them.
             running += [job for job in self._inherited if job not in running and self.backlog.is_open(job)]
         startable = self.backlog.startable(running, awaited, len(usable), searching, self._now)
-        for seat, job in zip(free, startable, strict=False):
-            seat.job = job
+        machines, passed = {seat.stamp.worker: seat.machine for seat in free}, []
+        while machines and (job := next(startable, None)):
+            if (worker := self._retries.choose(job.id, machines, self._now)) is None:
+                passed.append(job)
+                continue
+            del machines[worker]
+            self._number += 1
+            seat = self.seats[worker]
+            seat.job, seat.handed = job, self._number
+            seat.final = self._retries.final(job.id, (one.stamp.worker for one in usable), self._now)
+        for job in passed:
+            self.backlog.give_back(job)
 
     def _place_searches(self, usable: list[Seat]) -> None:
         """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
@@ -343,7 +367,7 @@ class Scheduler:
         # What it was last given counts as held, since its next poll may not have said so yet.
         last = [seat.orders.search.id] if seat.orders.search else []
         keep = tuple(sorted({held for held in (*seat.holding, *last) if held in searches} - {seat.search}))
-        orders = Orders(order, seat.job, keep)
+        orders = Orders(order, seat.job, keep, seat.handed, seat.final)
         if orders == seat.orders and seat.number:
             return False
         self._number += 1

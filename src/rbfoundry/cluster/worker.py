@@ -22,7 +22,7 @@ from rbfoundry.cluster.apart import Apart
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.messages import Orders, Policy, Poll, Polled
+from rbfoundry.cluster.messages import Orders, Policy, Poll, Polled, Setback
 from rbfoundry.cluster.placement import NodeHost
 from rbfoundry.cluster.proving import Prover
 from rbfoundry.cluster.searching import Search
@@ -33,7 +33,6 @@ from rbfoundry.cluster.transport import Unreachable
 
 POLL_SECONDS = 5.0
 MAX_PAUSED_SEARCHES = 12
-RETRY_SECONDS = 1.0
 
 BUILDS = check.build_id(), recheck.build_id()
 _log = logging.getLogger(__name__)
@@ -94,7 +93,7 @@ class _Shift:
         self._tasks = asyncio.TaskGroup()
         self._orders, self._number = Orders(), 0
         self._searches: dict[int, Search] = {}
-        self._job: tuple[AnyJob, asyncio.Task[None]] | None = None
+        self._job: tuple[AnyJob, int, asyncio.Task[Setback | None]] | None = None
         self._news = asyncio.Event()
 
     async def run(self) -> None:
@@ -135,6 +134,8 @@ class _Shift:
     def _heartbeat(self) -> Poll:
         keys = dict(self._session.untold)
         self._session.untold.clear()
+        job, handed, task = self._job or (None, 0, None)
+        done = task is not None and task.done()
         return Poll(
             self._session.stamp,
             BUILDS,
@@ -143,13 +144,15 @@ class _Shift:
             self.policy.digest,
             holding=tuple(self._searches),
             work={number: work for number, search in self._searches.items() if (work := search.take_work())},
-            job=self._job[0].id if self._job else None,
-            job_done=self._job is not None and self._job[1].done(),
+            job=job.id if job else None,
+            job_done=done,
             proving=tuple(number for number, search in self._searches.items() if search.has_winner),
             has_shard=self._host.busy,
             progress=self._prover.progress,
             stalled=self._session.is_stalled,
             keys=keys,
+            setback=task.result() if task and done else None,
+            handed=handed,
         )
 
     def _direct_searches(self, keys: bytes) -> None:
@@ -179,22 +182,20 @@ class _Shift:
                 del self._searches[number]
 
     def _direct_job(self) -> None:
-        job = self._orders.job
-        if self._job is not None and self._job[0] != job:
-            self._job[1].cancel()
+        """A job under way goes on, even if a new coordinator has handed it out again."""
+        job, handed = self._orders.job, self._orders.handed
+        if self._job is not None:
+            held, its_handed, task = self._job
+            if held == job and (its_handed == handed or not task.done()):
+                self._job = held, handed, task
+                return
+            task.cancel()
             self._job = None
-        if self._job is None and job is not None:
-            self._job = job, self._tasks.create_task(self._do(job))
+        if job is not None:
+            self._job = job, handed, self._tasks.create_task(self._do(job, self._orders.final))
 
-    async def _do(self, job: AnyJob) -> None:
-        while True:
-            try:
-                await chores.do(job, self._session, self._prover, self._folder)
-                break
-            except LeaseOver:
-                raise
-            except Exception:
-                _log.exception("a job failed, and is tried again", extra={"job": job.id})
-                await asyncio.sleep(RETRY_SECONDS)
-        self._session.tally["jobs"] += 1
+    async def _do(self, job: AnyJob, final: tuple[Setback, ...]) -> Setback | None:
+        setback = await chores.do(job, final, self._session, self._prover, self._folder)
+        self._session.tally["jobs"] += setback is None
         self._news.set()
+        return setback
