@@ -101,6 +101,7 @@ async def _run_live(
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
     try:
         folder.mkdir(parents=True, exist_ok=True)
+        (folder / "protocol.rbp").write_text(job.source, encoding="utf-8")  # A full disk shows at once.
         result = await run_live_async(job.source, job.model, seed=seed, folder=folder, nice=LIVE_NICENESS)
         report = result.to_json()
         if result.outcome == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
