@@ -1,6 +1,6 @@
 """Three ways for a short-lived command to make one HTTP call, timed alternately from process start to exit.
 
-.venv/bin/python benchmarks/alternatives/interfaces_http.py
+.venv/bin/pip install aiohttp; .venv/bin/python benchmarks/alternatives/interfaces_http.py
 """
 
 import statistics

@@ -111,11 +111,12 @@ def serving(service, ssl_context=None):
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
     sock = socket.create_server(("127.0.0.1", 0))
-    runner = asyncio.run_coroutine_threadsafe(server.start(service, sock, ssl_context), loop).result()
+    served = server.serving(service, sock, ssl_context)
+    asyncio.run_coroutine_threadsafe(served.__aenter__(), loop).result()
     try:
         yield f"127.0.0.1:{sock.getsockname()[1]}"
     finally:
-        asyncio.run_coroutine_threadsafe(runner.cleanup(), loop).result()
+        asyncio.run_coroutine_threadsafe(served.__aexit__(None, None, None), loop).result()
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
         loop.close()

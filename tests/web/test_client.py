@@ -15,7 +15,7 @@ from rbfoundry import api
 from rbfoundry.client import Client, forget, remember
 from rbfoundry.cluster.credentials import AUTHORITY_FILE, ensure_credentials
 from rbfoundry.core.errors import InputError
-from rbfoundry.web import routes, server
+from rbfoundry.web import routes, server, wire
 from tests.web.staged import TOKEN, serving
 
 QUESTION = api.Question(7, ("byzantine:2",), 90)
@@ -64,7 +64,7 @@ def test_every_call_needs_a_token(address, token):
         ("PUT", "requests/a", '{"n": 7, "faults": ["crash:1"], "budget": 9, "bugdet": 1}', 400, "bugdet"),
         ("PUT", "requests/a", '{"n": 1000, "faults": ["crash:1"], "budget": 9}', 400, "n is 1000"),
         ("PUT", "requests/a%20b", "{}", 400, "expected 1 to 64 letters"),
-        pytest.param("PUT", "requests/a", " " * (server.MAX_BODY_BYTES + 1), 413, "size", id="too large"),
+        pytest.param("PUT", "requests/a", " " * (wire.MAX_BODY_BYTES + 1), 413, "size", id="too large"),
         ("GET", "requests/a?wait=nan", None, 400, "'wait=nan' is not valid: Expected `float` >= 0"),
         ("GET", "requests?limit=0", None, 400, "'limit=0' is not valid: Expected `int` >= 1"),
         ("GET", "requests?open=maybe", None, 400, "$.open"),
@@ -139,7 +139,7 @@ def test_tokens_never_cross_a_network_in_clear(service):
     assert Client("foundry.invalid:7420", TOKEN).endpoint.scheme == "https"
     everywhere = Mock(getsockname=lambda: ("0.0.0.0", 7420))
     with pytest.raises(InputError, match="in clear"):
-        asyncio.run(server.start(service, everywhere, None))
+        asyncio.run(server.serving(service, everywhere, None).__aenter__())
 
 
 @pytest.mark.parametrize(

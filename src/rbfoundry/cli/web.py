@@ -1,6 +1,5 @@
 """Hands the web server to the coordinators, whose package may not import it."""
 
-import os
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -8,8 +7,6 @@ if TYPE_CHECKING:
 
 
 def load_web() -> "Web":
-    # Importing aiohttp reads every public certificate authority twice, for a client that is never used here.
-    os.environ["SSL_CERT_FILE"] = os.devnull
-    from rbfoundry.web.server import start
+    from rbfoundry.web.server import serving
 
-    return start
+    return serving

@@ -3,14 +3,14 @@
 Each imports what only it needs when it is called. A parent that forks many imports it beforehand.
 """
 
-import asyncio
 import gc
 import importlib
 import os
 import socket
 import ssl
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -29,8 +29,8 @@ LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
-Web = Callable[["Service", socket.socket, ssl.SSLContext | None], Awaitable[object]]
-"""Starts serving a service over HTTP. It is passed in, because this package may not import the web's."""
+Web = Callable[["Service", socket.socket, ssl.SSLContext | None], AbstractAsyncContextManager[None]]
+"""Serves a service over HTTP. It is passed in, because this package may not import the web's."""
 WebLoader = Callable[[], Web]
 
 
@@ -49,9 +49,8 @@ def run_coordinator(
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             tls.set_ecdh_curve(CURVE)  # With P-384, 180 new clients cost this loop 0.7 s.
             tls.load_cert_chain(Credentials(layout.credentials, Role.COORDINATOR).certificate_file)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(coordinator.run(listener))
-            await web(service, site, tls)
+        async with web(service, site, tls):
+            await coordinator.run(listener)
 
     uvloop.run(main())
 

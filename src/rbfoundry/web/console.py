@@ -5,40 +5,39 @@ never stall its event loop.
 """
 
 import asyncio
+from http import HTTPStatus
 from importlib import import_module
-from importlib.resources import files
+from pathlib import Path
 
-from aiohttp import web
-
-from rbfoundry.web.calls import engineer, name, query, service
+from rbfoundry.web.calls import Request, Table, engineer, name, query, service
+from rbfoundry.web.wire import Refusal, Response
 
 PAGE_SIZE = 50
 
+_PACKAGE = Path(__file__).parents[1]
 _STATIC = {
-    "index.html": ("rbfoundry.web", "static", "text/html"),
-    "console.js": ("rbfoundry.web", "static", "text/javascript"),
-    "console.css": ("rbfoundry.web", "static", "text/css"),
-    "icon.svg": ("rbfoundry.web", "static", "image/svg+xml"),
-    "style.css": ("rbfoundry.explain", "templates", "text/css"),
+    "index.html": ("web", "static", "text/html"),
+    "console.js": ("web", "static", "text/javascript"),
+    "console.css": ("web", "static", "text/css"),
+    "icon.svg": ("web", "static", "image/svg+xml"),
+    "style.css": ("explain", "templates", "text/css"),
 }
 
-table = web.RouteTableDef()
+table = Table()
 
 
-@table.get("/")
-@table.get("/static/{file}")
-async def static(request: web.Request) -> web.Response:
-    file = request.match_info.get("file", "index.html")
+@table.route("GET", "/")
+@table.route("GET", "/static/{name}")
+async def static(request: Request) -> Response:
+    file = "index.html" if request.name is None else request.name
     if file not in _STATIC:
-        raise web.HTTPNotFound
+        raise Refusal(HTTPStatus.NOT_FOUND)
     package, folder, kind = _STATIC[file]
-    return web.Response(
-        body=(files(package) / folder / file).read_bytes(), content_type=kind, charset="utf-8"
-    )
+    return Response((_PACKAGE / package / folder / file).read_bytes(), f"{kind}; charset=utf-8")
 
 
-@table.get("/console/requests")
-async def requests_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/requests")
+async def requests_page(request: Request) -> Response:
     asked = query(request)
     found = await service(request).requests(
         asked.engineer, open_only=asked.open, limit=PAGE_SIZE + 1, before=asked.before
@@ -46,38 +45,38 @@ async def requests_page(request: web.Request) -> web.Response:
     return await _page("requests", found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name)
 
 
-@table.get("/console/requests/{name}")
-async def request_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/requests/{name}")
+async def request_page(request: Request) -> Response:
     return await _page("request", await service(request).request(name(request)))
 
 
-@table.get("/console/keys/{name}")
-async def key_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/keys/{name}")
+async def key_page(request: Request) -> Response:
     return await _page("key", await service(request).show(name(request)))
 
 
-@table.get("/console/check")
-@table.get("/console/check/{name}")
-async def check_form(request: web.Request) -> web.Response:
-    earlier = await service(request).check(name(request)) if request.match_info else None
+@table.route("GET", "/console/check")
+@table.route("GET", "/console/check/{name}")
+async def check_form(request: Request) -> Response:
+    earlier = await service(request).check(name(request)) if request.name is not None else None
     return await _page("check_form", earlier)
 
 
-@table.get("/console/checks/{name}")
-async def check_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/checks/{name}")
+async def check_page(request: Request) -> Response:
     return await _page("check", await service(request).check(name(request), wait=0.5))
 
 
-@table.get("/console/health")
-async def health_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/health")
+async def health_page(request: Request) -> Response:
     return await _page("health", await service(request).status())
 
 
-@table.get("/console/alarms")
-async def alarms_page(request: web.Request) -> web.Response:
+@table.route("GET", "/console/alarms")
+async def alarms_page(request: Request) -> Response:
     return await _page("alarms", await service(request).alarms())
 
 
-async def _page(page: str, *arguments: object) -> web.Response:
+async def _page(page: str, *arguments: object) -> Response:
     html = await asyncio.to_thread(lambda: getattr(import_module("rbfoundry.web.pages"), page)(*arguments))
-    return web.Response(text=html, content_type="text/html")
+    return Response(html.encode(), "text/html; charset=utf-8")

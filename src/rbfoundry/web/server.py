@@ -1,24 +1,25 @@
 """Starts the HTTP server, checks tokens, and turns errors into JSON. Knows nothing of single routes."""
 
+import asyncio
 import logging
 import socket
 import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
 from typing import TYPE_CHECKING
-
-from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from rbfoundry import api
 from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
 from rbfoundry.web import console, routes
-from rbfoundry.web.calls import ENGINEER, SERVICE, reply
+from rbfoundry.web.calls import Request, find, holder, path_of, reply
+from rbfoundry.web.wire import Call, Refusal, Response, converse
 
 if TYPE_CHECKING:
     from rbfoundry.cluster.service import Service
 
-MAX_BODY_BYTES = 1 << 20
-
+_ROUTES = *routes.table, *console.table
 _STATUSES: dict[type[Exception], int] = {
     api.Unauthorized: 401,
     api.Forbidden: 403,
@@ -37,45 +38,60 @@ _HEADERS = {
 }
 
 
-async def start(service: "Service", sock: socket.socket, ssl_context: ssl.SSLContext | None) -> web.AppRunner:
-    """Serve on a bound socket until the runner's `cleanup()`. Plain HTTP is for loopback only."""
+@asynccontextmanager
+async def serving(service: "Service", sock: socket.socket, tls: ssl.SSLContext | None) -> AsyncIterator[None]:
+    """Serve on a bound socket. Plain HTTP is for loopback only."""
     host = sock.getsockname()[0]
-    if ssl_context is None and not is_loopback(host):
+    if tls is None and not is_loopback(host):
         raise InputError(
             f"refusing to take tokens in clear on {host}: only a loopback address may go without TLS"
         )
-    app = web.Application(middlewares=[_guard], client_max_size=MAX_BODY_BYTES)
-    app[SERVICE] = service
-    app.add_routes([*routes.table, *console.table])
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
-    await runner.setup()
-    await web.SockSite(runner, sock, ssl_context=ssl_context, backlog=1024).start()
-    return runner
+    connections: set[asyncio.Task[None]] = set()
 
+    def connected(incoming: asyncio.StreamReader, outgoing: asyncio.StreamWriter) -> None:
+        task = asyncio.create_task(converse(incoming, outgoing, partial(_answer, service), _refuse))
+        connections.add(task)
+        task.add_done_callback(connections.discard)
 
-@web.middleware
-async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-    response: web.StreamResponse
+    server = await asyncio.start_server(connected, sock=sock, ssl=tls, backlog=1024)
     try:
-        if not _is_public(request.path):
-            scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-            if scheme.lower() != "bearer" or not token.isascii():
-                raise api.Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
-            request[ENGINEER] = request.app[SERVICE].authenticate(token.strip())
-        response = await handler(request)
+        yield
+    finally:
+        server.close()
+        for task in connections:
+            task.cancel()
+        await asyncio.gather(*connections, return_exceptions=True)
+
+
+async def _answer(service: "Service", call: Call) -> Response:
+    path = path_of(call)
+    try:
+        if not _is_public(path):
+            holder(service, call)
+        handler, name = find(_ROUTES, call)
+        return _guarded(await handler(Request(call, service, name)))
     except (InputError, api.Unavailable) as error:
-        response = reply({"error": str(error)}, _STATUSES.get(type(error), 400))
-    except web.HTTPException as error:
-        response = reply({"error": f"{request.method} {request.path[:200]}: {error.text}"}, error.status)
+        return _error(str(error), _STATUSES.get(type(error), 400))
+    except Refusal as refusal:
+        return _error(f"{call.method} {path[:200]}: {refusal}", refusal.status)
     except Exception:
         logging.getLogger(__name__).exception(
-            "an HTTP call failed", extra={"method": request.method, "path": request.path}
+            "an HTTP call failed", extra={"method": call.method, "path": path}
         )
-        response = reply({"error": "the coordinator hit a bug; its log has the details"}, 500)
-    if response.status == 401:
-        response.headers["WWW-Authenticate"] = "Bearer"
-    response.headers.update(_HEADERS)
-    return response
+        return _error("the coordinator hit a bug; its log has the details", 500)
+
+
+def _refuse(refusal: Refusal) -> Response:
+    return _error(str(refusal), refusal.status)
+
+
+def _error(text: str, status: int) -> Response:
+    return _guarded(reply({"error": text}, status))
+
+
+def _guarded(response: Response) -> Response:
+    challenge = {"WWW-Authenticate": "Bearer"} if response.status == 401 else {}
+    return response._replace(headers=_HEADERS | challenge)
 
 
 def _is_public(path: str) -> bool:
