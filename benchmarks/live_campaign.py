@@ -2,8 +2,9 @@
 
     python -m benchmarks.live_campaign discovered --runs 1000   protocols from the search must be confirmed
     python -m benchmarks.live_campaign traces                   failed protocols must be caught by traces
-    python -m benchmarks.live_campaign unaided --runs 200       how often a plain run catches one
-    python -m benchmarks.live_campaign wrong --each 50          plain runs must catch the wrong example files
+    python -m benchmarks.live_campaign unseen --runs 300        plain runs must catch new failed near misses
+    python -m benchmarks.live_campaign unseen --blind           how often the attacks alone catch one
+    python -m benchmarks.live_campaign wrong --blind --each 50  the attacks must catch the wrong example files
 
 With --host the nodes run on those `rbfoundry live-host`s, and the machines given as --faulty may lose power.
 """
@@ -20,8 +21,10 @@ import tempfile
 import time
 from collections import Counter
 from functools import cache
+from itertools import count, islice
 from pathlib import Path
 
+from benchmarks.near_misses import walk
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -84,16 +87,22 @@ def discovered(options):
         yield discover(model, budget, None, seed // (len(models) * options.each)), model, {"seed": seed}
 
 
-def failed(options):
+def traces(options):
     cases = [
         case for case in map(json.loads, ANSWERS.read_text().splitlines()) if case["verdict"] == "failed"
     ]
-    for number, case in enumerate(random.Random(options.seed).sample(cases, min(len(cases), options.runs))):
-        model, arguments = Model.parse(case["n"], case["fault"]), {"seed": options.seed + number}
-        if options.campaign == "traces":
-            verdict = check(parse(case["source"], model), model)
-            arguments |= {"trace": verdict.trace, "violation": verdict.violation}
-        yield case["source"], model, arguments
+    for case in random.Random(options.seed).sample(cases, min(len(cases), options.runs)):
+        model = Model.parse(case["n"], case["fault"])
+        verdict = check(parse(case["source"], model), model)
+        yield case["source"], model, {"trace": verdict.trace, "violation": verdict.violation}
+
+
+def unseen(options):
+    """One near miss from each walk. The re-checker picks them, so they owe nothing to the checker."""
+    walks = (walk(f"live-{options.seed}-{number}", 30) for number in count())
+    firsts = (next((case for case in cases if case[2].outcome == "failed"), None) for cases in walks)
+    for number, (source, model, _) in enumerate(islice(filter(None, firsts), options.runs)):
+        yield source, model, {"seed": options.seed + number}
 
 
 def wrong(options):
@@ -102,7 +111,11 @@ def wrong(options):
             yield (DATA / f"protocols/{name}.rbp").read_text(), Model.parse(n, fault), {"seed": seed}
 
 
-CAMPAIGNS = {"discovered": discovered, "traces": failed, "unaided": failed, "wrong": wrong}
+CAMPAIGNS = {"discovered": discovered, "traces": traces, "unseen": unseen, "wrong": wrong}
+
+
+def _expected(options):
+    return "confirmed" if options.campaign == "discovered" else "violated"
 
 
 async def campaign(options, runs, root):
@@ -116,10 +129,13 @@ async def campaign(options, runs, root):
             if options.faulty:
                 arguments["faulty"] = random.Random(number).sample(options.faulty, len(options.faulty))
             folder = root / str(number)
-            result = await run_live_async(source, model, folder=folder, hosts=hosts, **arguments)
+            arguments |= {"folder": folder, "hosts": hosts, "blind": options.blind}
+            result = await run_live_async(source, model, **arguments)
             results.append((source, result))
-            expected = "confirmed" if options.campaign == "discovered" else "violated"
-            if result.outcome == expected and arguments.get("violation") in (None, result.violation):
+            if result.outcome == _expected(options) and arguments.get("violation") in (
+                None,
+                result.violation,
+            ):
                 shutil.rmtree(folder)
             else:
                 name, headline = parse(source, model).name, result.summary().splitlines()[0]
@@ -142,6 +158,7 @@ def main():
     parser.add_argument("--n", type=int, nargs="+", default=range(7, 17))
     parser.add_argument("--fault", nargs="+", default=FAULTS)
     parser.add_argument("--each", type=int, default=4)
+    parser.add_argument("--blind", action="store_true", help="do not ask the checker for a trace")
     parser.add_argument("--host", nargs="+", default=[])
     parser.add_argument("--host-key", type=Path)
     parser.add_argument("--faulty", type=int, nargs="+", help="the same faulty nodes in every run")
@@ -162,8 +179,8 @@ def main():
         "longest_seconds": max(result.seconds for _, result in results),
     }
     print(json.dumps(summary))
-    must_be = {"discovered": "confirmed", "traces": "violated", "wrong": "violated"}.get(options.campaign)
-    sys.exit(must_be is not None and outcomes[must_be] != len(results))
+    may_miss = options.campaign == "unseen" and options.blind
+    sys.exit(not may_miss and outcomes[_expected(options)] != len(results))
 
 
 if __name__ == "__main__":

@@ -5,16 +5,20 @@ import json
 import os
 import socket
 import time
+from functools import partial
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from rbfoundry.check import check
+from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
 from rbfoundry.live import LocalHost, prune_runs, run_live, run_live_async
+from rbfoundry.live.harness import hints
 from rbfoundry.live.harness.remote import RemoteHost, serve_host
 from tests.known import source
 
@@ -62,7 +66,7 @@ def test_a_wrong_protocol_is_caught_through_its_trace(tmp_path, name, n, fault):
 
 @pytest.mark.parametrize(("name", "n", "fault"), WRONG)
 def test_a_wrong_protocol_is_caught_unaided(tmp_path, name, n, fault):
-    assert run_live(source(name), Model.parse(n, fault), folder=tmp_path).outcome == "violated"
+    assert run_live(source(name), Model.parse(n, fault), folder=tmp_path, blind=True).outcome == "violated"
 
 
 @pytest.mark.parametrize(
@@ -70,9 +74,58 @@ def test_a_wrong_protocol_is_caught_unaided(tmp_path, name, n, fault):
     [("wrong-echo-quorum", 10, "byzantine:2"), ("wrong-one-witness", 11, "byzantine:2")],
 )
 def test_the_drills_catch_an_exact_threshold_the_same_way_every_time(tmp_path, name, n, fault):
-    first, second = (run_live(source(name), Model.parse(n, fault), folder=tmp_path / run) for run in "ab")
+    model = Model.parse(n, fault)
+    first, second = (run_live(source(name), model, folder=tmp_path / run, blind=True) for run in "ab")
     assert first.findings == second.findings
     assert first.reason.startswith("in drill")
+
+
+SUBTLE = """protocol subtle
+on broadcast: send A to others, deliver
+at others on A from origin: send B to others, send D to others
+at others on B from 7 of others: deliver, send C to others
+at others on C from 7 of others: send D to others
+at others on D from 2 of others: send D to others
+at others on D from 7 of others: deliver
+"""
+
+
+@pytest.mark.parametrize("first_look", [hints.FIRST_LOOK_STATES, 0])
+def test_a_plain_run_catches_what_the_blind_attacks_miss(tmp_path, monkeypatch, first_look):
+    monkeypatch.setattr(hints, "FIRST_LOOK_STATES", first_look)
+    result = run_live(SUBTLE, Model.parse(9, "byzantine:1"), folder=tmp_path)
+    assert (result.outcome, result.checked, result.faults) == ("violated", "failed", ["steering"])
+
+
+@pytest.mark.parametrize(
+    ("second_opinion", "outcome"),
+    [("failed", "unfinished"), ("verified", "confirmed"), ("inconclusive", "confirmed")],
+)
+def test_with_no_trace_the_rechecker_can_only_withhold_confirmed(
+    tmp_path, monkeypatch, second_opinion, outcome
+):
+    monkeypatch.setattr(hints, "check", lambda *question, **_: check(*question, max_states=0))
+    monkeypatch.setattr("rbfoundry.recheck.recheck", lambda *_: SimpleNamespace(outcome=second_opinion))
+    result = run_live(source("eager"), Model.parse(3, "crash:1"), folder=tmp_path)
+    assert (result.outcome, result.checked) == (outcome, second_opinion)
+
+
+async def test_cancelling_a_run_stops_its_check(tmp_path, monkeypatch):
+    monkeypatch.setattr(hints, "check", partial(check, reduce=Reduction.ORDER))
+    monkeypatch.setattr(hints, "FIRST_LOOK_STATES", None)
+    run = run_live_async(source("bracha"), Model.parse(19, "byzantine:2"), folder=tmp_path, seconds=80_000)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(run, 0.2)
+    await asyncio.wait_for(asyncio.get_running_loop().shutdown_default_executor(), 20)
+
+
+def test_a_violation_outlives_a_folder_that_cannot_be_written(tmp_path):
+    (tmp_path / "protocol.rbp").mkdir()
+    result = run_live("protocol nothing", Model.parse(2, "crash:1"), folder=tmp_path)
+    assert result.outcome == "violated"
+    assert "could not be saved" in result.summary()
+    with pytest.raises(IsADirectoryError):
+        run_live(source("eager"), Model.parse(2, "crash:1"), folder=tmp_path)
 
 
 def test_old_runs_are_pruned_by_outcome_and_a_running_one_is_left(tmp_path):
@@ -87,7 +140,7 @@ def test_old_runs_are_pruned_by_outcome_and_a_running_one_is_left(tmp_path):
 
 
 def test_a_protocol_that_does_nothing_is_not_confirmed_even_if_every_node_may_fail(tmp_path):
-    result = run_live("protocol nothing", Model.parse(4, "crash:4"), folder=tmp_path)
+    result = run_live("protocol nothing", Model.parse(4, "crash:4"), folder=tmp_path, blind=True)
     assert (result.outcome, result.violation) == ("violated", "validity")
 
 
@@ -181,7 +234,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     monkeypatch.setattr(LocalHost, "forker_code", code + LocalHost.forker_code)
     names = ["arx-4f"] if bug == "sends a message too many" else ["bracha"]  # Bracha's all go to all already
     for name in names + ["arx-4f"] * (bug == "goes quiet after delivery"):
-        result = run_live(source(name), Model.parse(4, "byzantine:1"), folder=tmp_path)
+        result = run_live(source(name), Model.parse(4, "byzantine:1"), folder=tmp_path, blind=True)
         assert result.outcome == "violated"
         assert result.violation in expected
 

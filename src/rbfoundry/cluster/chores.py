@@ -102,7 +102,9 @@ async def _run_live(
     try:
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "protocol.rbp").write_text(job.source, encoding="utf-8")  # A full disk shows at once.
-        result = await run_live_async(job.source, job.model, seed=seed, folder=folder, nice=LIVE_NICENESS)
+        result = await run_live_async(
+            job.source, job.model, seed=seed, folder=folder, blind=True, nice=LIVE_NICENESS
+        )
         report = result.to_json()
         if result.outcome == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
             raise _Unable(f"the disk is full, and {result.reason}")

@@ -68,6 +68,7 @@ def command(
 
     Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive).
     """
+    from rbfoundry.cli.files import read_protocol
     from rbfoundry.language.lint import slips
 
     model = Model.parse(n, fault)
@@ -77,7 +78,7 @@ def command(
         raise InputError(
             "--no-recheck, --time and --memory are for this machine, so cannot go with --cluster"
         )
-    sources = [_read(path, model) for path in files]
+    sources = [read_protocol(path, model) for path in files]
     codes = set()
     with ExitStack() as stack:
         decide = _decide_here
@@ -95,16 +96,6 @@ def command(
                 _print_verdict(path, protocol, verdict)
             codes.add(EXIT_CODES[verdict.outcome])
     sys.exit(min(codes - {0}, default=0))
-
-
-def _read(path: Path, model: Model) -> tuple[str, Protocol]:
-    from rbfoundry.language.parse import parse, read_source
-
-    text = read_source(path)
-    try:
-        return text, parse(text, model)
-    except InputError as error:
-        raise InputError(f"{printable(str(path))}: {error}") from None
 
 
 def _decide_here(

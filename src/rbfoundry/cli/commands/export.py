@@ -104,12 +104,12 @@ def _require_room(folder: Path) -> None:
 
 
 def _prove_file(path: str, n: int, fault: str, seconds: float) -> tuple[str, "Verdict"]:
+    from rbfoundry.cli.files import read_protocol
     from rbfoundry.core.model import Model
-    from rbfoundry.language.parse import read_source
     from rbfoundry.prove import prove
 
     model = Model.parse(n, fault)
-    text = read_source(path)
+    text, _ = read_protocol(path, model)
     return text, prove(text, model, seconds=seconds)
 
 

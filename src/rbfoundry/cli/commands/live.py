@@ -14,7 +14,6 @@ from rbfoundry.core.model import Model
 
 if TYPE_CHECKING:
     from rbfoundry.cluster.placement import WorkerHost
-    from rbfoundry.core.trace import Trace
     from rbfoundry.live import LiveResult
 
 EXIT_CODES = {"confirmed": 0, "violated": 10, "unfinished": 20}
@@ -27,6 +26,9 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @fault_option
 @click.option(
     "--trace", "trace_file", metavar="T.json", type=_FILE, help="Follow a failed `check --json`'s trace."
+)
+@click.option(
+    "--blind", is_flag=True, help="Do not ask the checker for a trace. Misses some wrong protocols."
 )
 @click.option("--seed", metavar="K", type=int, default=0, show_default=True, help="Picks the faults.")
 @click.option(
@@ -42,7 +44,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     type=click.FloatRange(0, 86_400, min_open=True),
     default=120,
     show_default=True,
-    help="Give up after this long, as unfinished.",
+    help="Limit on the search for a trace, and again on the run.",
 )
 @click.option(
     "--host",
@@ -66,6 +68,7 @@ def command(
     n: int,
     fault: str,
     trace_file: Path | None,
+    blind: bool,
     seed: int,
     out: Path | None,
     seconds: float,
@@ -82,17 +85,16 @@ def command(
     import asyncio
     import tempfile
 
+    from rbfoundry.cli.files import read_failure, read_protocol
     from rbfoundry.cli.terminal import printable
-    from rbfoundry.language.parse import parse, read_source
     from rbfoundry.live import run_live_async
     from rbfoundry.live.harness.remote import RemoteHost, read_host_key
 
-    model, text = Model.parse(n, fault), read_source(file)
-    try:
-        parse(text, model)
-    except InputError as error:
-        raise InputError(f"{printable(str(file))}: {error}") from None
-    trace, violation = _read_trace(trace_file, model) if trace_file else (None, None)
+    model = Model.parse(n, fault)
+    text, _ = read_protocol(file, model)
+    checked, trace, violation = read_failure(trace_file, model) if trace_file else (model, None, None)
+    if checked.n != model.n:
+        raise InputError(f"{trace_file}: the trace is for n={checked.n}, but --n is {model.n}")
     if seconds != seconds:
         raise InputError("--time is nan: expected a number of seconds")
     if bool(hosts) != bool(host_key):
@@ -117,6 +119,7 @@ def command(
                 folder=folder,
                 trace=trace,
                 violation=violation,
+                blind=blind,
                 hosts=remotes,
                 seconds=seconds,
             )
@@ -144,18 +147,3 @@ def _workers(cluster: str, folder: Path) -> "list[WorkerHost]":
         raise InputError(f"the cluster at {cluster} has no worker: expected at least one")
     credentials = Credentials(folder, Role.OPERATOR)
     return [WorkerHost(address, credentials) for address in addresses]
-
-
-def _read_trace(path: Path, model: Model) -> "tuple[Trace, str | None]":
-    from typing import Any
-
-    from rbfoundry.core.trace import Trace
-    from rbfoundry.live.files import read_json
-
-    expected = "the output of a failed `check --json`"
-    saved = read_json(path, dict[str, Any], expected)
-    if saved.get("trace") is None:
-        raise InputError(f"{path}: expected {expected}, but this has no trace")
-    if isinstance(checked := saved.get("model"), dict) and checked.get("n", model.n) != model.n:
-        raise InputError(f"{path}: the trace is for n={checked['n']!r:.20}, but --n is {model.n}")
-    return Trace.from_json(saved["trace"]), saved.get("violation")

@@ -1,6 +1,5 @@
 """`rbfoundry replay`: run a counterexample again, step by step, against the literal semantics."""
 
-import json
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -18,7 +17,6 @@ if TYPE_CHECKING:
     from rbfoundry.explain.saved import Counterexample
 
 VIOLATED = 10
-MAX_TRACE_BYTES = 16 << 20
 
 
 @click.command()
@@ -47,15 +45,13 @@ def command(
     violation, as `check` does, and with 2 when it does not replay.
     """
     from rbfoundry.explain.story import step_in_words, story
-    from rbfoundry.language.parse import read_source
 
     if trace_file:
-        source = read_source(subject)
-        protocol, model, broken = _from_file(source, trace_file)
+        source, protocol, model, broken = _from_file(subject, trace_file)
     elif subject.lower().endswith(".rbp"):
         raise InputError(f"to replay {subject}, pass --trace with the saved output of `check --json`")
     else:
-        source, (protocol, model, broken) = _from_ledger(subject.lower(), cluster, data)
+        source, protocol, model, broken = _from_ledger(subject.lower(), cluster, data)
 
     told = story(protocol, model, *broken)
     if as_json:
@@ -73,32 +69,19 @@ def command(
     sys.exit(VIOLATED)
 
 
-Replayed = tuple["Protocol", Model, "Counterexample"]
+Replayed = tuple[str, "Protocol", Model, "Counterexample"]
 
 
-def _from_file(source: str, trace_file: Path) -> Replayed:
-    import msgspec
-
-    from rbfoundry.core.trace import Trace
+def _from_file(path: str, trace_file: Path) -> Replayed:
+    from rbfoundry.cli.files import read_failure, read_protocol
     from rbfoundry.explain.saved import replayed
-    from rbfoundry.language.parse import parse
 
-    expected = f"{trace_file}: expected the output of a failed `check --json`"
-    try:
-        with trace_file.open("rb") as file:
-            saved = json.loads(file.read(MAX_TRACE_BYTES).decode("utf-8-sig"))
-        model, steps = msgspec.convert(saved["model"], Model), saved["trace"]
-    except (KeyError, TypeError) as error:
-        raise InputError(f'{expected}, an object with "model" and "trace"') from error
-    except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
-        raise InputError(f"{expected}: {error}") from error
-    if steps is None:
-        raise InputError(f"{expected}, but this one has no trace")
-    protocol = parse(source, model)
-    return protocol, model, replayed(protocol, model, Trace.from_json(steps), saved.get("violation"))
+    model, trace, violation = read_failure(trace_file)
+    source, protocol = read_protocol(path, model)
+    return source, protocol, model, replayed(protocol, model, trace, violation)
 
 
-def _from_ledger(key: str, cluster: str | None, data: Path | None) -> tuple[str, Replayed]:
+def _from_ledger(key: str, cluster: str | None, data: Path | None) -> Replayed:
     from rbfoundry.explain.saved import saved_counterexample
     from rbfoundry.language.parse import parse
 
@@ -109,4 +92,4 @@ def _from_ledger(key: str, cluster: str | None, data: Path | None) -> tuple[str,
     broken = saved_counterexample(report, protocol, model)
     if broken is None:
         raise InputError(f"{report.key[:12]} is {report.standing}, and has no counterexample; try `show`")
-    return report.source, (protocol, model, broken)
+    return report.source, protocol, model, broken

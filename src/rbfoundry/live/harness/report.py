@@ -25,6 +25,7 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     violation: str | None
     reason: str
     findings: list[Finding]
+    checked: str | None = None  # what the checkers said first, if they were asked
     seed: int
     n: int
     fault: str
@@ -48,9 +49,12 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
         headline = self.outcome if self.violation is None else f"{self.outcome}: {self.violation}"
         lines = [
             f"{headline} (n={self.n}, {self.fault}, seed {self.seed}, {self.seconds:.1f} s)",
-            *([f"{finding.violation}: {finding.detail}" for finding in self.findings] or [self.reason]),
+            self.reason,
+            *(f"{finding.violation}: {finding.detail}" for finding in self.findings[1:]),
             f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}",
         ]
+        if self.checked == "inconclusive":
+            lines.append("neither checker decided it in time, so only blind attacks were tried")
         if self.messages is not None:
             lines.append(
                 f"{self.messages} messages on the wire for a broadcast; its cost is {self.expected_messages}"

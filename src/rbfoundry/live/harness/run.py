@@ -5,6 +5,9 @@ import re
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -28,6 +31,7 @@ async def run_live_async(
     folder: Path,
     trace: Trace | None = None,
     violation: str | None = None,
+    blind: bool = False,
     hosts: Sequence[Host] = (),
     faulty: Sequence[int] | None = None,
     seconds: float = DEADLINE_SECONDS,
@@ -36,13 +40,15 @@ async def run_live_async(
     """Run `text` on `model.n` node processes, and leave their logs and a report in `folder`.
 
     With a `trace` the nodes follow it, and `violation` is the one to name if the logs show several. Without,
-    `seed` picks the faults, and the `faulty` nodes (liars first) unless they are given. Node i runs on
-    `hosts[i % len(hosts)]`, or on this machine with its priority lowered by `nice`. Only bad input raises.
+    they follow the checker's if it finds one, unless `blind`. Otherwise `seed` picks the faults, and the
+    `faulty` nodes (liars first) unless they are given. The checkers get `seconds`, and so do the nodes. Node
+    i runs on `hosts[i % len(hosts)]`, or on this machine with its priority lowered by `nice`.
+
+    Raises on bad input, and OSError if the folder cannot be written, unless there is a violation to tell.
     """
     protocol = parse(text, model)
     expected = cost(protocol, model).messages
-    shown = replay(protocol, model, trace) if trace is not None else ()
-    if trace is not None and not shown:
+    if trace is not None and not replay(protocol, model, trace):
         raise TraceError("the trace shows no violation in this protocol: expected a counterexample to it")
     if re.search("[\ud800-\udfff]", str(folder)):
         raise InputError(f"the run's folder is {str(folder)!a}: expected a name in UTF-8")
@@ -58,7 +64,13 @@ async def run_live_async(
         folder.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InputError(f"{folder}: cannot make the run's folder: {error.strerror}") from None
-    began, local = time.monotonic(), LocalHost(folder / "nodes", nice=nice)
+    began, checked = time.monotonic(), None
+    if trace is None and not blind:
+        from rbfoundry.live.harness.hints import find_hint  # nodes import this module, and never check
+
+        checked, trace = await find_hint(text, protocol, model, seconds)
+    shown = replay(protocol, model, trace) if trace is not None else ()
+    local = LocalHost(folder / "nodes", nice=nice)
     stage = Stage(text, model, seed, hosts or [local], seconds)
     script, unfinished = Script(stage, protocol, seed, expected), ""
     try:
@@ -83,6 +95,8 @@ async def run_live_async(
         unfinished = "no correct node delivered anything, so there was nothing to audit"
     if shown and not findings and not unfinished:
         unfinished = f"the trace shows {shown[0]} in the replayer, but the nodes' logs do not"
+    if checked == "failed" and not findings and not unfinished:
+        unfinished = "the re-checker found a violation, but no trace to it came in time: try a longer --time"
     result = LiveResult(
         outcome="violated" if findings else "unfinished" if unfinished else "confirmed",
         violation=findings[0].violation if findings else None,
@@ -90,6 +104,7 @@ async def run_live_async(
         if findings
         else unfinished or f"{script.deliveries} deliveries passed the audit",
         findings=findings,
+        checked=checked,
         seed=seed,
         n=model.n,
         fault=model.fault,
@@ -105,18 +120,15 @@ async def run_live_async(
         seconds=round(time.monotonic() - began, 3),
         folder=str(folder),
     )
-    write_folder(result, text, script.timeline, files)
+    try:
+        write_folder(result, text, script.timeline, files)
+    except OSError as error:
+        if not findings:
+            raise
+        return replace(result, reason=f"{result.reason} (the logs could not be saved: {error.strerror})")
     return result
 
 
-def run_live(
-    text: str,
-    model: Model,
-    *,
-    seed: int = 0,
-    folder: Path,
-    trace: Trace | None = None,
-    seconds: float = DEADLINE_SECONDS,
-) -> LiveResult:
-    """`run_live_async` on this machine, for callers without an event loop. Safe in any thread."""
-    return asyncio.run(run_live_async(text, model, seed=seed, folder=folder, trace=trace, seconds=seconds))
+def run_live(text: str, model: Model, **options: Any) -> LiveResult:
+    """`run_live_async`, for callers without an event loop. Safe in any thread."""
+    return asyncio.run(run_live_async(text, model, **options))
