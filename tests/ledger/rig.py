@@ -17,6 +17,7 @@ from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.cluster.layout import Address
 from rbfoundry.cluster.ledger_client import LedgerClient
 from rbfoundry.cluster.replica import run_replica
+from rbfoundry.cluster.replica_life import Life
 from rbfoundry.ledger.application import Application, Context, Reader, Rejected, Store, Wait
 from rbfoundry.ledger.storage.folder import prepare_ledger
 
@@ -42,9 +43,11 @@ class WriteOnce:
         return Wait(keys, answer) if None in values else answer
 
 
-async def write(client: LedgerClient, pairs: dict[bytes, bytes], timeout: float | None = 120) -> int:
+async def write(
+    client: LedgerClient, pairs: dict[bytes, bytes], timeout: float | None = 120, bulk: bool = False
+) -> int:
     """Returns how many keys were new."""
-    return msgspec.msgpack.decode(await client.submit(msgspec.msgpack.encode(pairs), timeout))
+    return msgspec.msgpack.decode(await client.submit(msgspec.msgpack.encode(pairs), timeout, bulk=bulk))
 
 
 async def read(
@@ -65,6 +68,17 @@ def spoil(folder: Path, chance: random.Random) -> None:
         )
         if chance.random() < 0.2:
             path.unlink()
+
+
+def obey_cuts(data: Path) -> None:
+    """While `data` holds a file cut-N, replica N replicates with nobody. Clients still reach it."""
+    receive, flags = Life.receive, [str(data / f"cut-{number}") for number in ALL]
+
+    def unless_cut(life: Life, message) -> None:
+        if not any(os.access(flags[index], os.F_OK) for index in (life.machine.index, message.header.sender)):
+            receive(life, message)
+
+    Life.receive = unless_cut
 
 
 def _replica(prepare: Callable[[], None] | None, *arguments) -> None:

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import uvloop
@@ -12,9 +13,10 @@ import uvloop
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.commands import SaveVerdicts
 from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
-from rbfoundry.cluster import replica_vetting
+from rbfoundry.cluster import ledger_wire, replica_intake, replica_vetting
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.state import Command, Outcome
 
 
 class Measuring:
@@ -30,65 +32,70 @@ class Measuring:
         return b"%d %s" % (sum(int(part.split()[0]) for part in findings), findings[0].split()[1])
 
 
-async def echo(findings: bytes) -> bytes:
-    return findings
-
-
 def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     monkeypatch.setattr(replica_vetting, "usable_cores", lambda: 6)
     monkeypatch.setattr(replica_vetting, "BUSY_SHARE", -1)
     sizes = range(10_000, 10_020)
 
-    async def vetted_by(intake) -> set[int]:
-        saved = await asyncio.gather(*(intake.admit(bytes(size), echo) for size in sizes))
-        findings = [tuple(map(int, one.split())) for one in saved]
+    async def vetted_by(vetter) -> set[int]:
+        saved = await asyncio.gather(*(vetter.prepare(bytes(size)) for size in sizes))
+        findings = [tuple(map(int, one.answer.split())) for one, _ in saved]
         assert [size for size, _ in findings] == list(sizes)
         return {pid for _, pid in findings}
 
     async def main():
-        intake = replica_vetting.Intake(Measuring())
-        while not (assistants := await vetted_by(intake) - {os.getpid()}):
+        vetter = replica_vetting.Vetter(Measuring())
+        while not (assistants := await vetted_by(vetter) - {os.getpid()}):
             await asyncio.sleep(0.05)
-        assert (await intake.admit(b"bad" * 10_000, echo)).rejection == "it is bad"
+        assert (await vetter.prepare(b"bad" * 10_000))[0].rejection == "it is bad"
         while len(assistants) < 2:
-            assistants |= await vetted_by(intake)
+            assistants |= await vetted_by(vetter)
         for pid in assistants:
             os.kill(pid, signal.SIGKILL)
         while any(map(psutil.pid_exists, assistants)):
             time.sleep(0.01)  # The loop must not run, so that the next calls meet the loss half noticed.
         await asyncio.sleep(0)
-        assert os.getpid() in await vetted_by(intake)
-        while not await vetted_by(intake) - assistants - {os.getpid()}:
+        assert os.getpid() in await vetted_by(vetter)
+        while not await vetted_by(vetter) - assistants - {os.getpid()}:
             await asyncio.sleep(0.05)
-        intake.vetter.close()
+        vetter.close()
 
     uvloop.run(main())
 
 
 def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_pass_it():
-    size = replica_vetting.WINDOW_BYTES // 2
+    size = replica_intake.WINDOW_BYTES // 2
     logged = []
 
     async def main():
-        intake, applied = replica_vetting.Intake(Measuring()), asyncio.Semaphore(0)
+        intake, applied = replica_intake.Intake(replica_vetting.Vetter(Measuring())), asyncio.Semaphore(0)
 
-        async def save(findings: bytes) -> None:
-            logged.append(int(findings.split()[0]))
+        async def save(command: Command) -> Outcome:
+            logged.append(command.number)
             await applied.acquire()
+            return Outcome()
 
-        calls = [asyncio.create_task(intake.admit(bytes(size + more), save)) for more in range(6)]
+        async def locate() -> ledger_wire.Redirect:
+            return ledger_wire.Redirect(0, 1)
+
+        machine = SimpleNamespace(index=0, leadership=True)
+        leader = SimpleNamespace(machine=machine, has_room=True, locate=locate, save=save)
+        bulk = [Command(b"", number, 0, 0.0, "worker", b"", bytes(size)) for number in range(6)]
+        calls = [asyncio.create_task(intake.admit(leader, command)) for command in bulk]
         while len(logged) < 2:
             await asyncio.sleep(0.001)
-        await asyncio.sleep(5 * replica_vetting.WAVE_SECONDS)
+        await asyncio.sleep(5 * replica_intake.WAVE_SECONDS)
         calls.pop(3).cancel()
-        calls.append(asyncio.create_task(intake.admit(b"urgent", save)))
+        calls.append(
+            asyncio.create_task(intake.submit(leader, ledger_wire.Submit(b"", 99, 0, b"urgent"), "worker"))
+        )
         await asyncio.sleep(0)
-        assert logged == [size, size + 1, len(b"urgent")]
+        assert logged == [0, 1, 99]
         for _ in calls:
             applied.release()
         await asyncio.gather(*calls)
-        assert logged[3:] == [size + 2, size + 4, size + 5]
+        assert logged[3:] == [2, 4, 5]
 
     uvloop.run(main())
 

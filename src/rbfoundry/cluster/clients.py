@@ -6,7 +6,7 @@ from collections.abc import Awaitable
 from typing import Any, TypeVar, cast
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import ERRORS, Command, Query, result_type
+from rbfoundry.catalog.commands import ERRORS, Command, Query, SaveVerdicts, result_type
 from rbfoundry.catalog.records import decode, encode
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
@@ -30,7 +30,8 @@ class CatalogClient:
         self.ledger = LedgerClient(layout.replicas, credentials)
 
     async def submit(self, command: Command[R], timeout: float | None = None) -> R:
-        return await _outcome(self.ledger.submit(encode(command), timeout=timeout), command)
+        bulk = isinstance(command, SaveVerdicts)
+        return await _outcome(self.ledger.submit(encode(command), timeout, bulk=bulk), command)
 
     async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
         return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)

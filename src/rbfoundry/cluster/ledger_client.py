@@ -1,7 +1,8 @@
 """The way to the ledger for every other process.
 
-Owns finding the leader and retrying. A command carries its client's name and a number, so the ledger applies
-it once however often it is sent. Calls may overlap, and overlapping commands are saved in any order.
+Owns finding the leader, choosing a replica for bulk, and retrying. A command carries its client's name and a
+number, so the ledger applies it once however often and wherever it is sent. Calls may overlap, and
+overlapping commands are saved in any order.
 """
 
 import asyncio
@@ -10,13 +11,15 @@ import itertools
 import os
 import random
 import shlex
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address
+from rbfoundry.cluster.ledger_line import ATTEMPT_SECONDS, Line, locate
 from rbfoundry.cluster.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
@@ -24,16 +27,13 @@ from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.health import Health, ReplicaStatus, assess
 from rbfoundry.ledger.state import Outcome
 
-ATTEMPT_SECONDS = 20.0
 WATCH_SECONDS = 0.12
 """A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
-BULK_BYTES, BULK_WATCHES = 8 << 10, 5
-"""Larger calls are given several times as long, or every worker would keep asking a busy leader."""
+SLOW_BULK_SECONDS, MOVING_SHARE = 0.1, 0.25
+"""After this share of its slow saves, bulk goes to another replica. So the faster ones get more of it."""
 LOCATE_SECONDS = 0.6
 INSPECT_SECONDS = 2.0
 MAX_PAUSE_SECONDS = 0.1
-
-_Answer = Outcome | wire.Redirect
 
 
 class LedgerUnavailable(Exception):
@@ -47,6 +47,8 @@ class LedgerClient:
         self.channels = [
             Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
         ]
+        self._lines = [Line(channel) for channel in self.channels]
+        self._bulk_line = random.choice(self._lines)
         self._options = (
             f"--replicas {shlex.quote(','.join(map(str, addresses)))} "
             f"--credentials {shlex.quote(str(credentials.folder))}"
@@ -57,17 +59,27 @@ class LedgerClient:
         self._target = 0
         self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
         self._attempts: set[asyncio.Timeout] = set()
-        self._calls = self._small_calls = 0
+        self._calls = 0
         self._answers = 0
         self._watchdog: asyncio.Task[None] | None = None
 
-    async def submit(self, command: bytes, timeout: float | None = None) -> bytes:
-        """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected."""
+    async def submit(self, command: bytes, timeout: float | None = None, *, bulk: bool = False) -> bytes:
+        """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
+
+        `bulk` is for the many that nobody waits for. They go compressed, and by way of any replica.
+        """
         number = next(self._numbers)
         self._open[number] = None
+
+        def sender() -> tuple[bytes, int, int]:
+            return self._name, number, next(iter(self._open))
+
         try:
-            return await self._ask(
-                lambda: wire.Submit(self._name, number, next(iter(self._open)), command), 0.0, timeout
+            if bulk:
+                packed = wire.Bulk.pack(command)
+                return await self._within(timeout, 0.0, lambda: self._hand_in(wire.Bulk(*sender(), packed)))
+            return await self._within(
+                timeout, 0.0, lambda: self._ask(lambda: wire.Submit(*sender(), command), 0.0)
             )
         finally:
             del self._open[number]
@@ -80,7 +92,11 @@ class LedgerClient:
         clock = asyncio.get_running_loop().time
         wait = min(max(wait, 0.0), wire.MAX_WAIT_SECONDS)
         until = clock() + wait
-        return await self._ask(lambda: wire.Query(query, min(max(until - clock(), 0.0), wait)), wait, timeout)
+
+        def request() -> wire.Query:
+            return wire.Query(query, min(max(until - clock(), 0.0), wait))
+
+        return await self._within(timeout, wait, lambda: self._ask(request, wait))
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
@@ -94,7 +110,9 @@ class LedgerClient:
             async with asyncio.timeout(timeout):
                 for attempt in itertools.count():
                     index = self._target
-                    if await self._follow(index, await self._locate(index, INSPECT_SECONDS), attempt):
+                    if await self._follow(
+                        index, await locate(self.channels[index], INSPECT_SECONDS), attempt
+                    ):
                         return
                     if attempt and (health := await self.health()).lost:
                         break
@@ -125,41 +143,57 @@ class LedgerClient:
         for channel in self.channels:
             channel.close()
 
-    async def _ask(
-        self, request: Callable[[], wire.Submit | wire.Query], wait: float, timeout: float | None
+    async def _within(
+        self, timeout: float | None, wait: float, call: Callable[[], Awaitable[Outcome]]
     ) -> bytes:
-        small = len(request().payload) <= BULK_BYTES
-        self._calls += 1
-        self._small_calls += small
-        if self._watchdog is None or self._watchdog.done():
-            self._watchdog = asyncio.create_task(self._watch())
         try:
             async with asyncio.timeout(None if timeout is None else timeout + wait), self._room:
-                attempt = 0
-                while True:
-                    index = self._target
-                    answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
-                    if isinstance(answer, Outcome):
-                        self._answers += 1
-                        return answer.unwrap()
-                    await self._follow(index, answer, attempt)
-                    attempt += 1
+                return (await call()).unwrap()
         except Refused as error:
             raise Rejected(str(error)) from error
         except TimeoutError:
             raise LedgerUnavailable(
                 f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
             ) from None
+
+    async def _hand_in(self, request: wire.Bulk) -> Outcome:
+        attempt = 0
+        while True:
+            line, sent = self._bulk_line, time.monotonic()
+            answer = await line.call(request)
+            slow = time.monotonic() - sent > SLOW_BULK_SECONDS and random.random() < MOVING_SHARE
+            if line is self._bulk_line and (slow or line.grudge):
+                self._bulk_line = min(self._lines, key=lambda other: (other.grudge, random.random()))
+            if isinstance(answer, Outcome):
+                return answer
+            await _pause(attempt)
+            attempt += 1
+
+    async def _ask(self, request: Callable[[], wire.Submit | wire.Query], wait: float) -> Outcome:
+        self._calls += 1
+        if self._watchdog is None or self._watchdog.done():
+            self._watchdog = asyncio.create_task(self._watch())
+        try:
+            attempt = 0
+            while True:
+                index = self._target
+                answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
+                if isinstance(answer, Outcome):
+                    self._answers += 1
+                    return answer
+                await self._follow(index, answer, attempt)
+                attempt += 1
         finally:
             self._calls -= 1
-            self._small_calls -= small
 
-    async def _attempt(self, index: int, request: wire.Submit | wire.Query, timeout: float) -> _Answer | None:
+    async def _attempt(
+        self, index: int, request: wire.Submit | wire.Query, timeout: float
+    ) -> wire.Answer | None:
         try:
             async with asyncio.timeout(None) as interruption:
                 self._attempts.add(interruption)
                 try:
-                    return await self.channels[index].call(request, _Answer, timeout)
+                    return await self.channels[index].call(request, wire.Answer, timeout)
                 finally:
                     self._attempts.discard(interruption)
         except (Unreachable, TimeoutError):
@@ -183,20 +217,15 @@ class LedgerClient:
 
     async def _watch(self) -> None:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
-        watches = BULK_WATCHES
         while self._calls:
             answers = self._answers
-            for _ in range(watches):
-                await asyncio.sleep(WATCH_SECONDS)
-                if self._small_calls or answers != self._answers:
-                    break
+            await asyncio.sleep(WATCH_SECONDS)
             if self._calls and answers == self._answers:
                 await self._doubt(self._target, answers)
-            watches = BULK_WATCHES * (1 if answers != self._answers else 3)
 
     async def _doubt(self, index: int, answers: int) -> None:
         """Ask the leader only once, since it may be silent because it is busy."""
-        own = asyncio.create_task(self._locate(index, ATTEMPT_SECONDS))
+        own = asyncio.create_task(locate(self.channels[index], ATTEMPT_SECONDS))
         try:
             await asyncio.wait([own], timeout=WATCH_SECONDS)
             while self._calls and answers == self._answers:
@@ -210,10 +239,9 @@ class LedgerClient:
             own.cancel()
 
     async def _other_leader(self, suspect: int) -> int | None:
-        """The first other leader that a replica names. Bulk asks one replica, to spare them all a crowd."""
-        others = [index for index in range(REPLICAS) if index != suspect]
-        asked = others if self._small_calls else [random.choice(others)]
-        asking = [asyncio.create_task(self._locate(index, LOCATE_SECONDS, suspect)) for index in asked]
+        """The first other leader that a replica names."""
+        others = [channel for index, channel in enumerate(self.channels) if index != suspect]
+        asking = [asyncio.create_task(locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
         try:
             for answer in asyncio.as_completed(asking):
                 if (said := await answer) is not None and said.leader not in (None, suspect):
@@ -223,12 +251,6 @@ class LedgerClient:
                 task.cancel()
         await asyncio.sleep(WATCH_SECONDS / 4)
         return None
-
-    async def _locate(self, index: int, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
-        try:
-            return await self.channels[index].call(wire.Locate(suspect), wire.Redirect, timeout)
-        except (Unreachable, Refused):
-            return None
 
     async def _inspect(self, index: int, timeout: float) -> ReplicaStatus:
         channel = self.channels[index]

@@ -22,8 +22,9 @@ from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.processes import allow_many_files
+from rbfoundry.cluster.replica_intake import Intake
 from rbfoundry.cluster.replica_life import Life
-from rbfoundry.cluster.replica_vetting import Intake
+from rbfoundry.cluster.replica_vetting import Vetter
 from rbfoundry.cluster.telemetry import Sample, serve_metrics
 from rbfoundry.cluster.transport import Peer, Refused, Server
 from rbfoundry.core.errors import InputError
@@ -49,8 +50,9 @@ class _Replica:
     ) -> None:
         self._number = number
         self._folder = folder
-        self.intake = Intake(application)
-        self._surroundings = addresses, credentials, application, self.intake
+        self.vetter = Vetter(application)
+        self._intake = Intake(self.vetter)
+        self._surroundings = addresses, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
         self._senders: dict[Peer, int] = {}
@@ -119,8 +121,8 @@ class _Replica:
         match request:
             case wire.Submit() | wire.Query() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
-            case wire.Submit():
-                return life.submit(request, peer.role) if life else wire.Redirect(None, 0)
+            case wire.Submit() | wire.Bulk():
+                return self._intake.submit(life, request, peer.role) if life else wire.Redirect(None, 0)
             case wire.Query():
                 return life.query(request, peer.role) if life else wire.Redirect(None, 0)
             case wire.Locate():
@@ -137,6 +139,8 @@ class _Replica:
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).read_loan(request)
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
+        if isinstance(request, wire.Forward):
+            return self._intake.admit(life, request.command) if life else wire.Redirect(None, 0)
         self._senders[peer] = request.header.sender
         if life is not None:
             life.receive(request)
@@ -183,7 +187,7 @@ async def serve_replica(
     finally:
         server.close()
         stopping.cancel()
-        replica.intake.vetter.close()
+        replica.vetter.close()
         living.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await living

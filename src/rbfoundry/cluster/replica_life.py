@@ -15,11 +15,13 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address
+from rbfoundry.cluster.ledger_line import Line
 from rbfoundry.cluster.ledger_snapshots import TRANSFER_SECONDS, Lender, download
-from rbfoundry.cluster.replica_vetting import Intake
 from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
@@ -37,6 +39,8 @@ CHECKPOINT_TICKS = 40
 SCRUB_TICKS = 24 * 3600 * 20
 HOLD_SECONDS = 0.25
 """How long a call waits here for a leader, or for room, before its client is told to try again."""
+IN_TOUCH_TICKS = 8
+"""A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
 MAX_BACKLOG = 20_000
 MAX_DEFERRED = 16
 
@@ -51,16 +55,15 @@ class Life:
         addresses: Sequence[Address],
         credentials: Credentials,
         application: Application,
-        intake: Intake,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
         self._application = application
-        self._intake = intake
         self._channels = [
             Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
         ]
+        self._lines = [Line(channel) for channel in self._channels]
         state = State(volume.table, application)
         self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
         self._service = Service(self.machine, state)
@@ -71,7 +74,7 @@ class Life:
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._syncing = self._fetching = False
         self._leader: int | None = None
-        self._leader_changed = asyncio.Event()
+        self._leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._shown: tuple[str, int] | None = None
         self._sync_jobs: queue.SimpleQueue[SyncJob | None] = queue.SimpleQueue()
         threading.Thread(target=self._run_syncs, daemon=True).start()
@@ -89,21 +92,18 @@ class Life:
         with self._step():
             self.machine.suspect(index)
 
-    async def submit(self, submit: wire.Submit, role: Role) -> Outcome | wire.Redirect:
-        if not self.machine.has_room or self._service.backlog >= MAX_BACKLOG or self._intake.overloaded:
-            await asyncio.sleep(HOLD_SECONDS)
-            return self._redirect()
-        if self.machine.leadership is None and (redirect := await self.locate()).leader != self.machine.index:
-            return redirect
+    @property
+    def has_room(self) -> bool:
+        return self.machine.has_room and self._service.backlog < MAX_BACKLOG
 
-        async def save(findings: bytes) -> Outcome | wire.Redirect:
-            sender = submit.client, submit.number, submit.oldest_open
-            command = Command(*sender, time.time(), role, submit.payload, findings)
-            return await self._serve(lambda respond: self._service.submit(command, respond))
+    async def save(self, command: Command) -> wire.Answer:
+        return await self._serve(partial(self._service.submit, replace(command, time=time.time())))
 
-        return await self._intake.admit(submit.payload, save)
+    async def forward(self, leader: int, command: Command) -> wire.Answer | None:
+        """Returns None if that leader is silent, or is no longer the leader here."""
+        return await self._lines[leader].call(wire.Forward(command), self._leader_changed)
 
-    async def query(self, query: wire.Query, role: Role) -> Outcome | wire.Redirect:
+    async def query(self, query: wire.Query, role: Role) -> wire.Answer:
         await self.locate()
         with contextlib.ExitStack() as timers:
 
@@ -118,11 +118,9 @@ class Life:
             return await self._serve(begin)
 
     async def locate(self, suspect: int | None = None) -> wire.Redirect:
-        if self.machine.leader in (None, suspect):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(HOLD_SECONDS):
-                    while self.machine.leader in (None, suspect):
-                        await self._leader_changed.wait()
+        until = time.monotonic() + HOLD_SECONDS
+        while self._leader in (None, suspect) and (left := until - time.monotonic()) > 0:
+            await asyncio.wait([self._leader_changed], timeout=left)
         return self._redirect()
 
     def attest(self, attest: wire.Attest) -> None:
@@ -229,10 +227,11 @@ class Life:
                 self._apply()
         except Exception as error:
             self._fail(error)
-        if machine.leader != self._leader:
-            self._leader = machine.leader
-            self._leader_changed.set()
-            self._leader_changed.clear()
+        in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
+        if (leader := machine.leader if in_touch else None) != self._leader:
+            self._leader = leader
+            self._leader_changed.set_result(None)
+            self._leader_changed = self._loop.create_future()
         if (shown := (self._state_name(), machine.view)) != self._shown:
             self._shown = shown
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
@@ -248,9 +247,7 @@ class Life:
         except Exception as error:
             self._fail(error)
 
-    async def _serve(
-        self, begin: Callable[[Callable[[Outcome | None], None]], None]
-    ) -> Outcome | wire.Redirect:
+    async def _serve(self, begin: Callable[[Callable[[Outcome | None], None]], None]) -> wire.Answer:
         answer: asyncio.Future[Outcome | None] = self._loop.create_future()
 
         def respond(outcome: Outcome | None) -> None:
@@ -350,7 +347,7 @@ class Life:
 
     def _redirect(self) -> wire.Redirect:
         identity = self._volume.meta.identity
-        leader = None if self._ended else self.machine.leader
+        leader = None if self._ended or self._leader is None else self.machine.leader
         return wire.Redirect(leader, self.machine.view, identity.era if identity else 0)
 
     def _state_name(self) -> str:

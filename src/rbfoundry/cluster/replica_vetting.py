@@ -1,8 +1,7 @@
-"""The way of a command from the network to the log: the application's stateless tests, and who goes first.
+"""The application's stateless tests of a command, before the log. Owns where they run, and in what order.
 
-A quiet leader runs the tests itself. A busy one starts assistant processes, since the log can apply only one
-command at a time, while any number can be vetted at once. Bulk waits its turn, both here and for a place in
-the log. Every other command passes it, because somebody is waiting for that one.
+A quiet replica runs them itself. A busy one starts assistant processes, since the log can apply only one
+command at a time, while any number can be vetted at once. Bulk waits its turn, and other commands pass it.
 """
 
 import asyncio
@@ -14,8 +13,7 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import Callable
 
 import msgspec
 
@@ -26,105 +24,24 @@ from rbfoundry.ledger.state import Outcome, vet
 
 SMALL_BYTES = 512
 """Vetting a command this small takes less time than handing it over would."""
-WINDOW_BYTES = 512 << 10
-"""How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
-WAVE_SECONDS = 0.008
-"""How long bulk is gathered after a wave. The commands of a wave share their messages and their syncs."""
-WAVE_BYTES = 64 << 10
-"""This much is worth a wave at once."""
-BEHIND_BYTES = 4 << 20
-MAX_WAITING_BYTES = 256 << 20
+BEHIND_JOBS = 64
+"""Parts shorten a command's wait, and cost time that a replica cannot spare when this many are waiting."""
 BUSY_SHARE = 0.1
 BUSY_SECONDS = 0.25
 MAX_PARTS = 8
-MAX_ASSISTANTS = 24
+MAX_ASSISTANTS = 12
 ANSWER_SECONDS = 10.0
 IDLE_SECONDS = 300.0
 
 _decode_outcome = msgspec.msgpack.Decoder(Outcome).decode
 _log = logging.getLogger(__name__)
 
-T = TypeVar("T")
 _Job = tuple[bytes, asyncio.Future[Outcome]]
 
 
-class Intake:
+class Vetter:
     def __init__(self, application: object) -> None:
         self._vetting = application if isinstance(application, Vetting) else None
-        self.vetter = Vetter(self._vetting)
-        self._window = _Window()
-        self._waiting_bytes = 0
-
-    @property
-    def overloaded(self) -> bool:
-        return self._waiting_bytes > MAX_WAITING_BYTES
-
-    async def admit(self, command: bytes, save: Callable[[bytes], Awaitable[T]]) -> T | Outcome:
-        """Call `save` with the findings on a command when its turn has come, or return its rejection."""
-        self._waiting_bytes += len(command)
-        try:
-            # Parts shorten a command's wait, and cost the leader time that it cannot spare when far behind.
-            most = 1 if self._waiting_bytes > BEHIND_BYTES and self.vetter.assisted else MAX_PARTS
-            if self._vetting is None or not (parts := self._vetting.split(command, most)):
-                vetted = await self.vetter.vet(command, urgent=True)
-                return vetted if vetted.rejection is not None else await save(vetted.answer)
-            findings = []
-            for answer in [self.vetter.vet(part) for part in parts]:
-                if (vetted := await answer).rejection is not None:
-                    return vetted
-                findings.append(vetted.answer)
-            try:
-                await self._window.enter(len(command))
-                return await save(self._vetting.join(findings))
-            finally:
-                self._window.leave(len(command))
-        finally:
-            self._waiting_bytes -= len(command)
-
-
-class _Window:
-    """Lets commands in by waves, in order, while fewer than WINDOW_BYTES of those before them are inside."""
-
-    def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._entered = self._left = 0
-        self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
-        self._rest: asyncio.TimerHandle | None = None
-
-    def enter(self, size: int) -> asyncio.Future[None]:
-        """Call `leave` afterwards, even if the wait was cancelled."""
-        self._queue.append((self._entered, turn := self._loop.create_future()))
-        self._entered += size
-        self._wave()
-        return turn
-
-    def leave(self, size: int) -> None:
-        self._left += size
-        self._wave()
-
-    def _wave(self) -> None:
-        if not self._has_room_for_next():
-            return
-        if self._rest is not None:
-            if self._entered - self._queue[0][0] < WAVE_BYTES:
-                return
-            self._rest.cancel()
-        while self._has_room_for_next():
-            if not (turn := self._queue.popleft()[1]).done():
-                turn.set_result(None)
-        self._rest = self._loop.call_later(WAVE_SECONDS, self._rested)
-
-    def _has_room_for_next(self) -> bool:
-        return bool(self._queue) and self._queue[0][0] - self._left < WINDOW_BYTES
-
-    def _rested(self) -> None:
-        self._rest = None
-        self._wave()
-
-
-class Vetter:
-    def __init__(self, vetting: Vetting | None) -> None:
-        self._vetting = vetting
         self._loop = asyncio.get_running_loop()
         self._jobs: deque[_Job] = deque()
         self._assistants: asyncio.Task[None] | None = None
@@ -133,23 +50,31 @@ class Vetter:
         self._own_turn_due = False
         self._last_job_at = self._period_start = self._period_used = 0.0
 
-    @property
-    def assisted(self) -> bool:
-        return bool(self._idle or self._busy)
-
-    def vet(self, command: bytes, *, urgent: bool = False) -> asyncio.Future[Outcome]:
-        job: _Job = command, self._loop.create_future()
-        if urgent and (len(command) <= SMALL_BYTES or not self.assisted):
-            self._vet_here(job)
-        else:
-            (self._jobs.appendleft if urgent else self._jobs.append)(job)
-            self._dispatch()
-        return job[1]
+    async def prepare(self, command: bytes) -> tuple[Outcome, bool]:
+        """The findings on a command, or its rejection, and whether it is bulk."""
+        most = 1 if len(self._jobs) > BEHIND_JOBS and self._busy else MAX_PARTS
+        if self._vetting is None or not (parts := self._vetting.split(command, most)):
+            return await self._vet(command, urgent=True), False
+        findings = []
+        for answer in [self._vet(part) for part in parts]:
+            if (vetted := await answer).rejection is not None:
+                return vetted, True
+            findings.append(vetted.answer)
+        return Outcome(self._vetting.join(findings)), True
 
     def close(self) -> None:
         self._jobs.clear()
         if self._assistants is not None:
             self._assistants.cancel()
+
+    def _vet(self, command: bytes, *, urgent: bool = False) -> asyncio.Future[Outcome]:
+        job: _Job = command, self._loop.create_future()
+        if urgent and (len(command) <= SMALL_BYTES or not (self._idle or self._busy)):
+            self._vet_here(job)
+        else:
+            (self._jobs.appendleft if urgent else self._jobs.append)(job)
+            self._dispatch()
+        return job[1]
 
     def _dispatch(self) -> None:
         while self._jobs and self._idle:

@@ -1,0 +1,113 @@
+"""Bulk reaches the log by way of any replica, once, under its sender's role, whichever replicas fail."""
+
+import asyncio
+import itertools
+import signal
+from functools import partial
+
+import msgspec
+import pytest
+import zstandard
+
+from rbfoundry.cluster import ledger_line
+from rbfoundry.cluster import ledger_wire as wire
+from rbfoundry.cluster.credentials import Role
+from rbfoundry.cluster.transport import Refused
+from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
+from rbfoundry.ledger.state import Command, Outcome
+from tests.ledger.rig import ALL, obey_cuts, read, write
+from tests.ledger.test_processes import PATIENCE, rig, start_settled, trial, until
+
+__all__ = ["rig"]
+
+
+@trial
+async def test_bulk_sent_by_way_of_every_replica_is_applied_once(rig, client):
+    await start_settled(rig, client, *ALL)
+    request = wire.Bulk(bytes(16), 0, 0, wire.Bulk.pack(msgspec.msgpack.encode({b"key": b"value"})))
+    answers = await asyncio.gather(*(one.call(request, wire.Answer, PATIENCE) for one in client.channels))
+    assert {answer for answer in answers if isinstance(answer, Outcome)} == {Outcome(b"\x01")}
+    assert await read(client, [b"key"]) == {b"key": b"value"}
+
+
+@trial
+async def test_bulk_applies_once_while_replicas_are_killed_paused_and_cut_off(rig, client):
+    cuts = partial(obey_cuts, rig.data)
+    await start_settled(rig, client, *ALL, prepare=cuts)
+    writers, numbers, saved = [rig.client() for _ in range(20)], itertools.count(), {}
+
+    async def write_one(writer) -> None:
+        pair = {b"%d" % next(numbers): b"value"}
+        assert await write(writer, pair, bulk=True) == 1
+        saved.update(pair)
+
+    for fault, offsets in itertools.product(("kill", "pause", "cut"), ([0], [1], [0, 1])):
+        leader = (await until(client, lambda health: health.available)).leader
+        victims = [(leader - 1 + offset) % len(ALL) + 1 for offset in offsets]
+        under_way = asyncio.gather(*map(write_one, writers))
+        await asyncio.sleep(0.001)
+        for victim in victims:
+            if fault == "cut":
+                (rig.data / f"cut-{victim}").touch()
+            else:
+                rig.send_signal(victim, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        await asyncio.gather(under_way, *map(write_one, writers))
+        for victim in victims:
+            (rig.data / f"cut-{victim}").unlink(missing_ok=True)
+            if fault == "kill":
+                rig.kill(victim)
+                rig.start(victim, prepare=cuts)
+            else:
+                rig.send_signal(victim, signal.SIGCONT)
+        assert await client.settle(PATIENCE)
+    assert await read(client, saved) == saved
+    for writer in writers:
+        writer.close()
+
+
+@trial
+async def test_a_leader_that_is_cut_off_stops_naming_itself_before_it_gives_up(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(obey_cuts, rig.data))
+    leader = (await client.health()).leader
+    (rig.data / f"cut-{leader}").touch()
+    channel = client.channels[leader - 1]
+    while (await channel.call(wire.Locate(), wire.Redirect, PATIENCE)).leader is not None:
+        await asyncio.sleep(0.02)
+    assert (await client.health()).replicas[leader - 1].state == "leader"
+
+
+@trial
+async def test_bulk_keeps_its_role_and_its_bounds(rig, client):
+    await start_settled(rig, client, *ALL)
+    learners = [rig.client(Role.LEARNER) for _ in range(10)]
+    for learner in learners:
+        with pytest.raises(Rejected, match="a learner may not write"):
+            await write(learner, {b"key": b"value"}, bulk=True)
+        learner.close()
+    with pytest.raises(Rejected, match="expected at most"):
+        await client.submit(bytes(MAX_COMMAND_BYTES + 1), bulk=True)
+
+    large, small = wire.Bulk.pack(bytes(1 << 20)), wire.Bulk.pack(b"\x80")
+    understated = large.replace((1 << 20).to_bytes(4, "little"), (1 << 10).to_bytes(4, "little"), 1)
+    assert zstandard.frame_content_size(understated) == 1 << 10
+    unstated = zstandard.ZstdCompressor(write_content_size=False).compress(bytes(8 * MAX_COMMAND_BYTES))
+    for channel in client.channels:
+        for packed in (b"", b"not compressed", large[:-1], small + large, understated, unstated):
+            with pytest.raises(Refused, match=r"malformed|expected at most"):
+                await channel.call(wire.Bulk(bytes(16), 0, 0, packed), wire.Answer, PATIENCE)
+        with pytest.raises(Refused, match="a worker may not"):
+            await channel.call(wire.Forward(Command(b"", 0, 0, 0.0, "operator", b"\x80")), object, PATIENCE)
+    assert await write(client, {b"key": b"value"}, bulk=True) == 1
+
+
+def test_a_replica_that_is_only_slow_is_given_longer_until_it_answers():
+    class Slow:
+        async def call(self, request, kind, timeout):
+            await asyncio.sleep(min(timeout, 3 * ledger_line.LEAST_PATIENCE_SECONDS))
+            return Outcome(b"saved") if isinstance(request, wire.Bulk) else wire.Redirect(None, 0)
+
+    async def answers() -> list:
+        line = ledger_line.Line(Slow())
+        return [await line.call(wire.Bulk(bytes(16), 0, 0, b"")) for _ in range(2)]
+
+    assert asyncio.run(answers()) == [None, Outcome(b"saved")]
