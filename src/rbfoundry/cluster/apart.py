@@ -29,11 +29,14 @@ class Apart:
         self._threads: set[asyncio.Future[Any]] = set()
         self._turn = asyncio.Lock()
 
-    async def on_thread(self, compute: Callable[[], R]) -> R:
+    async def on_thread(self, compute: Callable[[], R], urgent: bool = False) -> R:
+        """Nothing else starts while `urgent` work runs."""
         async with self._turn:
             running = asyncio.get_running_loop().run_in_executor(None, compute)
-        self._threads.add(running)
-        running.add_done_callback(self._threads.discard)
+            self._threads.add(running)
+            running.add_done_callback(self._threads.discard)
+            if urgent:
+                await asyncio.wait([running])
         return await asyncio.shield(running)
 
     async def in_child(self, name: str, compute: Callable[[], R], kind: type[R] | Any, nice: int = 0) -> R:

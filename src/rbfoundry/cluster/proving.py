@@ -100,7 +100,7 @@ class Prover:
 
     async def confirm(self, record: VerdictRecord) -> Evidence:
         """Re-check a pass of the search's. Raises ChildFailed if the re-checker crashes."""
-        second = await self.apart.on_thread(lambda: recheck_of(record, QUICK_SECONDS))
+        second = await self.apart.on_thread(lambda: recheck_of(record, QUICK_SECONDS), urgent=True)
         if second.outcome == "inconclusive":
             second = await self.apart.in_child("recheck", lambda: recheck_of(record), RecheckRecord)
         return Evidence(record, second)

@@ -99,7 +99,7 @@ class Search:
         return None if work == self._work else work
 
     def pause(self) -> None:
-        """Stop after this slice. A winner that is being proved is seen through."""
+        """Stop after this generation. A winner that is being proved is seen through."""
         self._running = False
 
     def end(self) -> None:
@@ -124,10 +124,20 @@ class Search:
         self._session.add(self._spare_passes([]), hurry=True)
 
     def _slice(self) -> tuple[Harvest, list[VerdictRecord]]:
-        while self._advice:
-            self._advice.popleft()()
+        """Advice and new orders are heeded after each generation, which takes a few milliseconds."""
         self._witness.forget()
-        harvest = self._searcher.run(SLICE_SECONDS, self._session.audits)
+        harvest, deadline = Harvest(), time.monotonic() + SLICE_SECONDS
+        while self._running and not harvest.found and time.monotonic() < deadline:
+            while self._advice:
+                self._advice.popleft()()
+            more = self._searcher.run(0, self._session.audits)
+            harvest = Harvest(
+                harvest.checked + more.checked,
+                more.found,
+                harvest.oversized + more.oversized,
+                more.nearest or harvest.nearest,
+                harvest.screened + more.screened,
+            )
         return harvest, [record_of(one.source, one.verdict, one.note) for one in harvest.checked]
 
     def _hold_passes(self, winners: list[Found], records: list[VerdictRecord]) -> list[VerdictRecord]:

@@ -17,7 +17,7 @@ from typing import Any
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import Join
 from rbfoundry.catalog.records import AnyJob
-from rbfoundry.cluster import chores
+from rbfoundry.cluster import chores, rehearsal
 from rbfoundry.cluster.apart import Apart
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
@@ -48,6 +48,7 @@ class Worker:
         )
 
     async def run(self, shard_listener: socket.socket, advertise: str, shard_bytes: int) -> None:
+        rehearsal.keep_heap()
         credentials = Credentials(self.layout.credentials, Role.WORKER)
         catalog, coordinator = (
             CatalogClient(self.layout, credentials),
@@ -100,9 +101,21 @@ class _Shift:
         async with self._tasks:
             self._tasks.create_task(self._session.save_batches())
             self._tasks.create_task(self._follow_takeovers())
+            self._tasks.create_task(self._rehearse())
             while True:
                 with contextlib.suppress(Unreachable):
                     await self._poll()
+
+    async def _rehearse(self) -> None:
+        def is_idle() -> bool:
+            return not (self._searches or self._job or self._session.tally["proposed"])
+
+        await asyncio.sleep(rehearsal.IDLE_SECONDS)
+        try:
+            if is_idle():
+                await self._prover.apart.on_thread(lambda: rehearsal.rehearse(is_idle))
+        except Exception:
+            _log.exception("the rehearsal failed")
 
     async def _follow_takeovers(self) -> None:
         while True:
