@@ -128,9 +128,35 @@ def test_young_searches_are_served_side_by_side_and_not_displaced():
     popular = shares.Claim(1, frozenset(f"fan{number}" for number in range(20)), 0.0)
     lone = [shares.Claim(number, frozenset([f"lone{number}"]), 0.0) for number in (2, 3, 4)]
     assert shares.divide([popular, *lone], 4, {})[0] == {1: 1, 2: 1, 3: 1, 4: 1}
-    for used, winner in ((0.1, 5), (shares.YOUNG_SECONDS, 2)):
+    for used, winner in ((shares.TURN_SECONDS / 2, 5), (shares.TURN_SECONDS, 2)):
         running = shares.Claim(5, frozenset(["ada"]), used, workers=1)
         assert shares.divide([running, lone[0]], 1, {"ada": 1.0})[0] == {winner: 1}
+
+
+def test_in_a_burst_a_search_gets_more_workers_only_once_it_has_not_ended_at_once():
+    def claims(*used):
+        return [shares.Claim(n, frozenset([f"e{n}"]), seconds, workers=1) for n, seconds in enumerate(used)]
+
+    assert shares.divide(claims(0, 0), 16, {})[0] == {0: 8, 1: 8}
+    assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {})[0] == {0: 1, 1: 1, 2: 4, 3: 6}
+
+
+def test_an_answer_seeds_the_open_searches_of_its_fault_model():
+    world = World(3)
+    proof = evidence("bracha")
+    world.submit("answered", "ada", first=True)
+    for name, fault in (("same", proof.verdict.model.fault), ("other", "crash:1")):
+        world.do(c.Submit(name, name, api.Question(12, (fault,), 90, seconds=9), None))
+    world.run(0)
+    world.offer(proof)
+    world.run(0)
+    seeds = {
+        orders.search.shape.models[0].fault: orders.search.known.seeds for orders in world.orders.values()
+    }
+    assert seeds == {
+        proof.verdict.model.fault: ((proof.verdict.source, proof.verdict.model.n),),
+        "crash:1": (),
+    }
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])

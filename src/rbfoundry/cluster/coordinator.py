@@ -7,6 +7,7 @@ is alive by writing to the ledger, so a standby need not reach it to judge it.
 import asyncio
 import contextlib
 import logging
+import math
 import socket
 import time
 from collections.abc import Iterator
@@ -27,7 +28,7 @@ from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreacha
 
 HOLD_SECONDS, SHORTEST_HOLD_SECONDS = 0.5, 0.05
 TICK_SECONDS = 0.05
-TICKS_A_PLAN = 2
+PLAN_SECONDS, YOUNG_PLAN_SECONDS = 0.1, 0.02
 PLANNING_SHARE = 0.2
 """The most of its time that a coordinator spends on plans."""
 POLLS_A_SECOND = 2000
@@ -60,7 +61,8 @@ class Coordinator:
         self._followers: dict[str, set[asyncio.Queue[Any]]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
-        self._planning, self._rested_at = False, 0.0
+        self._planning: asyncio.Handle | None = None
+        self._plan_at, self._rested_at = math.inf, 0.0
         self._overview = m.Overview()
         self._policy, self._policy_at = m.Policy(), 0.0
         self._learner: tuple[api.LearnerStatus, float] | None = None
@@ -70,7 +72,7 @@ class Coordinator:
         await server.start(listener)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for loop in (self._follow, self._tick, self._report, self._greet, self._observe):
+                for loop in (self._follow, self._report, self._greet, self._observe):
                     tasks.create_task(loop())
         finally:
             server.close()
@@ -182,21 +184,22 @@ class Coordinator:
 
     # Directing workers
 
-    async def _tick(self) -> None:
-        while True:
-            await asyncio.sleep(TICKS_A_PLAN * TICK_SECONDS)
-            self._plan_soon()
-
-    def _plan_soon(self) -> None:
-        if not self._planning:
-            self._planning = True
-            asyncio.get_running_loop().call_later(self._rested_at - time.monotonic(), self._plan)
+    def _plan_soon(self, seconds: float = 0.0) -> None:
+        now = time.monotonic()
+        if (due := max(now + seconds, self._rested_at)) < self._plan_at:
+            if self._planning:
+                self._planning.cancel()
+            self._planning, self._plan_at = asyncio.get_running_loop().call_later(due - now, self._plan), due
 
     def _plan(self) -> None:
-        self._planning, now, used = False, time.monotonic(), time.thread_time()
-        for seat in self.scheduler.plan(now) if self.scheduler else ():
-            self._release(seat.stamp.worker)
-        self._rested_at = now + (time.thread_time() - used) / PLANNING_SHARE
+        self._plan_at, now, used = math.inf, time.monotonic(), time.thread_time()
+        if scheduler := self.scheduler:
+            try:
+                for seat in scheduler.plan(now):
+                    self._release(seat.stamp.worker)
+            finally:
+                self._rested_at = now + (time.thread_time() - used) / PLANNING_SHARE
+                self._plan_soon(YOUNG_PLAN_SECONDS if scheduler.has_young else PLAN_SECONDS)
 
     def _release(self, worker: str) -> None:
         if (held := self._polls.pop(worker, None)) and not held.done():

@@ -9,6 +9,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec.structs import replace
+
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Supervise
 from rbfoundry.catalog.records import AnyJob, CheckJob, Stamp
@@ -17,7 +19,7 @@ from rbfoundry.cluster.gossip import Cursor, Gossip
 from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder, Setback
 from rbfoundry.cluster.retries import Retries
 from rbfoundry.cluster.searches import SURVIVAL_SECONDS, Search, Searches, added
-from rbfoundry.cluster.shares import divide
+from rbfoundry.cluster.shares import YOUNG_SECONDS, divide
 from rbfoundry.cluster.succession import PULSE_SECONDS
 
 LATE_SECONDS = 0.25
@@ -178,7 +180,7 @@ class Scheduler:
         return [seat.shard_address for seat in hosts]
 
     def plan(self, now: float) -> list[Seat]:
-        """Decide who does what. Returns the seats whose orders changed."""
+        """Decide who does what. Returns the seats whose new orders should not wait for a poll to end."""
         self._settle(now)
         for seat in list(self.seats.values()):
             if seat.present and now - seat.heard > SILENT_SECONDS:
@@ -197,6 +199,11 @@ class Scheduler:
         self._place_jobs(usable)
         self._place_searches([seat for seat in usable if self._is_ready(seat)])
         return [seat for seat in self.seats.values() if self._reorder(seat)]
+
+    @property
+    def has_young(self) -> bool:
+        """Whether shares change so fast that plans should be frequent."""
+        return any(search.used < YOUNG_SECONDS and search.workers for search in self.searches.open.values())
 
     def news(self, now: float) -> Supervise | None:
         """What the ledger should hear now, if anything. It is repeated until `saved` is called with it."""
@@ -370,6 +377,7 @@ class Scheduler:
         orders = Orders(order, seat.job, keep, seat.handed, seat.final)
         if orders == seat.orders and seat.number:
             return False
+        urgent = not seat.number or replace(orders, keep=seat.orders.keep) != seat.orders
         self._number += 1
         seat.orders, seat.number = orders, self._number
-        return True
+        return urgent

@@ -13,6 +13,7 @@ from rbfoundry.catalog.commands import Changes, Known
 from rbfoundry.catalog.records import encode, family_of, scope_of
 from rbfoundry.cluster.messages import Progress, Shape
 from rbfoundry.cluster.shares import Claim
+from rbfoundry.core.model import Model
 
 LEAST_CPU_SECONDS = 30.0
 """However long it has queued, a request without a time is not given up before it has had this much."""
@@ -25,6 +26,8 @@ TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
 SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
 """A search that has lost this many workers, with none lasting this long between, may be what kills them."""
 FAILURES_SHOWN = 5
+HINTS, HINTS_UNTIL_SECONDS = 3, 2.0
+"""While a search has fewer seeds and less use than this, it gets its family's answers as they come."""
 
 
 def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
@@ -54,7 +57,7 @@ class Search:
     @property
     def family(self) -> str:
         """Searches try smaller groups too, so those of one fault model meet the same keys."""
-        return family_of(self.shape.models)
+        return self.scope.rpartition("/")[0]
 
     @property
     def suspect(self) -> bool:
@@ -88,6 +91,7 @@ class Searches:
 
     def update(self, changes: Changes) -> None:
         present = {request.id for request in changes.requests}
+        searched = present & self._joined.keys()
         for request_id in [*self._joined, *self.confirming] if changes.whole else ():
             if request_id not in present:
                 self._leave(request_id)
@@ -100,6 +104,18 @@ class Searches:
                 self.confirming[request.id] = request
         known = self.known | changes.known
         self.known = {search.scope: known[search.scope] for search in self.open.values()}
+        for request in changes.requests:
+            if request.front and request.id in searched:
+                self._hint(request.question.models(), request.front[0].source)
+
+    def _hint(self, models: tuple[Model, ...], source: str) -> None:
+        """An answer for one group size often grows into one for another."""
+        family, seed = family_of(models), (source, models[0].n)
+        for search in self.open.values():
+            known = self.known[search.scope]
+            wanted = search.used < HINTS_UNTIL_SECONDS and len(known.seeds) < HINTS and not known.front
+            if wanted and search.family == family and seed not in known.seeds:
+                self.known[search.scope] = Known(known.front, (*known.seeds, seed))
 
     def _join(self, request: Request, generation: int) -> None:
         question = request.question

@@ -11,18 +11,21 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-YOUNG_SECONDS = 0.25
-"""Most searches end within this many worker-seconds, so until then a search keeps its first worker."""
+GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
+"""The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
+FEW_SEARCHES = 2
 FIRST_WORKERS, WORKERS_A_SECOND = 8, 8
 """A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
 all find an easy answer at once, and their proofs would queue in front of the reply."""
-AGES = (2.0, 8.0, 32.0, 128.0)
+AGES = (TURN_SECONDS, YOUNG_SECONDS, 2.0, 8.0, 32.0, 128.0)
 """The worker-seconds at which a search's weight drops by `AGE_FACTOR`."""
 AGE_FACTOR = 3
 SATISFIED_FACTOR = 9
 """How much less a search weighs once it only improves on an answer that it has."""
 SLICE_SECONDS = 2.0
 """The most worker-seconds by which one search may lead another of the same engineer before they swap."""
+STAYING = 0.04
+"""The lead in recent workers that one engineer may have over another before a worker moves between them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,21 +61,26 @@ def divide(
     def need(claim: Claim) -> tuple[float, int, int]:
         # Keeping a worker where it is counts for half a slice, since a move leaves its progress behind.
         staying = given[claim.search] < claim.workers
-        length = min(max(claim.used, YOUNG_SECONDS), SLICE_SECONDS)
+        length = min(max(claim.used, TURN_SECONDS), SLICE_SECONDS)
         service = claim.used + length * (given[claim.search] + 1 - staying / 2)
         return service * SATISFIED_FACTOR**claim.satisfied, -len(claim.engineers), claim.search
 
     young = [claim for claim in claims if claim.used < YOUNG_SECONDS and not claim.satisfied]
-    for claim in [claim for claim in young if claim.workers][:workers]:
+    for claim in [claim for claim in young if claim.workers and claim.used < TURN_SECONDS][:workers]:
         given[claim.search] += 1
         charged[min(claim.engineers, key=lambda name: (charged[name], name))] += 1
     # Two workers do not halve a short search's time, so the young are served side by side.
     most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
     most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
+    if len(young) > FEW_SEARCHES:  # Several workers on an easy search all find the same protocol.
+        most |= {claim.search: 1 for claim in young if claim.used < GLANCE_SECONDS}
     most |= {claim.search: 1 for claim in claims if claim.suspect}
 
     price = {engineer: _price(own) for engineer, own in owned.items()}
-    turns = [((recent.get(name, 0.0) + charged[name] + 1) * price[name], name) for name in owned]
+    served = {name: recent.get(name, 0.0) + charged[name] for name in owned}
+    turns = [
+        ((served[name] + 1 - STAYING * _is_served(own)) * price[name], name) for name, own in owned.items()
+    ]
     heapq.heapify(turns)
     free = workers - given.total()
     while free and turns:
@@ -85,6 +93,10 @@ def divide(
     return given, charged
 
 
+def _is_served(claims: Sequence[Claim]) -> bool:
+    return any(claim.workers for claim in claims)
+
+
 def _price(claims: Sequence[Claim]) -> int:
     """The inverse of an engineer's weight.
 
@@ -93,6 +105,6 @@ def _price(claims: Sequence[Claim]) -> int:
     """
     needy = [claim for claim in claims if not claim.satisfied]
     pressing = needy or claims
-    used = min(claim.used for claim in pressing) * len(pressing)
+    used = (min(claim.used for claim in pressing) + GLANCE_SECONDS / 2) * len(pressing)
     price: int = AGE_FACTOR ** sum(used >= age for age in AGES)
     return price if needy else price * SATISFIED_FACTOR
