@@ -13,6 +13,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import floodable
+from rbfoundry.language.outline import classes_in
 from rbfoundry.language.parse import parse
 
 MAX_NOTE_BYTES = 4096
@@ -31,26 +32,31 @@ def problem_with(record: VerdictRecord) -> str | None:
         return "expected a key of 64 hexadecimal digits, and a build's name"
     if not record.body or len(record.note or b"") > MAX_NOTE_BYTES:
         return f"expected a body, and a note of at most {MAX_NOTE_BYTES} bytes"
-    return _flaw(record, with_key=False) if record.outcome == "verified" else None
+    try:
+        if record.outcome == "verified":
+            return _verdict_in(record).gap(classes_in(record.source, record.model))
+    except InputError as error:
+        return str(error)
+    return None
 
 
 def problem_in_depth(record: VerdictRecord) -> str | None:
     """Also replay a failure's trace, and work the key out again from the text."""
-    return _flaw(record, with_key=True)
-
-
-def _flaw(record: VerdictRecord, with_key: bool) -> str | None:
     try:
-        verdict = Verdict.from_json(unpack_body(record.body))
-        protocol = parse(record.source, record.model)
-        said = verdict.key, verdict.model, verdict.outcome, verdict.build
-        if said != (record.key, record.model, record.outcome, record.build):
-            return "the verdict's body is of another key, model, outcome or build than its record"
-        if with_key and canonical(protocol).key(record.model) != record.key:
+        verdict, protocol = _verdict_in(record), parse(record.source, record.model)
+        if canonical(protocol).key(record.model) != record.key:
             return "the key is not that of the text"
         return verdict.flaw(protocol)
     except InputError as error:
         return str(error)
+
+
+def _verdict_in(record: VerdictRecord) -> Verdict:
+    verdict = Verdict.from_json(unpack_body(record.body))
+    said = verdict.key, verdict.model, verdict.outcome, verdict.build
+    if said != (record.key, record.model, record.outcome, record.build):
+        raise InputError("the verdict's body is of another key, model, outcome or build than its record")
+    return verdict
 
 
 def require_sound(evidence: Evidence) -> None:

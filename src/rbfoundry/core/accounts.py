@@ -105,6 +105,11 @@ def weight(rank: int, *, lies: bool) -> int:
 
 def imbalance(accounts: Accounts, protocol: Protocol, model: Model) -> str | None:
     """Why these accounts do not prove a complete search with no violation, or None if they do."""
+    return imbalance_among(accounts, protocol.classes(), model)
+
+
+def imbalance_among(accounts: Accounts, classes: tuple[int, ...], model: Model) -> str | None:
+    """Of a protocol, only its classes of interchangeable nodes matter here."""
     covered = 0
     for index, account in enumerate(accounts.ranges):
         if problem := _range_imbalance(account, covered):
@@ -115,7 +120,7 @@ def imbalance(accounts: Accounts, protocol: Protocol, model: Model) -> str | Non
     if covered != HASH_SPACE:
         return f"the ranges end at {covered:#x}: expected {HASH_SPACE:#x}"
     if accounts.reduction.includes(Reduction.PLACEMENTS):
-        expected = tally_placements(protocol.classes(), model, only_full=model.f <= model.n - 2)
+        expected = tally_placements(classes, model, only_full=model.f <= model.n - 2)
     else:
         expected = tally_placements(tuple(1 << rank for rank in range(model.n)), model, only_full=False)
     if accounts.placements != expected:

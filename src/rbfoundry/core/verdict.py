@@ -5,7 +5,7 @@ from enum import StrEnum
 from types import NoneType
 from typing import Any
 
-from rbfoundry.core.accounts import Accounts, Reduction, imbalance
+from rbfoundry.core.accounts import Accounts, Reduction, imbalance_among
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
@@ -84,10 +84,8 @@ class Verdict:
 
     def flaw(self, protocol: Protocol) -> str | None:
         """Why the evidence does not bear out the outcome for `protocol`, or None if it does."""
-        if self.reason is Reason.EXHAUSTED and self.accounts is not None:
-            if (self.states, self.reduction) != (self.accounts.states, self.accounts.reduction):
-                return "the accounts are of another search: its states or its reductions differ"
-            return imbalance(self.accounts, protocol, self.model)
+        if self.reason is Reason.EXHAUSTED:
+            return self.gap(protocol.classes())
         if self.trace is not None:
             try:
                 shown = replay(protocol, self.model, self.trace)
@@ -96,6 +94,13 @@ class Verdict:
             if self.violation not in shown:
                 return f"the trace does not violate {self.violation}"
         return None
+
+    def gap(self, classes: tuple[int, ...]) -> str | None:
+        """Why the accounts do not bear out a pass of a protocol with these classes, or None if they do."""
+        accounts = self.accounts
+        if accounts is None or (self.states, self.reduction) != (accounts.states, accounts.reduction):
+            return "the accounts are of another search: its states or its reductions differ"
+        return imbalance_among(accounts, classes, self.model)
 
     def to_json(self) -> dict[str, Any]:
         model = self.model
