@@ -36,10 +36,14 @@ class Note(msgspec.Struct, array_like=True, frozen=True):
     rules: Annotated[list[tuple[str, _Values]], msgspec.Meta(max_length=RULES)]
     story: Story | None = None  # only a would-be answer has one
 
+    def values(self) -> bytes:
+        return b"".join([values for _, values in self.rules])
+
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
 
+_KNOWN_VALUES = bytes(range(RULE_VALUES))
 _DECODER = msgspec.msgpack.Decoder(Note)
 
 
@@ -49,4 +53,4 @@ def read_note(data: bytes) -> Note | None:
         note = _DECODER.decode(data)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
-    return note if all(max(values) < RULE_VALUES for _, values in note.rules) else None
+    return None if note.values().translate(None, _KNOWN_VALUES) else note
