@@ -30,12 +30,12 @@ from rbfoundry.catalog.records import Evidence, VerdictRecord
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
+from rbfoundry.cluster.learner import PAGE, Student
 from rbfoundry.cluster.processes import allow_many_files
 from rbfoundry.cluster.proving import recheck_of
 from tests.ledger.rig import ALL, Rig
 
 JOINING_SECONDS = 4.0
-PAGE = 1024
 
 
 def work(
@@ -74,12 +74,15 @@ def learn(layout: Layout, position: int, until: float) -> int:
 
     async def run(position: int) -> int:
         client, end, lineage = connect(layout, Role.LEARNER), position, None
+        student = Student()
         while time.monotonic() < until:
             starts = range(position, max(end, position + 1), PAGE)[:8]
-            asked = (client.query(commands.ReadVerdicts(at, PAGE, "feed", lineage), 0.5) for at in starts)
+            asked = (client.query(commands.ReadPacked(at, PAGE, "feed", lineage), 0.5) for at in starts)
             for page in await asyncio.gather(*asked):
                 if page.start == position:
-                    if [at for at, _ in page.verdicts] != list(range(position, page.next)):
+                    student.lineage, student.position, student.learned = page.lineage, position, 0
+                    student.read(page)
+                    if student.learned != page.next - position:
                         raise RuntimeError(f"the feed has a gap or a repeat after {position}")
                     position = page.next
                 end, lineage = page.end, page.lineage

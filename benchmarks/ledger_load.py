@@ -114,13 +114,13 @@ def write(layout: Layout, writer: str, samples: list[VerdictRecord], count: int,
     return uvloop.run(run())
 
 
-def preload_commands(job: tuple[Stamp, str, list[VerdictRecord]]) -> list[bytes]:
+def preload_findings(job: tuple[Stamp, str, list[VerdictRecord]]) -> list[bytes]:
     stamp, writer, samples = job
     verdicts = new_verdicts(writer, samples)
     batches = (
         tuple(itertools.islice(verdicts, PRELOAD_BATCH)) for _ in range(PRELOAD_SHARE // PRELOAD_BATCH)
     )
-    return [encode(commands.SaveVerdicts(stamp, batch)) for batch in batches]
+    return [Catalog().vet(encode(commands.SaveVerdicts(stamp, batch))) for batch in batches]
 
 
 def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], count: int) -> dict[str, int]:
@@ -131,19 +131,21 @@ def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], c
     table, started = RocksTable(rig.folders[0] / "state-0"), time.monotonic()
     state = State(table, Catalog())
 
-    def apply(payload: bytes) -> bytes:
+    def apply(payload: bytes | None, findings: bytes) -> bytes:
         op = state.applied.op
-        command = Command(b"preload", op, op, 0.0, "worker", payload, encode([None] * PRELOAD_BATCH))
+        command = Command(b"preload", op, op, 0.0, "worker", payload, findings)
         return state.apply(Entry(0, msgspec.msgpack.encode(command)))[0][0].unwrap()
 
-    stamp = decode(apply(encode(commands.Join("preload", "life"))), Stamp)
+    join = encode(commands.Join("preload", "life"))
+    stamp = decode(apply(join, Catalog().vet(join)), Stamp)
     writers = [f"preload-{number}" for number in range(count // PRELOAD_SHARE)]
-    jobs = (pool.submit(preload_commands, (stamp, writer, samples)) for writer in writers)
-    ahead = deque(itertools.islice(jobs, 3))
+    jobs = (pool.submit(preload_findings, (stamp, writer, samples)) for writer in writers)
+    ahead = deque(itertools.islice(jobs, 16))
     while ahead:
         ahead.extend(itertools.islice(jobs, 1))
-        for payload in ahead.popleft().result():
-            apply(payload)
+        for findings in ahead.popleft().result():
+            if decode(apply(None, findings), commands.Receipt) != commands.Receipt():
+                raise RuntimeError("new verdicts were not all saved")
     table.flush(wait=True)
     while table.compacting:
         time.sleep(0.1)
@@ -245,7 +247,7 @@ class Bench:
 @click.option("--faults/--no-faults", default=True, help="Also time failover and a rebuild.")
 @click.option("--seconds", default=20, show_default=True, help="Time at each rate.")
 @click.option("--verdicts", default=500_000, show_default=True, help="Saved first, as fast as they go.")
-@click.option("--preloaded", default=0, help="Verdicts put in place beforehand, at about 600 bytes each.")
+@click.option("--preloaded", default=0, help="Verdicts put in place beforehand, at about 250 bytes each.")
 @click.option("--writers", default=8, show_default=True, help="Writer processes.")
 @click.option("--folder", type=click.Path(file_okay=False, exists=True), help="Where to keep the data.")
 @click.option("--vet-in-apply", is_flag=True, help="Measure the design in alternatives/ instead.")

@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.ledger_load import new_verdicts, real_verdicts
+from rbfoundry.catalog.parcels import PARCEL_VERDICTS as ROW_VERDICTS
+from rbfoundry.catalog.parcels import Sealed
 from rbfoundry.catalog.records import KeyEntry, VerdictRecord, decode, encode
-from rbfoundry.catalog.sequence import ROW_VERDICTS, Sealed
 from rbfoundry.ledger.storage.table import RocksTable
 
 BATCHES = 2000

@@ -26,7 +26,7 @@ def verdicts():
 
 
 def page(bench, start, limit=16):
-    return bench.ask(c.ReadVerdicts(start, limit, "feed"))
+    return bench.ask(c.ReadPacked(start, limit, "feed"))
 
 
 def caught_up(bench, student):

@@ -11,12 +11,13 @@ import psutil
 import uvloop
 
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.commands import SaveVerdicts
-from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
+from rbfoundry.catalog.commands import ReadVerdicts, SaveVerdicts
+from rbfoundry.catalog.records import VerdictRecord, encode
 from rbfoundry.cluster import ledger_wire, replica_intake, replica_vetting
 from rbfoundry.core.model import Model
-from rbfoundry.ledger.application import Rejected
-from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.ledger.application import Context, Rejected
+from rbfoundry.ledger.state import Command, Outcome, Transaction
+from tests.catalog.bench import Bench
 
 
 class Measuring:
@@ -104,9 +105,16 @@ def test_the_catalog_says_the_same_of_a_batch_whole_or_in_parts():
     catalog, model = Catalog(), Model.parse(4, "crash:1")
     keys = [f"{number:064x}" if number % 7 else "not a key" for number in range(100)]
     batch = tuple(VerdictRecord(key, model, "", "failed", "build", b"body") for key in keys)
-    command = encode(SaveVerdicts(Stamp("worker", "life", 1), batch))
+    results = []
     for most in (1, 3, 4):
+        bench = Bench()
+        command = encode(SaveVerdicts(bench.stamp, batch))
         parts = catalog.split(command, most)
         assert len(parts) == most
-        assert catalog.join([catalog.vet(part) for part in parts]) == catalog.vet(command)
+        findings = catalog.join([catalog.vet(part) for part in parts])
+        store = Transaction(bench.ledger.table)
+        receipt = catalog.apply(store, b"", Context(9, 0.0, "worker", findings))
+        results.append((receipt, catalog.query(store, encode(ReadVerdicts(0, 100, "trusted")), "worker")))
+        assert receipt == bench.ledger.submit(command, "worker")
+    assert results[0] == results[1] == results[2]
     assert catalog.split(b"malformed", 8) == []

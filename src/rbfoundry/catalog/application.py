@@ -2,31 +2,50 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import islice, pairwise
-from typing import Union, assert_never, get_args
+from itertools import islice
+from typing import assert_never, cast
 
-from msgspec import Raw
+from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from rbfoundry.catalog import admission, audits, fronts, jobs, leases, verdicts, withdrawals
+from rbfoundry.catalog import admission, audits, fronts, jobs, leases, pages, verdicts, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.disputes import MAX_LISTED
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, decode, encode, scope_of, text_digest
+from rbfoundry.catalog.parcels import Parcel, cuts, wrap
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    Stamp,
+    VerdictRecord,
+    decode,
+    encode,
+    scope_of,
+    text_digest,
+)
 from rbfoundry.catalog.requests import Requests
-from rbfoundry.catalog.sequence import Sealed
 from rbfoundry.catalog.tables import CHANGES_KEPT, META_KEY, VERSION_KEY, Tables, place
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 
-class _VettedBatch(c.SaveVerdicts, frozen=True, tag=c.SaveVerdicts.__name__):
-    verdicts: tuple[Sealed, ...]  # type: ignore[assignment]
+class _Vetted(Struct, frozen=True):
+    """The findings on a batch of verdicts, which take its place in the log."""
+
+    stamp: Stamp
+    parcels: list[Parcel]
+
+
+class _Unopened(Struct, frozen=True):
+    """The same bytes."""
+
+    stamp: Raw
+    parcels: list[Raw]
 
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_VETTED = Union[_VettedBatch, *(kind for kind in get_args(_COMMANDS) if kind is not c.SaveVerdicts)]  # type: ignore[valid-type]
-_PROBLEMS = list[str | None]
+_Write = _Vetted | c.Offer | c.SaveLive | c.SaveCheck | c.SaveAudit
+_FromWorker = c.Join | _Write
+_FINDINGS = _Vetted | list[str | None]
 _BATCH = tuple[str, Raw, list[Raw]]
 _SMALLEST_PART = 20
 
@@ -35,15 +54,17 @@ class Catalog:
     """Holds no state of its own."""
 
     def vet(self, command: bytes) -> bytes:
-        """Runs before the log. Refuses bad evidence, and returns the problem with each verdict of a batch."""
+        """Runs before the log. Refuses bad evidence, and wraps a batch with the problem of each verdict."""
         with _rejecting():
             message = decode(command, _COMMANDS)
             if isinstance(message, c.Offer):
                 admission.require_fit_to_offer(message.evidence)
             elif isinstance(message, c.SaveCheck) and message.evidence is not None:
                 admission.require_sound(message.evidence)
-            batch = message.verdicts if isinstance(message, c.SaveVerdicts) else ()
-            return encode([admission.problem_with(verdict) for verdict in batch])
+            elif isinstance(message, c.SaveVerdicts):
+                problems = [admission.problem_with(verdict) for verdict in message.verdicts]
+                return encode(_Vetted(message.stamp, wrap(message.verdicts, problems, compress=True)))
+            return encode([])
 
     def split(self, command: bytes, most: int) -> list[bytes]:
         try:
@@ -55,24 +76,27 @@ class Catalog:
         count = min(len(batch) // _SMALLEST_PART, most)
         if count <= 1:
             return [command]
-        cuts = [len(batch) * part // count for part in range(count + 1)]
-        return [encode((name, stamp, batch[start:end])) for start, end in pairwise(cuts)]
+        return [encode((name, stamp, batch[cut])) for cut in cuts(len(batch), count)]
 
     def join(self, findings: list[bytes]) -> bytes:
-        return encode([problem for part in findings for problem in decode(part, _PROBLEMS)])
+        if len(findings) == 1:
+            return findings[0]
+        parts = [decode(part, _Unopened) for part in findings]
+        return encode(_Unopened(parts[0].stamp, [parcel for part in parts for parcel in part.parcels]))
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with _rejecting():
             tables = Tables(store, context.time)
             generation = tables.meta.generation
-            message = decode(command, _VETTED)
+            message = _logged(command, context.findings)
             result: object
-            if context.role == "worker" and isinstance(message, c.WorkerCommand):
-                result = _from_worker(tables, message, context.findings)
+            if context.role == "worker" and isinstance(message, _FromWorker):
+                result = _from_worker(tables, message)
             elif context.role in _SUPERVISORS and isinstance(message, c.CoordinatorCommand):
                 result = _from_coordinator(tables, message)
             else:
-                raise InputError(f"a {context.role} may not send {type(message).__name__}")
+                kind = c.SaveVerdicts if isinstance(message, _Vetted) else type(message)
+                raise InputError(f"a {context.role} may not send {kind.__name__}")
             if tables.meta.generation != generation:
                 Requests(tables).reconsider()
             tables.finish()
@@ -85,7 +109,10 @@ class Catalog:
         if isinstance(message, c.GetChanges) and message.after == tables.meta.version:
             return Wait([VERSION_KEY], answer)
         position = tables.counts.verdicts, tables.meta.lineage
-        if isinstance(message, c.ReadVerdicts) and (message.start, message.lineage) == position:
+        if (
+            isinstance(message, c.ReadVerdicts | c.ReadPacked)
+            and (message.start, message.lineage) == position
+        ):
             return Wait([META_KEY], answer)
         return answer
 
@@ -98,15 +125,24 @@ def _rejecting() -> Iterator[None]:
         raise Rejected(f"{type(error).__name__}: {error}") from error
 
 
-def _from_worker(tables: Tables, command: c.WorkerCommand, findings: bytes) -> object:
+def _logged(command: bytes, findings: bytes) -> _FromWorker | c.CoordinatorCommand:
+    """What an entry asks for. Up to format 2, a batch was logged as it came, with a list of its problems."""
+    found = decode(findings, _FINDINGS)
+    message = found if isinstance(found, _Vetted) else decode(command, _COMMANDS)
+    if isinstance(message, c.SaveVerdicts):
+        return _Vetted(message.stamp, wrap(message.verdicts, found, compress=False))
+    return cast(_FromWorker | c.CoordinatorCommand, message)
+
+
+def _from_worker(tables: Tables, command: _FromWorker) -> object:
     if isinstance(command, c.Join):
         return leases.join(tables, command)
     if kind := leases.staleness(tables, command.stamp):
         setattr(tables.counts, kind, getattr(tables.counts, kind) + _verdicts_in(command))
         return c.Receipt(stale=True)
     match command:
-        case c.SaveVerdicts():
-            return verdicts.save(tables, command.stamp.worker, command.verdicts, decode(findings, _PROBLEMS))
+        case _Vetted():
+            return verdicts.save(tables, command.stamp.worker, command.parcels)
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command))
         case c.SaveLive():
@@ -121,10 +157,10 @@ def _from_worker(tables: Tables, command: c.WorkerCommand, findings: bytes) -> o
     return c.Receipt()
 
 
-def _verdicts_in(command: c.AnyWrite) -> int:
+def _verdicts_in(command: _Write) -> int:
     match command:
-        case c.SaveVerdicts():
-            return len(command.verdicts)
+        case _Vetted():
+            return sum(len(parcel.keys) for parcel in command.parcels)
         case c.Offer():
             return len(command.evidence)
         case c.SaveCheck():
@@ -204,7 +240,11 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             builds = (replace(b, withdrawn=b.id in tables.meta.withdrawn) for b in tables.builds.values())
             return c.Totals(tables.counts, tuple(builds))
         case c.ReadVerdicts():
-            return verdicts.read(tables, query)
+            page = pages.read(tables, query)
+            records = cast(list[tuple[int, VerdictRecord]], list(page.verdicts()))
+            return c.Page(records, page.start, page.next, page.end, page.lineage)
+        case c.ReadPacked():
+            return pages.read(tables, query)
         case c.GetChanges():
             return _changes(tables, requests, query.after)
         case _:

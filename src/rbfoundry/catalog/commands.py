@@ -4,11 +4,13 @@ Each names the type of its result. Applying a command twice does no harm, so a c
 has restarted, simply sends it again.
 """
 
+from collections.abc import Iterator
 from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct
 
 from rbfoundry import api
+from rbfoundry.catalog.parcels import Sealed, unwrap
 from rbfoundry.catalog.records import (
     AnyJob,
     CheckJob,
@@ -247,6 +249,40 @@ class ReadVerdicts(Query[Page], frozen=True):
     lineage: str | None = None
 
 
+class PackedRow(Record, frozen=True, gc=False):
+    """A stored row, from position `first` on. The reader may not have those at the `withheld` positions."""
+
+    first: int
+    content: bytes
+    unsaved: list[int]
+    withheld: list[int]
+
+
+class PackedPage(Record, frozen=True):
+    """A Page whose verdicts are still in their rows, which may reach past both its ends."""
+
+    rows: list[PackedRow]
+    start: int
+    next: int
+    end: int
+    lineage: str
+
+    def verdicts(self) -> Iterator[tuple[int, Sealed]]:
+        for row in self.rows:
+            for position, verdict in enumerate(unwrap(row.content, row.unsaved), row.first):
+                if self.start <= position < self.next and position not in row.withheld:
+                    yield position, verdict
+
+
+class ReadPacked(Query[PackedPage], frozen=True):
+    """ReadVerdicts for a reader of many, who takes on the work of opening them."""
+
+    start: int
+    limit: int
+    keep: Literal["feed", "trusted"]
+    lineage: str | None = None
+
+
 class Known(Record, frozen=True):
     """What is proven for a scope: its front as (messages, steps), and texts of any size as (source, n)."""
 
@@ -287,6 +323,7 @@ AnyQuery = (
     | PreviewWithdrawal
     | GetTotals
     | ReadVerdicts
+    | ReadPacked
     | GetChanges
 )
 

@@ -37,4 +37,6 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
         return
     handed = tuple(tables.handed.values(f"{key}/"))
     tables.counts.disputes += not numbers
+    for entry in tables.keys.get(key) or ():
+        tables.disputed.put(place(entry.position), entry.position)
     tables.disputes.put(key, [*numbers, raise_alarm(tables, kind, message, key, handed, evidence)])

@@ -2,9 +2,9 @@
 
 import hashlib
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cache
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -16,6 +16,9 @@ from rbfoundry.core.model import Model
 FORMAT = 1
 BACKGROUND_AUDIT = "background"
 _MAX_BODY = 16 << 20
+_LARGE_BODY = 16 << 10
+
+T = TypeVar("T")
 
 
 class Record(Struct, array_like=True, frozen=True):
@@ -201,6 +204,7 @@ class Meta(Struct):
 
 _FORMAT_BYTE = bytes([FORMAT])
 _encoder = msgspec.msgpack.Encoder()
+_decode_body = msgspec.json.Decoder(dict[str, Any]).decode
 
 
 @cache
@@ -225,14 +229,21 @@ def decode(data: bytes, kind: Any) -> Any:
 
 
 def pack_body(verdict: dict[str, Any]) -> bytes:
-    """A verdict's JSON form, compressed: traces repeat themselves, and five replicas store each one."""
-    return zlib.compress(msgspec.json.encode(verdict), 1)
+    """A verdict's JSON form. A small one is left plain: it compresses far better among its neighbours."""
+    text = msgspec.json.encode(verdict)
+    return text if len(text) < _LARGE_BODY else zlib.compress(text, 1)
 
 
 def unpack_body(body: bytes) -> dict[str, Any]:
+    return read_body(body, _decode_body)
+
+
+def read_body(body: bytes, decode_json: Callable[[bytes], T]) -> T:
     try:
-        return msgspec.json.decode(zlib.decompressobj().decompress(body, _MAX_BODY), type=dict[str, Any])
-    except (zlib.error, msgspec.DecodeError) as error:
+        return decode_json(
+            body if body.startswith(b"{") else zlib.decompressobj().decompress(body, _MAX_BODY)
+        )
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"a verdict's body is malformed: {error}") from None
 
 

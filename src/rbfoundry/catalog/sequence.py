@@ -1,69 +1,68 @@
-"""The saved verdicts in order. Owns how they are packed into rows, and no rule about what may be saved.
+"""The saved verdicts in order. Owns how they are kept in rows, and no rule about what may be saved.
 
-A row holds up to ROW_VERDICTS verdicts of one command, under the position of its last. They stay encoded on
-their way in and on their way out to a reader, so that a replica makes few objects for each.
+A row holds one parcel's content as it came, under the position of its last saved verdict.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import cast
 
 import msgspec
 
+from rbfoundry.catalog.parcels import Sealed, unwrap
 from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.ledger.application import Store
 
-ROW_VERDICTS = 48
 _PREFIX = b"v/"
-_BATCHED = 2
-"""The format of a row. In format 1 it held one verdict."""
+_FORMAT = b"\x03"
 
 
-class Sealed(Record, frozen=True, gc=False):
-    """The same bytes as a vetted VerdictRecord, with the fields that no rule reads left alone."""
+class Row(Record, frozen=True, gc=False):
+    """The verdicts at positions from `first` up to `end`. `unsaved` are the parcel's places that got none.
 
-    key: str
-    model: msgspec.Raw
-    source: msgspec.Raw
-    outcome: str
-    build: str
-    body: msgspec.Raw
-    note: bytes | None = None
-
-    def opened(self) -> VerdictRecord:
-        return cast(VerdictRecord, decode(encode(self), VerdictRecord))
-
-
-class Row(Record, frozen=True):
-    """`later` holds the positions of the verdicts whose key already had one."""
+    `later` holds the positions of the verdicts whose key already had one. If the row has none of those, and
+    only conclusive verdicts of the search's own, `builds` names who made them.
+    """
 
     first: int
-    verdicts: Sequence[Sealed]
+    end: int
     worker: str
-    later: Sequence[int]
+    content: bytes
+    unsaved: list[int]
+    later: list[int]
+    builds: list[str] | None = None
+
+    def verdicts(self) -> list[Sealed]:
+        return unwrap(self.content, self.unsaved)
 
 
 _decode_row = msgspec.msgpack.Decoder(Row).decode
-_SINGLE = tuple[Sealed, str, bool]
+_decode_format_2 = msgspec.msgpack.Decoder(tuple[int, list[msgspec.Raw], str, list[int]]).decode
 
 
-def append(tables: Tables, batch: Row) -> None:
-    for skipped in range(0, len(batch.verdicts), ROW_VERDICTS):
-        verdicts = batch.verdicts[skipped : skipped + ROW_VERDICTS]
-        held = range(batch.first + skipped, batch.first + skipped + len(verdicts))
-        row = Row(held.start, verdicts, batch.worker, [at for at in batch.later if at in held])
-        data = bytes([_BATCHED]) + msgspec.msgpack.encode(row)
-        cast(Store, tables.reader).put(_PREFIX + place(held[-1]).encode(), data)
+def append(tables: Tables, row: Row) -> None:
+    cast(Store, tables.reader).put(
+        _PREFIX + place(row.end - 1).encode(), _FORMAT + msgspec.msgpack.encode(row)
+    )
 
 
 def rows(tables: Tables, start: int) -> Iterator[Row]:
     """The rows from the one that holds position `start`."""
     for key, data in tables.reader.scan(_PREFIX, start=_PREFIX + place(start).encode()):
-        if data[0] == _BATCHED:
+        if data.startswith(_FORMAT):
             yield _decode_row(memoryview(data)[1:])
         else:
-            position, (verdict, worker, later) = int(key.removeprefix(_PREFIX), 16), decode(data, _SINGLE)
-            yield Row(position, [verdict], worker, [position] * later)
+            yield _earlier_row(int(key.removeprefix(_PREFIX), 16), data)
+
+
+def _earlier_row(last: int, data: bytes) -> Row:
+    """A row held one verdict in format 1, and a list of them in format 2."""
+    if data[0] == 1:
+        verdict, worker, is_later = decode(data, tuple[msgspec.Raw, str, bool])
+        first, verdicts, later = last, [verdict], [last] * is_later
+    else:
+        first, verdicts, worker, later = _decode_format_2(memoryview(data)[1:])
+    return Row(first, last + 1, worker, encode(verdicts), [], later)
 
 
 def saved_at(tables: Tables, position: int) -> tuple[VerdictRecord, str]:
@@ -71,4 +70,4 @@ def saved_at(tables: Tables, position: int) -> tuple[VerdictRecord, str]:
     row = next(rows(tables, position), None)
     if row is None or position < row.first:
         raise KeyError(position)
-    return row.verdicts[position - row.first].opened(), row.worker
+    return row.verdicts()[position - row.first].opened(), row.worker

@@ -53,9 +53,11 @@ class Table(Generic[T]):
             raise KeyError(self._prefix + key.encode())
         return value
 
-    def get_many(self, keys: Sequence[str]) -> list[T | None]:
-        found = self._reader.get_many([self._prefix + key.encode() for key in keys])
-        return [None if data is None else decode(data, self._kind) for data in found]
+    def get_many(self, keys: Sequence[bytes]) -> dict[bytes, T]:
+        """Those of some encoded keys that have a value."""
+        prefix = self._prefix
+        found = self._reader.get_many([prefix + key for key in keys])
+        return {key: decode(data, self._kind) for key, data in zip(keys, found, strict=True) if data}
 
     def items(
         self, prefix: str = "", start: str | None = None, reverse: bool = False
@@ -70,9 +72,9 @@ class Table(Generic[T]):
     def put(self, key: str, value: T) -> None:
         cast(Store, self._reader).put(self._prefix + key.encode(), encode(value))
 
-    def put_many(self, values: Mapping[str, T]) -> None:
+    def put_many(self, values: Mapping[bytes, T]) -> None:
         prefix = self._prefix
-        cast(Store, self._reader).put_many([(prefix + key.encode(), encode(v)) for key, v in values.items()])
+        cast(Store, self._reader).put_many([(prefix + key, encode(v)) for key, v in values.items()])
 
     def delete(self, key: str) -> None:
         cast(Store, self._reader).delete(self._prefix + key.encode())
@@ -103,6 +105,7 @@ class Tables:
     rechecks = _Declared[list[RecheckRecord]]("recheck")  # by key
     live = _Declared[list[api.LiveRun]]("live")  # by key
     disputes = _Declared[list[int]]("dispute")  # key: its alarms' numbers
+    disputed = _Declared[int]("disputed")  # by position: itself, if its key was disputed after it was saved
     alarms = _Declared[api.Alarm]("alarm")  # by number
     texts = _Declared[Text]("text")  # by digest
     fronts = _Declared[str]("front")  # scope/messages/steps/digest: digest

@@ -3,76 +3,100 @@
 A verdict is appended once and never changed. Whatever contradicts it opens a dispute.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from itertools import islice
-from typing import cast
 
 import msgspec
 
 from rbfoundry import api
 from rbfoundry.catalog import admission, sequence
-from rbfoundry.catalog.commands import Page, ReadVerdicts, Receipt
+from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.disputes import dispute, is_disputed
+from rbfoundry.catalog.parcels import Label, Parcel
 from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, text_digest, unpack_body
-from rbfoundry.catalog.sequence import Sealed
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.core.errors import InputError
 
-MAX_PAGE = 2048
-MAX_PAGE_BYTES = 4 << 20
 SHORTEST_PREFIX = 8
 
-AnyVerdict = VerdictRecord | Sealed
+
+def save(tables: Tables, worker: str, parcels: Sequence[Parcel]) -> Receipt:
+    batch = _Batch(tables, [key for parcel in parcels for key in parcel.keys])
+    for parcel in parcels:
+        batch.add(parcel, worker)
+    return batch.finish()
 
 
-def save(
-    tables: Tables, worker: str, verdicts: Sequence[AnyVerdict], problems: Sequence[str | None]
-) -> Receipt:
-    """`problems` holds what `admission.problem_with` said of each verdict."""
-    counts, withdrawn = tables.counts, tables.meta.withdrawn
-    first, saved, later, repeated, refusals = counts.verdicts, [], [], [], []
-    indexed: dict[str, list[KeyEntry]] = {}
-    stored = tables.keys.get_many([verdict.key for verdict in verdicts])
-    for verdict, problem, stored_entries in zip(verdicts, problems, stored, strict=True):
-        entries = indexed.get(verdict.key, stored_entries) or []
-        if verdict.build in withdrawn:
+class _Batch:
+    """The keys are looked up together and filed together, which is most of what saving costs."""
+
+    def __init__(self, tables: Tables, keys: list[bytes]) -> None:
+        self._tables = tables
+        self._known = tables.keys.get_many(keys)
+        self._filed: dict[bytes, list[KeyEntry]] = {}
+        self._by_build: dict[str, int] = {}
+        self._repeated: list[str] = []
+        self._refusals: list[str] = []
+
+    def add(self, parcel: Parcel, worker: str) -> None:
+        counts, withdrawn = self._tables.counts, self._tables.meta.withdrawn
+        known, filed, labels, problems = self._known, self._filed, parcel.labels, parcel.problems
+        first, unsaved, later, saved = counts.verdicts, [], [], [0] * len(labels)
+        for at, (key, number) in enumerate(zip(parcel.keys, parcel.numbers, strict=True)):
+            label, entries = labels[number], known.get(key)
+            entry = KeyEntry(counts.verdicts, label.outcome, label.build, label.discovered)
+            if entries is None and not problems and label.build not in withdrawn:
+                known[key] = filed[key] = [entry]
+            elif self._admits(key.decode(), label, entries or [], problems.get(at)):
+                known[key] = filed[key] = [*(entries or ()), entry]
+                if entries:
+                    later.append(entry.position)
+                    self._dispute_if_contradicted(key, entries, entry)
+            else:
+                unsaved.append(at)
+                continue
+            saved[number] += 1
+            counts.verdicts += 1
+        kept = {label: count for label, count in zip(labels, saved, strict=True) if count}
+        for label, count in kept.items():
+            setattr(counts, label.outcome, getattr(counts, label.outcome) + count)
+            self._by_build[label.build] = self._by_build.get(label.build, 0) + count
+        if kept:
+            ordinary = not later and all(one.discovered and one.outcome != "inconclusive" for one in kept)
+            builds = sorted({label.build for label in kept}) if ordinary else None
+            row = sequence.Row(first, counts.verdicts, worker, parcel.content, unsaved, later, builds)
+            sequence.append(self._tables, row)
+
+    def finish(self) -> Receipt:
+        self._tables.keys.put_many(self._filed)
+        for build, count in self._by_build.items():
+            _credit(self._tables, build, verdicts=count)
+        return Receipt(tuple(self._repeated), tuple(self._refusals))
+
+    def _admits(self, key: str, label: Label, entries: list[KeyEntry], problem: str | None) -> bool:
+        counts = self._tables.counts
+        if label.build in self._tables.meta.withdrawn:
             counts.withdrawn_build += 1
-        elif entries and any(_repeats(verdict, entry) for entry in entries):
+        elif any(label.build == e.build and label.outcome in (e.outcome, "inconclusive") for e in entries):
             counts.repeated += 1
-            repeated.append(verdict.key)
+            self._repeated.append(key)
         elif problem:
             counts.refused += 1
-            refusals.append(f"{verdict.key[:64]}: {problem}")
+            self._refusals.append(f"{key[:64]}: {problem}")
         else:
-            if entries:
-                later.append(counts.verdicts)
-                _dispute_if_contradicted(tables, entries, verdict)
-            saved.append(verdict)
-            entry = KeyEntry(counts.verdicts, verdict.outcome, verdict.build, verdict.note is not None)
-            indexed[verdict.key] = [*entries, entry]
-            counts.verdicts += 1
-    sequence.append(tables, sequence.Row(first, cast(list[Sealed], saved), worker, later))
-    tables.keys.put_many(indexed)
-    for (build, outcome), count in Counter([(one.build, one.outcome) for one in saved]).items():
-        setattr(counts, outcome, getattr(counts, outcome) + count)
-        _credit(tables, build, verdicts=count)
-    return Receipt(tuple(repeated), tuple(refusals))
+            return True
+        return False
 
-
-def _repeats(verdict: AnyVerdict, entry: KeyEntry) -> bool:
-    return verdict.build == entry.build and verdict.outcome in (entry.outcome, "inconclusive")
-
-
-def _dispute_if_contradicted(tables: Tables, entries: list[KeyEntry], verdict: AnyVerdict) -> None:
-    for entry in entries:
-        contradicts = {entry.outcome, verdict.outcome} == {"verified", "failed"}
-        if contradicts and entry.build not in tables.meta.withdrawn:
-            message = (
-                f"build {entry.build} said {entry.outcome}, and build {verdict.build} says {verdict.outcome}"
-            )
-            evidence = {"positions": [entry.position, tables.counts.verdicts]}
-            dispute(tables, verdict.key, "conflict", message, evidence)
+    def _dispute_if_contradicted(self, key: bytes, entries: list[KeyEntry], new: KeyEntry) -> None:
+        for entry in entries:
+            contradicts = {entry.outcome, new.outcome} == {"verified", "failed"}
+            if contradicts and entry.build not in self._tables.meta.withdrawn:
+                self._tables.keys.put(key.decode(), self._filed[key])  # The dispute marks their positions.
+                message = (
+                    f"build {entry.build} said {entry.outcome}, and build {new.build} says {new.outcome}"
+                )
+                evidence = {"positions": [entry.position, new.position]}
+                dispute(self._tables, key.decode(), "conflict", message, evidence)
 
 
 def save_recheck(tables: Tables, verdict: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind) -> bool:
@@ -103,45 +127,6 @@ def save_recheck(tables: Tables, verdict: VerdictRecord, recheck: RecheckRecord,
 def _credit(tables: Tables, build: str, verdicts: int = 0, rechecks: int = 0) -> None:
     before = tables.builds.get(build) or api.Build(build)
     tables.builds.put(build, api.Build(build, before.verdicts + verdicts, before.rechecks + rechecks))
-
-
-def read(tables: Tables, query: ReadVerdicts) -> Page:
-    kept: list[tuple[int, Sealed]] = []
-    if query.start < 0 or query.limit < 0:
-        raise InputError(f"{query.limit} verdicts from position {query.start}: expected neither below 0")
-    position, stop, size = query.start, query.start + min(query.limit, MAX_PAGE), 0
-    trusted = query.keep == "trusted"
-    for row in sequence.rows(tables, query.start):
-        for verdict in row.verdicts[position - row.first : stop - row.first]:
-            if _stands(tables, verdict) and (trusted or _teaches(tables, verdict, position, row)):
-                kept.append((position, verdict))
-                size += len(verdict.body) + len(verdict.source)
-            position += 1
-        if position >= stop or size > MAX_PAGE_BYTES:
-            break
-    verdicts = cast(list[tuple[int, VerdictRecord]], kept)
-    return Page(verdicts, query.start, position, tables.counts.verdicts, tables.meta.lineage)
-
-
-def _stands(tables: Tables, verdict: Sealed) -> bool:
-    return (
-        verdict.outcome != "inconclusive"
-        and verdict.build not in tables.meta.withdrawn
-        and not is_disputed(tables, verdict.key)
-    )
-
-
-def _teaches(tables: Tables, verdict: Sealed, position: int, row: sequence.Row) -> bool:
-    """Of the search's own verdicts for a key, the learner gets the first that stands."""
-    if verdict.note is None or position not in row.later:
-        return verdict.note is not None
-    return not any(
-        entry.position < position
-        and entry.discovered
-        and entry.outcome != "inconclusive"
-        and entry.build not in tables.meta.withdrawn
-        for entry in tables.keys[verdict.key]
-    )
 
 
 def report(tables: Tables, prefix: str) -> api.KeyReport:

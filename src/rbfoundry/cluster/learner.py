@@ -14,8 +14,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from rbfoundry.api import LearnerStatus
-from rbfoundry.catalog.commands import Page, ReadVerdicts
-from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, unpack_body
+from rbfoundry.catalog.commands import PackedPage, ReadPacked
+from rbfoundry.catalog.parcels import Sealed
+from rbfoundry.catalog.records import Record, decode, encode
+from rbfoundry.catalog.traces import trace_in
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
@@ -23,11 +25,10 @@ from rbfoundry.cluster.messages import Policy, Publish
 from rbfoundry.cluster.telemetry import Sample
 from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.trace import Trace
 from rbfoundry.search.learner import Learner
 
-PAGE = 1024
-PAGES_AT_ONCE = 16
+PAGE = 2048
+PAGES_AT_ONCE = 8
 PUBLISH_SECONDS = 0.5
 CHECKPOINT_SECONDS = 1.0
 _DIGEST_BYTES = 32
@@ -58,21 +59,19 @@ class Student:
                 checkpoint.learned,
             )
 
-    def read(self, page: Page) -> None:
+    def read(self, page: PackedPage) -> None:
         if page.lineage != self.lineage or page.end < self.position:
             # Something that it may have learned from is now disputed or withdrawn, or this is another ledger.
             self._learner, self.lineage, self.position, self.learned = Learner(), page.lineage, 0, 0
         if page.start <= self.position:
-            for position, record in page.verdicts:
+            for position, record in page.verdicts():
                 if position >= self.position:
                     self._learn(record)
             self.position = max(self.position, page.next)
 
-    def _learn(self, record: VerdictRecord) -> None:
+    def _learn(self, record: Sealed) -> None:
         try:
-            trace = (
-                Trace.from_json(unpack_body(record.body).get("trace")) if record.outcome == "failed" else None
-            )
+            trace = trace_in(record.body) if record.outcome == "failed" else None
         except InputError:
             return  # An audit will dispute it.
         self._learner.learn(record.note or b"", record.outcome == "verified", trace)
@@ -124,7 +123,7 @@ class LearnerProcess:
         """When it is far behind, it asks for several pages at once, and learns while the rest come."""
         student = self._student
         starts = range(student.position, max(self._end, student.position + 1), PAGE)[:PAGES_AT_ONCE]
-        queries = [ReadVerdicts(start, PAGE, "feed", student.lineage) for start in starts]
+        queries = [ReadPacked(start, PAGE, "feed", student.lineage) for start in starts]
         async with asyncio.TaskGroup() as tasks:
             for coming in [tasks.create_task(catalog.query(query, wait=wait)) for query in queries]:
                 student.read(page := await coming)

@@ -85,4 +85,4 @@ class Vetting(Protocol):
         """
 
     def join(self, findings: list[bytes]) -> bytes:
-        """What `vet` would say of a command, given what it said of each part."""
+        """The findings on bulk, given those on each part. They alone are logged: `apply` gets no command."""

@@ -51,7 +51,8 @@ class Command(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The client will never ask again about its commands with lower numbers."""
     time: float
     role: str
-    payload: bytes
+    payload: bytes | None
+    """None for bulk, whose findings stand for it."""
     findings: bytes = b""
 
 
@@ -169,7 +170,7 @@ class State:
         transaction = Transaction(batch)
         try:
             context = Context(op, command.time, command.role, command.findings)
-            outcome = Outcome(bytes(self._application.apply(transaction, command.payload, context)))
+            outcome = Outcome(bytes(self._application.apply(transaction, command.payload or b"", context)))
             transaction.validate()
             batch.changes.update(transaction.changes)
         except MACHINE_FAILURES:
@@ -241,7 +242,8 @@ class MemoryLedger:
     def submit(self, command: bytes, role: str, time: float = 0.0) -> bytes:
         number = self._state.applied.op
         findings = vet(self._vetting, command).unwrap()
-        body = _encode(Command(b"memory", number, number, time, role, command, findings))
+        bulk = self._vetting is not None and self._vetting.split(command, 1)
+        body = _encode(Command(b"memory", number, number, time, role, None if bulk else command, findings))
         return self._state.apply(Entry(1, body))[0][0].unwrap()
 
     def query(self, query: bytes, role: str) -> bytes | Wait:

@@ -18,8 +18,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.storage.segments import sync_path
 
-FORMAT_VERSION = 2
-"""Format 1 is a part of format 2, which adds rows of several verdicts. Opening a folder raises its format."""
+FORMAT_VERSION = 3
+"""Each format only adds kinds of row and of entry to the last. Opening a folder raises its format."""
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 ASIDE_PREFIX = "set-aside-"

@@ -1,7 +1,8 @@
-"""A ledger and a backup that the first release (429ed82) wrote open whole, and take more.
+"""Ledgers and backups that earlier releases wrote open whole, and take more.
 
-The archive holds a backup, and the five folders as they were when their replicas were killed a little later,
-with the log ahead of the table. `answers.msgpack` has that release's answers to some queries on each.
+Format 1 is from 0.1.0 (429ed82), and format 2 from 0.2.0 (c3cf6a9). Each archive holds a backup, and the five
+folders as they were when their replicas were killed a little later, with the log ahead of the table.
+`answers.msgpack` has that release's answers to some queries on each.
 """
 
 import tarfile
@@ -24,19 +25,20 @@ from rbfoundry.ledger.storage.restore import restore
 from tests.catalog.bench import altered
 from tests.ledger.rig import ALL, Rig
 
-ARCHIVE = Path(__file__).parents[1] / "data" / "ledger-format-1.tar.xz"
+DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
 
 
+@pytest.mark.parametrize("version", [1, 2])
 @pytest.mark.parametrize("source", ["replicas", "backup"])
-def test_it_gives_the_same_answers_and_goes_on(source, tmp_path):
-    with tarfile.open(ARCHIVE) as archive:
+def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
+    with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     answers = msgspec.msgpack.decode((tmp_path / "answers.msgpack").read_bytes())[source]
     data = tmp_path / "replicas"
     if source == "backup":
         restore(tmp_path / "backup", data := tmp_path / "restored")
-        assert read_label(tmp_path / "backup").format == 1
+        assert read_label(tmp_path / "backup").format == version
 
     async def main(rig: Rig) -> None:
         layout = Layout(rig.credentials, tuple(rig.addresses), ())
@@ -54,10 +56,13 @@ def test_it_gives_the_same_answers_and_goes_on(source, tmp_path):
         assert receipt == c.Receipt(repeated=tuple(record.key for record in old))
         after = await operator.query(c.ReadVerdicts(0, 1000, "trusted"))
         assert after.verdicts == [*before.verdicts, *enumerate(new, before.end)]
+        feed = await operator.query(c.ReadVerdicts(0, 1000, "feed"))
+        packed = await operator.query(c.ReadPacked(0, 1000, "feed"))
+        assert [(at, sealed.opened()) for at, sealed in packed.verdicts()] == feed.verdicts
 
         assert await operator.ledger.settle(120)
         with pytest.raises(Refused, match="upgrade"):
-            await operator.ledger.channels[0].call(ledger_wire.Borrow(format=1), ledger_wire.Loan, 120)
+            await operator.ledger.channels[0].call(ledger_wire.Borrow(format=version), ledger_wire.Loan, 120)
         worker.ledger.close()
         operator.ledger.close()
 

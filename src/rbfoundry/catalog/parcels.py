@@ -1,0 +1,87 @@
+"""A few verdicts in the form in which the log, the disk and the learner's feed all carry them.
+
+They are compressed together once, where they are vetted. What a rule needs to know of each is written on the
+outside, so a replica opens a parcel only for a reader. Owns that form, and no rule about what may be saved.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+
+from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
+
+PARCEL_VERDICTS = 48
+"""More would hardly compress better, and a look-up opens a whole parcel."""
+
+
+class Sealed(Record, frozen=True, gc=False):
+    """The same bytes as a vetted VerdictRecord, with the fields that few readers need left alone."""
+
+    key: str
+    model: msgspec.Raw
+    source: msgspec.Raw
+    outcome: str
+    build: str
+    body: bytes
+    note: bytes | None = None
+
+    def opened(self) -> VerdictRecord:
+        record: VerdictRecord = decode(encode(self), VerdictRecord)
+        return record
+
+
+class Label(Record, frozen=True, gc=False):
+    outcome: str
+    build: str
+    discovered: bool
+
+
+class Parcel(Record, frozen=True, gc=False):
+    """For each verdict its key, and the number of its label. One with a problem leaves a gap in `content`."""
+
+    keys: list[bytes]
+    numbers: bytes
+    labels: list[Label]
+    problems: dict[int, str]
+    content: bytes
+
+
+def wrap(
+    verdicts: Sequence[VerdictRecord], problems: Sequence[str | None], *, compress: bool
+) -> list[Parcel]:
+    """`problems` holds what `admission.problem_with` said of each verdict."""
+    parcels = []
+    for cut in cuts(len(verdicts), -(-len(verdicts) // PARCEL_VERDICTS)):
+        own = verdicts[cut]
+        refused = {at: problem for at, problem in enumerate(problems[cut]) if problem}
+        labels: dict[Label, int] = {}
+        numbers = bytes(
+            labels.setdefault(Label(one.outcome, one.build, one.note is not None), len(labels)) for one in own
+        )
+        content = encode([None if at in refused else one for at, one in enumerate(own)])
+        content = zstandard.compress(content, 1) if compress else content
+        parcels.append(Parcel([one.key.encode() for one in own], numbers, list(labels), refused, content))
+    return parcels
+
+
+def cuts(length: int, count: int) -> list[slice]:
+    """`count` nearly equal slices."""
+    return [slice(length * part // count, length * (part + 1) // count) for part in range(count)]
+
+
+def unwrap(content: bytes, unsaved: Sequence[int]) -> list[Sealed]:
+    """A parcel's verdicts, less those at the `unsaved` places, which must include every gap."""
+    plain = zstandard.decompress(content) if _is_compressed(content) else content
+    verdicts: list[Sealed] = decode(plain, list[Sealed | None])
+    for at in reversed(unsaved):
+        del verdicts[at]
+    return verdicts
+
+
+def unwrapped_size(content: bytes) -> int:
+    return zstandard.frame_content_size(content) if _is_compressed(content) else len(content)
+
+
+def _is_compressed(content: bytes) -> bool:
+    return content.startswith(zstandard.FRAME_HEADER)
