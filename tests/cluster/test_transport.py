@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import pickle
+import socket
 import ssl
 import struct
 
@@ -120,3 +122,25 @@ def test_credentials_are_private_and_made_once(tmp_path):
 def test_bad_addresses(text):
     with pytest.raises(InputError, match="HOST:PORT"):
         Address.parse(text)
+
+
+def test_a_connection_given_up_while_its_server_hangs_up_logs_nothing(tmp_path, caplog):
+    ensure_credentials(tmp_path / "credentials")
+    credentials = Credentials(tmp_path / "credentials", Role.WORKER)
+
+    async def give_up_after(turns: int) -> None:
+        with listen(Address("127.0.0.1", 0)) as listener, contextlib.ExitStack() as accepted:
+            listener.setblocking(False)
+            channel = Channel(Address.of(listener), credentials, Role.COORDINATOR)
+            channel.send(Echo("hello"))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+                with contextlib.suppress(BlockingIOError):
+                    accepted.enter_context(listener.accept()[0]).shutdown(socket.SHUT_WR)
+            channel.close()
+            await asyncio.sleep(0.01)
+
+    for turns in range(8):
+        uvloop.run(give_up_after(turns))
+    gc.collect()
+    assert caplog.messages == []

@@ -29,6 +29,15 @@ _log = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 
 
+def _is_news(record: logging.LogRecord) -> bool:
+    """uvloop reports a reset as overlooked if it ends a handshake that was being given up anyway."""
+    reset = record.exc_info is not None and record.exc_info[0] is ConnectionResetError
+    return not (reset and record.getMessage().startswith("Future exception was never retrieved"))
+
+
+logging.getLogger("asyncio").addFilter(_is_news)
+
+
 class Unreachable(Exception):
     """No answer: no connection, a lost one, or a timeout. The call may or may not have run."""
 
