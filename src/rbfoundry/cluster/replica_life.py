@@ -6,10 +6,8 @@ Owns no rule of the protocol. A disk error ends the life, and `replica.py` start
 import asyncio
 import contextlib
 import logging
-import queue
 import secrets
 import shutil
-import threading
 import time
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
@@ -34,6 +32,7 @@ from rbfoundry.ledger.storage.folder import FORMAT_VERSION
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
+from rbfoundry.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
 SCRUB_TICKS = 24 * 3600 * 20
@@ -76,8 +75,7 @@ class Life:
         self._leader: int | None = None
         self._leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._shown: tuple[str, int] | None = None
-        self._sync_jobs: queue.SimpleQueue[SyncJob | None] = queue.SimpleQueue()
-        threading.Thread(target=self._run_syncs, daemon=True).start()
+        self._syncer = Syncer()
         self._spawn(self._tick())
         self._spawn(self._scrub())
         self._ask_for_turn()
@@ -172,7 +170,7 @@ class Life:
 
     async def close(self) -> None:
         self._ended = True
-        self._sync_jobs.put(None)
+        self._syncer.stop()
         self._service.dismiss()
         for channel in self._channels:
             channel.close()
@@ -215,7 +213,8 @@ class Life:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:
                 self._syncing = True
-                self._sync_jobs.put(self._volume.log.begin_sync())
+                job = self._volume.log.begin_sync()
+                self._syncer.start(job.run, partial(self._synced, job))
             if not self._fetching and machine.snapshot_source is not None:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
@@ -261,18 +260,10 @@ class Life:
             respond(None)
         return await answer or self._redirect()
 
-    def _run_syncs(self) -> None:
-        """On a thread of its own."""
-        while (job := self._sync_jobs.get()) is not None:
-            try:
-                job.run()
-                news = partial(self._synced, job)
-            except Exception as error:
-                news = partial(self._fail, error)
-            with contextlib.suppress(RuntimeError):  # The loop has been closed meanwhile.
-                self._loop.call_soon_threadsafe(news)
-
-    def _synced(self, job: SyncJob) -> None:
+    def _synced(self, job: SyncJob, error: Exception | None) -> None:
+        if error is not None:
+            self._fail(error)
+            return
         self._syncing = False
         self._volume.log.end_sync(job)
         self._turn()

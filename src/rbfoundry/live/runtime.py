@@ -23,7 +23,6 @@ from rbfoundry.live.lives import Lives
 from rbfoundry.live.order import Counts, Order
 from rbfoundry.live.origin import Origin
 from rbfoundry.live.scratch import Scratch
-from rbfoundry.live.syncer import Syncer
 from rbfoundry.live.wire import (
     FIRST_LIFE,
     Ask,
@@ -40,6 +39,7 @@ from rbfoundry.live.wire import (
     read_frame,
     read_recollection,
 )
+from rbfoundry.syncer import Syncer
 
 TICK_SECONDS = 0.025
 _VALUE = itemgetter(2)
@@ -92,7 +92,7 @@ class Runtime:
         self._durable = history.position
         self._flush_due = self._stopped = False
         self._syncing: _Commit | None = None
-        self._syncer = Syncer(history, partial(self._guarded, self._on_synced))
+        self._syncer = Syncer()
         self._timer: asyncio.TimerHandle | None = None
         self._marks_due: float | None = None
 
@@ -241,7 +241,7 @@ class Runtime:
         self.instances.forget(self._history.prune(self.config.limits.history_bytes, self._durable))
         self._history.commit()
         self._supervisor.on_commit()
-        self._syncer.start()
+        self._syncer.start(self._history.sync, partial(self._guarded, self._on_synced))
 
     def _on_synced(self, error: Exception | None) -> None:
         if error is not None or self._syncing is None:
