@@ -9,12 +9,12 @@ import asyncio
 import itertools
 import multiprocessing
 import random
-import signal
 import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -33,9 +33,11 @@ from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.learner import PAGE, Student
 from rbfoundry.cluster.processes import allow_many_files
 from rbfoundry.cluster.proving import recheck_of
-from tests.ledger.rig import ALL, Rig
+from tests.ledger.rig import ALL, Rig, obey_cuts
 
 JOINING_SECONDS = 4.0
+FAULTS = [f"{how}-{whom}" for whom in ("leader", "follower") for how in ("kill", "freeze", "cut")]
+FAULT_SECONDS = 3
 
 
 def work(
@@ -125,11 +127,28 @@ async def urgent_calls(layout: Layout, winners: Iterator[Evidence], span: range)
     return waits
 
 
+async def strike(rig: Rig, fault: str, leader: int) -> float:
+    """Fail a replica for a while, and return when that began. Clients still reach one that is cut off."""
+    how, whom = fault.split("-")
+    victim = leader if whom == "leader" else leader % len(ALL) + 1
+    process, flag = psutil.Process(rig.processes[victim].pid), rig.data / f"cut-{victim}"
+    do, undo = {
+        "kill": (partial(rig.kill, victim), partial(rig.start, victim, prepare=partial(obey_cuts, rig.data))),
+        "freeze": (process.suspend, process.resume),
+        "cut": (flag.touch, flag.unlink),
+    }[how]
+    struck = time.monotonic()
+    do()
+    await asyncio.sleep(FAULT_SECONDS)
+    undo()
+    return struck
+
+
 def cpu_seconds(rig: Rig, leader: int) -> list[float]:
-    """Used so far by the leader's event loop, by all five replicas, and by the leader's assistants."""
+    """Used so far by the leader's event loop, by all five replicas, and by their assistants."""
     replicas = {number: psutil.Process(process.pid) for number, process in rig.processes.items()}
     loop = next(thread for thread in replicas[leader].threads() if thread.id == replicas[leader].pid)
-    groups = replicas.values(), replicas[leader].children(recursive=True)
+    groups = replicas.values(), [one for r in replicas.values() for one in r.children(recursive=True)]
     return [loop.user_time + loop.system_time, *(sum(sum(p.cpu_times()[:2]) for p in g) for g in groups)]
 
 
@@ -141,21 +160,23 @@ def cpu_seconds(rig: Rig, leader: int) -> list[float]:
 @click.option("--every", default=1.0, show_default=True, help="Mean seconds between a worker's batches.")
 @click.option("--seconds", default=10, show_default=True, help="Time at each rate.")
 @click.option("--processes", default=8, show_default=True, help="The workers are spread over this many.")
-@click.option("--pause-leader", is_flag=True, help="Freeze the leader for 2 s at each rate.")
+@click.option(
+    "--fault", "faults", type=click.Choice(FAULTS), multiple=True, help="Each in turn, at each rate."
+)
 def main(
-    rates: tuple[int, ...], workers: int, every: float, seconds: int, processes: int, pause_leader: bool
+    rates: tuple[int, ...], workers: int, every: float, seconds: int, processes: int, faults: tuple[str, ...]
 ) -> None:
     samples = real_verdicts(500)
     passes = random.Random(1).sample([sample for sample in samples if sample.outcome == "verified"], 100)
     winners = itertools.cycle([Evidence(one, recheck_of(one)) for one in passes])
 
-    async def run(rig: Rig, pool: ProcessPoolExecutor, rate: int) -> None:
+    async def run(rig: Rig, pool: ProcessPoolExecutor, rate: int, fault: str | None) -> None:
         layout, loop = Layout(rig.credentials, tuple(rig.addresses), ()), asyncio.get_running_loop()
         client = connect(layout, Role.COORDINATOR)
         before = (await client.query(commands.GetTotals())).counts.verdicts
         start = int(time.monotonic() + (JOINING_SECONDS if rate else 1))
         span = range(start, start + seconds)
-        names = [f"worker-{rate}-{number}" for number in range(workers if rate else 0)]
+        names = [f"worker-{start}-{number}" for number in range(workers if rate else 0)]
         shares = filter(None, (names[first::processes] for first in range(processes)))
         working = [
             loop.run_in_executor(pool, work, layout, s, samples, rate / workers, every, span) for s in shares
@@ -165,21 +186,24 @@ def main(
         leader = (await client.ledger.health()).leader
         await asyncio.sleep(start - time.monotonic())
         used = cpu_seconds(rig, leader)
-        if pause_leader:
-            for signal_number in (signal.SIGSTOP, signal.SIGCONT):
-                await asyncio.sleep(2)
-                rig.send_signal(leader, signal_number)
+        if fault:
+            await asyncio.sleep(1)
+            struck = await strike(rig, fault, leader)
         batches = list(itertools.chain(*await asyncio.gather(*working)))
         waits, behind = await calling, await learning
         saved = sum(batch.verdicts for batch in batches)
         counted = (await client.query(commands.GetTotals())).counts.verdicts - before
         if not saved <= counted <= saved + len(passes):
             raise RuntimeError(f"the ledger gained {counted} verdicts, and acknowledged {saved}")
-        print(f"offered {rate:,}" if rate else "idle")
+        print(f"offered {rate:,}" if rate else "idle", fault or "")
         if rate:
             achieved = sum(batch.verdicts for batch in batches if batch.saved <= span.stop) / seconds
             latency = percentiles([batch.saved - batch.due for batch in batches])
             print(f"  {achieved:,.0f} verdicts/s, {latency}; learner {behind:,} behind")
+        if rate and fault:
+            resumed = min(batch.saved for batch in batches if batch.due > struck + 0.005)
+            print(f"  writes resumed after {resumed - struck:.2f} s")
+        elif rate:
             costs = (
                 1e6 * (now - then) / saved for now, then in zip(cpu_seconds(rig, leader), used, strict=True)
             )
@@ -195,9 +219,9 @@ def main(
         Rig(Path(data), Catalog()) as rig,
         ProcessPoolExecutor(processes + 1, multiprocessing.get_context("forkserver")) as pool,
     ):
-        rig.start(*ALL)
-        for rate in rates:
-            uvloop.run(run(rig, pool, rate))
+        rig.start(*ALL, prepare=partial(obey_cuts, rig.data) if faults else None)
+        for rate, fault in itertools.product(rates, faults or [None]):
+            uvloop.run(run(rig, pool, rate, fault))
 
 
 if __name__ == "__main__":
