@@ -57,6 +57,8 @@ class LedgerClient:
         self._numbers = itertools.count()
         self._open: dict[int, None] = {}
         self._target = 0
+        self.leader: int | None = None
+        """The replica that last answered as the leader."""
         self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
         self._attempts: set[asyncio.Timeout] = set()
         self._calls = 0
@@ -137,6 +139,14 @@ class LedgerClient:
                     await _pause(attempt + 2)
         return False
 
+    def aim(self, index: int) -> None:
+        """Move every open call but bulk to this replica. A wrong hint costs only time."""
+        if index != self._target:
+            self._target = index
+            self._answers += 1
+            while self._attempts:
+                self._attempts.pop().reschedule(0)
+
     def close(self) -> None:
         if self._watchdog is not None:
             self._watchdog.cancel()
@@ -179,7 +189,7 @@ class LedgerClient:
                 index = self._target
                 answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
-                    self._answers += 1
+                    self._answers, self.leader = self._answers + 1, index
                     return answer
                 await self._follow(index, answer, attempt)
                 attempt += 1
@@ -203,17 +213,9 @@ class LedgerClient:
         """Choose whom to ask next. Returns whether a leader was named."""
         leader = None if redirect is None else redirect.leader
         if self._target == asked:  # Otherwise another call has moved on already.
-            self._aim(((asked + 1) if leader is None else leader) % REPLICAS)
+            self.aim(((asked + 1) if leader is None else leader) % REPLICAS)
         await _pause(attempt)
         return leader is not None
-
-    def _aim(self, index: int) -> None:
-        """Move every open call to this replica."""
-        if index != self._target:
-            self._target = index
-            self._answers += 1
-            while self._attempts:
-                self._attempts.pop().reschedule(0)
 
     async def _watch(self) -> None:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
@@ -232,7 +234,7 @@ class LedgerClient:
                 if own.done() and (said := own.result()) is not None and said.leader == index:
                     return
                 if (leader := await self._other_leader(index)) is not None and answers == self._answers:
-                    self._aim(leader)
+                    self.aim(leader)
                 elif own.done():
                     return
         finally:

@@ -31,7 +31,7 @@ Reply = TypeVar("Reply")
 
 def _is_news(record: logging.LogRecord) -> bool:
     """uvloop reports a reset as overlooked if it ends a handshake that was being given up anyway."""
-    reset = record.exc_info is not None and record.exc_info[0] is ConnectionResetError
+    reset = ConnectionResetError in (record.exc_info or ())
     return not (reset and record.getMessage().startswith("Future exception was never retrieved"))
 
 

@@ -8,8 +8,6 @@ from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-import msgspec
-
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
@@ -46,7 +44,7 @@ class Service:
         if self._current_leadership() is None:
             respond(None)
         else:
-            self._commands[self.machine.propose(msgspec.msgpack.encode(command))] = respond
+            self._commands[self.machine.propose(command.body())] = respond
 
     def query(self, read: Read) -> None:
         if (leadership := self._current_leadership()) is None:

@@ -27,6 +27,8 @@ _POSITION_KEY = RESERVED_PREFIX + b"position"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
 _FEW_SLOTS = 64
+_MARK = b"\x03"
+"""Starts an entry from format 3 on. A replica of an earlier release stops at it, and so cannot misread it."""
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger(__name__)
 
@@ -54,6 +56,9 @@ class Command(msgspec.Struct, array_like=True, frozen=True, gc=False):
     payload: bytes | None
     """None for bulk, whose findings stand for it."""
     findings: bytes = b""
+
+    def body(self) -> bytes:
+        return _MARK + _encode(self)
 
 
 class Outcome(msgspec.Struct, array_like=True, frozen=True, tag=True, gc=False):
@@ -132,7 +137,9 @@ class State:
         """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
         batch = Transaction(self._table)
         outcomes = [
-            self._once(_decode_command(entry.body), op, batch) if entry.body else Outcome()
+            self._once(_decode_command(entry.body.removeprefix(_MARK)), op, batch)
+            if entry.body
+            else Outcome()
             for op, entry in enumerate(entries, self.applied.op + 1)
         ]
         position = Position(entries[-1].view, self.applied.op + len(entries))
