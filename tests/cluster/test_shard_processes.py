@@ -49,12 +49,21 @@ def test_any_number_of_processes_counts_the_same(shards):
     assert verdict.flaw(bracha(SMALL)) is None
 
 
-def test_a_rare_violation_gives_a_trace_that_replays_on_the_callers_protocol():
+def test_a_rare_violation_gives_a_trace_that_replays_on_the_callers_protocol(monkeypatch):
+    monkeypatch.setattr("rbfoundry.cluster.shards.host.FIRST_LOOK_STATES", 0)
     model = Model.parse(5, "byzantine:1")
     protocol = parse(hasty(5), model)
     verdict = check_sharded(protocol, model, shards=3, reduce=Reduction.PLACEMENTS)
     assert verdict.outcome is Outcome.FAILED
     assert verdict.flaw(protocol) is None
+
+
+def test_a_violation_that_one_process_meets_at_once_costs_shards_no_more_states():
+    model = Model.parse(18, "byzantine:2")
+    protocol = parse(source("wrong-echo-quorum"), model)
+    alone = check(protocol, model, reduce=Reduction.ORDER)
+    assert alone.outcome is Outcome.FAILED
+    assert check_sharded(protocol, model, shards=2, reduce=Reduction.ORDER, max_states=alone.states) == alone
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

@@ -8,7 +8,7 @@ from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.shard.job import job_for, open_space
-from rbfoundry.shard.key import choose_key
+from rbfoundry.shard.key import key_for, sample_of
 from tests.known import source
 
 
@@ -68,9 +68,9 @@ def map_of(job):
 
 
 @cache
-def key_of(job):
+def key_of(job, regions=20):
     """The key that a director would choose if the space were large."""
-    key = choose_key(open_space(job), regions=20)
+    key, _ = key_for(sample_of(open_space(job)), regions)
     assert key
     return key
 

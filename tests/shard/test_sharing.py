@@ -11,7 +11,6 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.shard import balance
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import open_space, split_for
-from rbfoundry.shard.key import choose_key
 from rbfoundry.shard.messages import Batch, Bundle
 from rbfoundry.shard.plan import WHOLE_STATE, Split
 from rbfoundry.shard.relay import corner
@@ -25,7 +24,7 @@ LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
 
 
 def keyed_world(workers=4, **options):
-    key = choose_key(open_space(LARGER), regions=64 * workers)
+    key = key_of(LARGER, regions=64 * workers)
     return World(LARGER, workers, slice_states=128, key=key, **options)
 
 

@@ -42,20 +42,15 @@ class _Sample(NamedTuple):
 
 def choose_split(space: Space, shards: int) -> Split:
     """A large space that has good regions gets more ranges, whose smaller indexes suit the cache."""
-    sample = _sample(space)
+    sample = sample_of(space)
     for each in (MORE_RANGES_PER_SHARD, RANGES_PER_SHARD):
-        key, thin = _key_for(sample, REGIONS_PER_RANGE * min(MAX_RANGES, each * shards))
+        key, thin = key_for(sample, REGIONS_PER_RANGE * min(MAX_RANGES, each * shards))
         if thin and sample.size > LARGE_RANGE_STATES * RANGES_PER_SHARD * shards:
             break
     return Split(key, each)
 
 
-def choose_key(space: Space, regions: int) -> bytes:
-    """A mask that gives about that many regions, or WHOLE_STATE."""
-    return _key_for(_sample(space), regions)[0]
-
-
-def _key_for(sample: _Sample, regions: int) -> tuple[bytes, bool]:
+def key_for(sample: _Sample, regions: int) -> tuple[bytes, bool]:
     """A key, and whether few steps change it."""
     states, flips, depths, size = sample
     if size < STATES_PER_REGION * regions:
@@ -91,7 +86,7 @@ def _steadiest(bits: _Bytes, flips: _Weights, regions: int) -> NDArray[np.intp]:
     return varied[:0]
 
 
-def _sample(space: Space) -> _Sample:
+def sample_of(space: Space) -> _Sample:
     """Follow a random beam of states down the space. Each stands for those left out at its depth."""
     dice, sink = np.random.default_rng(0), Sink()
     Store(space, Room(0)).seed(sink)

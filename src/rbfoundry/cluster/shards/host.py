@@ -13,6 +13,7 @@ import socket
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from rbfoundry.check import check
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Address, listen
 from rbfoundry.cluster.placement import LiveCall, NodeHost
@@ -20,7 +21,7 @@ from rbfoundry.cluster.transport import Channel, Peer, Refused, Server
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.host import Host
 from rbfoundry.shard.job import job_for, open_space, split_for, verdict_of
@@ -29,6 +30,7 @@ from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
 
 DEFAULT_MAX_BYTES = 2 << 30
+FIRST_LOOK_STATES = 200_000
 TICK_SECONDS = 0.004
 PROGRESS_SECONDS = 0.5
 KEEP_CONNECTIONS_SECONDS = 10.0
@@ -96,6 +98,11 @@ class ShardHost:
         `workers` may be a function, which is asked again as the check runs. If this call is cancelled,
         the shards wait for another director for `Timing.abandon` seconds.
         """
+        # Depth first, nearly every violation comes at once. In the shards' order it may lie millions away.
+        most = FIRST_LOOK_STATES if max_states is None else min(max_states, FIRST_LOOK_STATES)
+        look = await asyncio.to_thread(check, protocol, model, reduce=reduce, max_states=most, seconds=1)
+        if look.outcome is Outcome.FAILED:
+            return look
         job = job_for(protocol, model, reduce)
         current = workers if callable(workers) else lambda: workers
         identity = time.time_ns()
