@@ -93,3 +93,16 @@ def test_a_malformed_protocol_never_reaches_the_kernel(change):
     protocol, model = bracha(7)
     with pytest.raises(ValueError, match="not a rule"):
         Space(replace(protocol, rules=(protocol.rules[1]._replace(**change),)), model)
+
+
+def test_a_vast_placement_does_not_hide_a_violation_in_another():
+    """Plain depth-first search is still in its first placement after six million states."""
+    model = Model.parse(16, "byzantine:1,crash:2,uniform")
+    text = """protocol ring-vote
+    on B from 7 of all: deliver
+    on broadcast: send INIT to others
+    on A from 10 of all: send B to next 14 of all
+    on B from 4 of all: send B to all
+    on INIT from origin: relay A to all
+    """
+    assert check(parse(text, model), model, max_states=200_000).outcome == "failed"

@@ -59,10 +59,12 @@ def explore(store: Store, seconds: float | None = None, progress: Progress | Non
     started = time.monotonic()
     stack, violating = ffi.gc(ffi.new("Buffer *"), lambda stack: lib.free(stack.bytes)), ffi.new("uint64_t *")
     quota = _BYTES_BETWEEN_LOOKS // store.space.width
-    while True:
-        status = lib.store_search(store.native, stack, quota, violating)
-        if status != lib.MORE:
-            break
+    dives = 0
+    while (status := lib.store_search(store.native, stack, quota, violating)) == lib.MORE:
+        # Dive from one of the oldest waiting states, or one vast placement would hide the others' violations.
+        waiting, count = ffi.cast("uint32_t *", stack.bytes), stack.used // 4
+        waiting[count - 1], waiting[dives % count] = waiting[dives % count], waiting[count - 1]
+        dives += 1
         if seconds is not None and time.monotonic() - started > seconds:
             return Stopped(Reason.TIME_LIMIT, f"stopped after {seconds:g} s, at {len(store):,} states")
         if progress:
