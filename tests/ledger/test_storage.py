@@ -143,9 +143,9 @@ def test_a_format_that_was_cut_short_is_finished(tmp_path):
 
 
 def test_a_later_format_is_refused_and_left_alone(tmp_path):
-    stored = layout.with_checksum(msgspec.json.encode({"format": 3}))
+    stored = layout.with_checksum(msgspec.json.encode({"format": layout.FORMAT_VERSION + 1}))
     (tmp_path / layout.META_FILE).write_bytes(stored)
-    with pytest.raises(InputError, match="format 3"):
+    with pytest.raises(InputError, match=f"format {layout.FORMAT_VERSION + 1}"):
         Volume(tmp_path)
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [stored]
 
