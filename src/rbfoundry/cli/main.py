@@ -1,9 +1,9 @@
 """The entry point: lists the commands, loads only the one that runs, and reports bad input."""
 
 import atexit
-import gc
 import os
 import sys
+from contextlib import suppress
 from importlib import import_module
 from typing import NoReturn
 
@@ -76,7 +76,19 @@ def cli() -> None:
 def main() -> None:
     # Each worker has one core, and a thread pool in each would only fight over it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # Imports and exit make almost no garbage, yet collecting during them is a third of a short command.
-    gc.set_threshold(100_000, 50, 100)
-    atexit.register(gc.freeze)
-    cli(prog_name="rbfoundry")
+    status: object = None
+
+    @atexit.register
+    def leave() -> None:
+        """Runs after the other handlers and threads. Python would go on to free its objects one by one."""
+        if isinstance(status, int):
+            with suppress(AttributeError, OSError, ValueError):  # Python reports a failed flush itself.
+                sys.stdout.flush()
+                sys.stderr.flush()
+                os._exit(status)
+
+    try:
+        cli(prog_name="rbfoundry")
+    except SystemExit as end:
+        status = end.code
+        raise

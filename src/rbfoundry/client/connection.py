@@ -7,7 +7,7 @@ It speaks HTTP/1.0, so no server or proxy may answer in chunks.
 import re
 import socket
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from rbfoundry.access import Endpoint
 from rbfoundry.core.errors import InputError
@@ -34,7 +34,8 @@ class Connection:
 
     def __init__(self, endpoint: Endpoint, tls: "ssl.SSLContext | None", timeout: float) -> None:
         self._host = endpoint._replace(scheme=None)
-        self._socket = socket.create_connection((endpoint.host, endpoint.port), timeout)
+        host: Any = endpoint.host.encode()  # It is ASCII, and as text it would load the tables of IDNA.
+        self._socket = socket.create_connection((host, endpoint.port), timeout)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if endpoint.scheme == "https":
             self._socket = _secured(self._socket, endpoint, tls or tls_context(None))
