@@ -39,7 +39,7 @@ DESIGNS = {
     # Every find is re-checked in a child process.
     "forked-proofs": [("cluster/proving.py", "QUICK_SECONDS = 0.1", "QUICK_SECONDS = 0")],
     # A local cluster forks all its workers at the same moment.
-    "no-ramp": [("cluster/processes.py", "RAMP_SECONDS = 9,", "RAMP_SECONDS = 9999,")],
+    "no-ramp": [("cluster/family.py", "RAMP_SECONDS = 8,", "RAMP_SECONDS = 9999,")],
 }
 
 

@@ -291,3 +291,38 @@ def test_a_command_ends_when_its_cluster_is_stopped(site):
         until(client.requests)
     site.run("down", "--data", site.data)
     assert "has stopped" in command.communicate()[1]
+
+
+@pytest.mark.parametrize(
+    ("options", "code"),
+    [(("--n", 4), 2), (("--n", 6, "--fault", "byzantine:2", "--budget", 90), 10), ((*EASY, "--first"), 0)],
+    ids=["bad input", "impossible", "a running cluster"],
+)
+def test_a_supervisor_that_was_not_needed_is_gone_with_its_command(site, options, code):
+    if code == 0:
+        site.up(workers=1).close()
+    program = """
+import os, psutil, rbfoundry.__main__ as entry
+leave = os._exit
+os._exit = lambda status: leave(99 if psutil.Process().children() else status)
+entry.main()
+"""
+    line = [sys.executable, "-c", program, "search", *map(str, options), "--data", site.data]
+    assert subprocess.run(line, env=site.environment, capture_output=True).returncode == code
+    assert site.data.exists() == (code == 0)
+
+
+def test_a_commands_own_cluster_gets_its_standby_and_learner_too(site):
+    command = site.start("search", *HOPELESS, "--data", site.data, "--workers", 1)
+    try:
+        until(lambda: (site.data / "run" / "cluster.json").exists())
+        token = site.run("token", "ada", "--data", site.data)
+        with Client(
+            json.loads((site.data / "run" / "cluster.json").read_text())["addresses"], token
+        ) as client:
+            until(lambda: [one.state for one in client.status().coordinators] == ["active", "standby"])
+            until(lambda: client.status().learner)
+    finally:
+        command.send_signal(signal.SIGINT)
+        command.communicate()
+    assert site.processes() == []

@@ -42,8 +42,13 @@ def cluster_options(command: Command) -> Command:
 
 
 @contextmanager
-def connected(cluster: str | None, data: Path | None, workers: int | None = None) -> Iterator["Client"]:
-    """A client of the cluster that the options name. Enter it before starting any thread."""
+def connected(
+    cluster: str | None, data: Path | None, workers: int | None = None, *, small: bool = False
+) -> Iterator["Client"]:
+    """A client of the cluster that the options name. Enter it before starting any thread.
+
+    If it starts a `small` one, that has one worker.
+    """
     if cluster is not None and (data or workers):
         raise InputError("--data and --workers describe a local cluster, so they cannot go with --cluster")
     with ExitStack() as stack:
@@ -52,7 +57,7 @@ def connected(cluster: str | None, data: Path | None, workers: int | None = None
             from rbfoundry.cli.web import load_web
             from rbfoundry.cluster.local import local_cluster
 
-            access = stack.enter_context(local_cluster(data, workers, load_web))
+            access = stack.enter_context(local_cluster(data, 1 if small else workers, load_web))
             cluster, token, ca_file = ",".join(access.addresses), access.token, access.ca_file
 
         # Loaded only now, while a local cluster is already starting.
@@ -66,11 +71,13 @@ def connected(cluster: str | None, data: Path | None, workers: int | None = None
 
 
 @contextmanager
-def consulted(cluster: str | None, data: Path | None, workers: int | None = None) -> Iterator["Client"]:
+def consulted(
+    cluster: str | None, data: Path | None, workers: int | None = None, *, small: bool = False
+) -> Iterator["Client"]:
     """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
     if cluster is None and data is not None:
         from rbfoundry.cluster.local import require_ledger
 
         require_ledger(data)
-    with connected(cluster, data, workers) as client:
+    with connected(cluster, data, workers, small=small) as client:
         yield client

@@ -1,9 +1,6 @@
-"""The entry point: lists the commands, loads only the one that runs, and reports bad input."""
+"""Lists the commands, loads only the one that runs, and reports bad input."""
 
-import atexit
-import os
 import sys
-from contextlib import suppress
 from importlib import import_module
 from typing import NoReturn
 
@@ -71,24 +68,3 @@ class _Commands(click.Group):
 @click.version_option(package_name="rbfoundry")
 def cli() -> None:
     """Discover reliable broadcast protocols, prove them, and confirm them on real nodes."""
-
-
-def main() -> None:
-    # Each worker has one core, and a thread pool in each would only fight over it.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    status: object = None
-
-    @atexit.register
-    def leave() -> None:
-        """Runs after the other handlers and threads. Python would go on to free its objects one by one."""
-        if isinstance(status, int):
-            with suppress(AttributeError, OSError, ValueError):  # Python reports a failed flush itself.
-                sys.stdout.flush()
-                sys.stderr.flush()
-                os._exit(status)
-
-    try:
-        cli(prog_name="rbfoundry")
-    except SystemExit as end:
-        status = end.code
-        raise

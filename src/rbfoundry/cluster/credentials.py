@@ -9,14 +9,13 @@ import datetime
 import enum
 import ipaddress
 import os
-import shutil
 import ssl
-import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from rbfoundry.cluster.layout import certificate_file
 from rbfoundry.core.errors import InputError
 
 AUTHORITY_FILE = "authority.pem"
@@ -24,6 +23,8 @@ CURVE = "prime256v1"
 """The certificates' own. Where the system prefers P-384, a handshake costs four times as much."""
 VALID_FOR = datetime.timedelta(days=3650)
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
+
+_loaded: dict[tuple[Path, int], ssl.SSLContext] = {}
 
 
 class Role(enum.StrEnum):
@@ -41,7 +42,7 @@ class Credentials:
         self.folder = folder
         self.role = role
         self.authority_file = folder / AUTHORITY_FILE
-        self.certificate_file = folder / f"{role}.pem"
+        self.certificate_file = certificate_file(folder, role)
 
     @cached_property
     def client_context(self) -> ssl.SSLContext:
@@ -49,12 +50,19 @@ class Credentials:
 
     @cached_property
     def server_context(self) -> ssl.SSLContext:
-        context = self._context(ssl.PROTOCOL_TLS_SERVER)
-        context.num_tickets = 0
-        return context
+        return self._context(ssl.PROTOCOL_TLS_SERVER)
+
+    def load(self) -> None:
+        """Read the files once for all the processes that this one will fork."""
+        for side in (ssl.PROTOCOL_TLS_CLIENT, ssl.PROTOCOL_TLS_SERVER):
+            _loaded[self.certificate_file, side] = self._context(side)
 
     def _context(self, side: int) -> ssl.SSLContext:
+        if context := _loaded.get((self.certificate_file, side)):
+            return context
         context = ssl.SSLContext(side)
+        if side == ssl.PROTOCOL_TLS_SERVER:
+            context.num_tickets = 0
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.set_ecdh_curve(CURVE)
         context.check_hostname = False  # A peer is known by its role, which the transport checks.
@@ -80,6 +88,9 @@ def ensure_credentials(folder: Path, hosts: Sequence[str] = ()) -> bool:
 
     The coordinator's certificate also names `hosts` and loopback, so that it can serve HTTPS.
     """
+    import shutil
+    import tempfile
+
     if (folder / AUTHORITY_FILE).exists():
         return False
     folder.parent.mkdir(parents=True, exist_ok=True)
@@ -148,4 +159,4 @@ def _issue(hosts: Sequence[str]) -> Iterator[tuple[str, bytes]]:
             extensions.append(x509.SubjectAlternativeName([host_name(host) for host in names]))
         key = ec.generate_private_key(ec.SECP256R1())
         secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-        yield f"{role}.pem", secret + sign(role.value, key, *extensions)
+        yield certificate_file(Path(), role).name, secret + sign(role.value, key, *extensions)

@@ -1,9 +1,10 @@
 """Where a cluster's processes are. It imports little: a command binds their ports before it forks them."""
 
 import socket
-from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from rbfoundry.core.errors import InputError
 
@@ -27,13 +28,16 @@ class Address(NamedTuple):
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
-@dataclass(frozen=True, slots=True)
-class Layout:
+class Layout(Struct, frozen=True):
     """Every process of a cluster is given the same addresses in the same order."""
 
     credentials: Path
     replicas: tuple[Address, ...]
     coordinators: tuple[Address, ...]
+
+
+def certificate_file(credentials: Path, role: str) -> Path:
+    return credentials / f"{role}.pem"
 
 
 def listen(address: Address) -> socket.socket:

@@ -17,13 +17,13 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from rbfoundry.api import Engineer
+from rbfoundry.cluster import nursery
 from rbfoundry.cluster.plan import Lasting, Running
 from rbfoundry.core.errors import InputError
 
@@ -31,8 +31,7 @@ if TYPE_CHECKING:
     from rbfoundry.cluster.roles import WebLoader
 
 
-@dataclass(frozen=True, slots=True)
-class Access:
+class Access(msgspec.Struct, frozen=True):
     """How to call a local cluster. It is `shared` if it was running already."""
 
     addresses: tuple[str, ...]
@@ -188,6 +187,7 @@ def _join_or_start(
     with _opened(data, "start") as deciding:
         fcntl.flock(deciding, fcntl.LOCK_EX)
         if running := find(data):
+            nursery.dismiss()
             return running, True
 
         from rbfoundry.cluster.launch import launch

@@ -2,26 +2,21 @@
 
 import contextlib
 import socket
-from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING
 
-import msgspec
+from msgspec import Struct
 
 from rbfoundry.access import is_loopback
 from rbfoundry.cluster.layout import Address, Layout, listen, own_name
 from rbfoundry.core.errors import InputError
 
-if TYPE_CHECKING:
-    from rbfoundry.cluster.roles import WebLoader
-
 SHARD_PORTS = 100
 """With fixed ports, the first worker's shard port is this far above the cluster's."""
 DEFAULT_PORT = 7400
-_SITE_PORTS, _COORDINATOR_PORTS, _REPLICA_PORTS = (0, 1), (10, 11), (21, 22, 23, 24, 25)
+_OFFSETS = {"site": (0, 1), "coordinator": (10, 11), "replica": (21, 22, 23, 24, 25)}
 
 
-class Running(msgspec.Struct, frozen=True):
+class Running(Struct, frozen=True):
     """The contents of `run/cluster.json`. A `lasting` cluster was started by `up`."""
 
     pid: int
@@ -33,8 +28,7 @@ class Running(msgspec.Struct, frozen=True):
     format: int = 1
 
 
-@dataclass(frozen=True, slots=True)
-class Lasting:
+class Lasting(Struct, frozen=True):
     """The settings of a cluster that outlives its command. With `port` 0 or None, free ports are taken."""
 
     host: str = "127.0.0.1"
@@ -43,65 +37,51 @@ class Lasting:
     restart: bool = True
 
 
-@dataclass(frozen=True, slots=True)
-class Plan:
-    """Everything that a local cluster is made of. `metrics` has a socket for each role that serves them.
+class Plan(Struct, frozen=True):
+    """What a command tells the supervisor. `ports` names the sockets that come with it, in their order."""
 
-    Roles wait until `gate`, a pipe, closes: the credentials are being made meanwhile. They all hold `lock`.
-    """
-
-    data: Path
-    layout: Layout
+    folder: str
     workers: int
-    load_web: "WebLoader"
-    replicas: list[socket.socket]
-    coordinators: list[socket.socket]
-    sites: list[socket.socket]
-    metrics: dict[str, socket.socket]
-    shards: Address
-    advertise: str
+    lasting: bool
     restart: bool
-    gate: int
-    lock: int
+    advertise: str
+    shards: Address
+    ports: dict[str, int]
 
-    def sockets(self) -> list[socket.socket]:
-        return [*self.replicas, *self.coordinators, *self.sites, *self.metrics.values()]
+    @property
+    def data(self) -> Path:
+        return Path(self.folder)
+
+    @property
+    def layout(self) -> Layout:
+        return Layout(self.data / "credentials", self.addresses("replica"), self.addresses("coordinator"))
+
+    def addresses(self, kind: str) -> tuple[Address, ...]:
+        ports = (port for name, port in self.ports.items() if name.startswith(kind))
+        return tuple(Address(self.advertise, port) for port in ports)
 
 
 def make_plan(
-    data: Path,
-    workers: int,
-    load_web: "WebLoader",
-    settings: Lasting,
-    gate: int,
-    lock: int,
-    cleanup: contextlib.ExitStack,
-    with_metrics: bool,
-) -> Plan:
-    """Binds every port. `cleanup` closes this process's copies."""
+    data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack
+) -> tuple[Plan, list[socket.socket]]:
+    """Binds the ports that others are told of. `cleanup` closes this process's copies."""
+    settings = lasting or Lasting(port=0)
     host, port = "127.0.0.1" if settings.host == "localhost" else settings.host, settings.port
     if port is None and not is_loopback(host):
         port = DEFAULT_PORT  # Other machines must find it in the same place after a restart.
-    advertise = settings.advertise or own_name(host)
 
     def listener(offset: int) -> socket.socket:
-        if port is None and offset in _SITE_PORTS:
+        if port is None and offset in _OFFSETS["site"]:
             with contextlib.suppress(InputError):
-                return cleanup.enter_context(listen(Address(host, DEFAULT_PORT + offset)))
-        return cleanup.enter_context(listen(Address(host, port + offset if port else 0)))
+                return listen(Address(host, DEFAULT_PORT + offset))
+        return listen(Address(host, port + offset if port else 0))
 
-    sites, coordinators, replicas = (
-        [listener(offset) for offset in offsets]
-        for offsets in (_SITE_PORTS, _COORDINATOR_PORTS, _REPLICA_PORTS)
-    )
-    counts = {"replica": len(replicas), "worker": workers}
-    names = ["learner", *(f"{role}-{index + 1}" for role, count in counts.items() for index in range(count))]
-    metrics = {name: cleanup.enter_context(listen(Address("127.0.0.1", 0))) for name in names if with_metrics}
-    layout = Layout(data / "credentials", addresses(replicas, advertise), addresses(coordinators, advertise))
-    shards = Address(host, port + SHARD_PORTS if port else 0)
-    sockets = replicas, coordinators, sites, metrics
-    return Plan(data, layout, workers, load_web, *sockets, shards, advertise, settings.restart, gate, lock)
-
-
-def addresses(listeners: list[socket.socket], host: str) -> tuple[Address, ...]:
-    return tuple(Address(host, Address.of(listener).port) for listener in listeners)
+    sockets = {
+        f"{kind}-{number}": cleanup.enter_context(listener(offset))
+        for kind, offsets in _OFFSETS.items()
+        for number, offset in enumerate(offsets, 1)
+    }
+    ports = {name: Address.of(sock).port for name, sock in sockets.items()}
+    advertise, shards = settings.advertise or own_name(host), Address(host, port + SHARD_PORTS if port else 0)
+    plan = Plan(str(data), workers, lasting is not None, settings.restart, advertise, shards, ports)
+    return plan, list(sockets.values())

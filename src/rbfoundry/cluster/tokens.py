@@ -6,12 +6,12 @@ A token is signed, not stored, so a coordinator can accept it while the ledger h
 
 import hashlib
 import hmac
-import secrets
+import os
 from collections.abc import Container
 from pathlib import Path
 
 from rbfoundry.api import Engineer, Unauthorized, require_name
-from rbfoundry.cluster.credentials import Credentials, Role
+from rbfoundry.cluster.layout import certificate_file
 from rbfoundry.core.errors import InputError
 
 _FORMAT = "rbf1"
@@ -20,7 +20,7 @@ _ID_BYTES = 6
 
 class Tokens:
     def __init__(self, credentials: Path) -> None:
-        file = Credentials(credentials, Role.COORDINATOR).certificate_file
+        file = certificate_file(credentials, "coordinator")
         try:
             self._key = hmac.digest(file.read_bytes(), b"engineers' tokens", "sha256")
         except OSError as error:
@@ -29,7 +29,7 @@ class Tokens:
     def issue(self, engineer: Engineer) -> str:
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
-        claim = f"{_FORMAT}~{name}~{kind}~{secrets.token_hex(_ID_BYTES)}"
+        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}"
         return f"{claim}~{self._signature(claim)}"
 
     def holder(self, token: str, revoked: Container[str] = ()) -> Engineer:

@@ -15,7 +15,7 @@ from rbfoundry.cli.terminal import print_json
 @json_option
 def command(request_id: str, cluster: str | None, data: Path | None, as_json: bool) -> None:
     """Cancel a request. What it has proven stays saved."""
-    with consulted(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, small=True) as client:
         request = client.cancel(request_id)
     if as_json:
         print_json(request)

@@ -67,7 +67,7 @@ def command(
             raise InputError("a FILE is proven here, so --n and --fault cannot go with --cluster or --data")
         text, verdict = _prove_file(what, n, fault, seconds)
     elif n is None and fault is None and re.fullmatch(r"[0-9a-fA-F]{8,64}", what):
-        with consulted(cluster, data, None if cluster else 1) as client:
+        with consulted(cluster, data, small=True) as client:
             report = client.show(what.lower())
         if report.standing != "verified":
             _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)

@@ -19,6 +19,6 @@ def command(request_id: str, out: Path | None, cluster: str | None, data: Path |
 
     Exits as `search` does, or with 30 while the request is open.
     """
-    with consulted(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, small=True) as client:
         request = client.request(request_id)
     finish(request, as_json, out)

@@ -85,7 +85,7 @@ def _from_ledger(key: str, cluster: str | None, data: Path | None) -> Replayed:
     from rbfoundry.explain.saved import saved_counterexample
     from rbfoundry.language.parse import parse
 
-    with consulted(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, small=True) as client:
         report = client.show(key)
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)

@@ -30,7 +30,7 @@ def command(
     """List requests, newest first."""
     from rbfoundry.explain.answers import moment, question_in_words, state_in_words
 
-    with consulted(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, small=True) as client:
         found = client.requests(engineer, open_only=open_only, limit=limit, before=before)
     if as_json:
         print_json(found)

@@ -18,7 +18,7 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
 
     KEY may be shortened to its first 8 digits or more.
     """
-    with consulted(cluster, data, None if cluster else 1) as client:
+    with consulted(cluster, data, small=True) as client:
         report = client.show(key.lower())
 
     from rbfoundry.core.model import Model

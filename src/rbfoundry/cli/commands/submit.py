@@ -26,7 +26,7 @@ def command(
     The request is in the ledger by then. If no cluster is running, it waits there for `up` or `follow`.
     """
     question = read_question(fields)
-    with connected(cluster, data, None if cluster else 1) as client:
+    with connected(cluster, data, small=True) as client:
         request = client.submit(question, request_id)
         if as_json:
             print_json(request)

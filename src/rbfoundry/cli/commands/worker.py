@@ -57,8 +57,9 @@ def command(
 
     from rbfoundry.api import require_name
     from rbfoundry.cluster import roles
+    from rbfoundry.cluster.family import keep_running
     from rbfoundry.cluster.layout import Address, own_name
-    from rbfoundry.cluster.processes import Child, keep_running, usable_cores
+    from rbfoundry.cluster.processes import Child, usable_cores
     from rbfoundry.cluster.telemetry import start_logging
 
     layout = read_layout("worker", replicas, coordinators, credentials)
