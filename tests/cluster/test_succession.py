@@ -29,6 +29,26 @@ def test_a_slow_ledger_is_no_fault_of_a_leader_that_answers():
     assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) == 2.0
 
 
+def test_a_leader_whose_beacon_stops_is_replaced_sooner_unless_it_still_writes():
+    def missed():
+        standby = Succession(2, 0)
+        standby.saw(OTHER, 0, 0)
+        standby.missed(succession.MISSED_SECONDS)
+        return standby
+
+    assert seconds_to_lead(missed(), 0) == pytest.approx(0.3)
+    assert seconds_to_lead(missed(), 0, lambda now: Leader(1, 1, int(now / 0.2))) is None
+
+
+def test_a_beacon_is_not_held_to_have_stopped_because_the_standby_stood_still():
+    standby = Succession(2, 0)
+    standby.saw(OTHER, 0, 0)
+    standby.missed(0.4)
+    assert not standby.is_due(0.4)
+    standby.greeted(0.41)
+    assert not standby.is_due(0.49)
+
+
 def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
     def deposed():
         standby = Succession(2, 0)

@@ -102,6 +102,22 @@ def test_fails_over_from_a_dead_and_a_paused_coordinator(address, closed_port, p
         assert str(client.endpoint) == f"http://{address}"
 
 
+def test_a_late_reply_is_still_taken_when_the_other_coordinator_is_paused(
+    address, service, paused_coordinator, monkeypatch
+):
+    async def slowly(engineer, question, request_id, wait):
+        calls.append(request_id)
+        await asyncio.sleep(0.5)
+        return api.Request(request_id, engineer.name, question, "cancelled", 0.0)
+
+    calls = []
+    monkeypatch.setattr(service, "submit", slowly)
+    for addresses in ([address, paused_coordinator], [paused_coordinator, address]):
+        with Client(addresses, TOKEN, patience=0) as client:
+            assert client.submit(QUESTION, "r", wait=0.01).closed
+    assert calls == ["r", "r"]
+
+
 def test_following_survives_the_coordinator_that_it_began_on(service, address):
     with serving(service) as first:
         client = Client([first, address], TOKEN)

@@ -40,6 +40,7 @@ class Connection:
         if endpoint.scheme == "https":
             self._socket = _secured(self._socket, endpoint, tls or tls_context(None))
         self._replies = self._socket.makefile("rb")
+        self._begun = b""
 
     @property
     def is_open(self) -> bool:
@@ -49,8 +50,8 @@ class Connection:
         self._replies.close()
         self._socket.close()
 
-    def call(self, method: str, target: str, token: str, body: bytes, timeout: float) -> tuple[int, bytes]:
-        """Returns the reply's status and body. `target` and `token` must be printable ASCII."""
+    def send(self, method: str, target: str, token: str, body: bytes, timeout: float) -> None:
+        """`target` and `token` must be printable ASCII."""
         head = (
             f"{method} {target} HTTP/1.0\r\nHost: {self._host}\r\nConnection: keep-alive\r\n"
             f"Authorization: Bearer {token}\r\nContent-Type: "
@@ -59,7 +60,20 @@ class Connection:
         self._socket.settimeout(timeout)
         self._socket.sendall(head.encode("ascii") + body)
 
-        status = re.match(rb"HTTP/1\.[01] ([0-9]{3})\b", self._line())
+    def answers_within(self, timeout: float) -> bool:
+        """Whether the reply has begun. If not, it can still be received."""
+        self._socket.settimeout(timeout)
+        try:
+            self._begun = self._socket.recv(1)
+        except TimeoutError:
+            return False
+        return True
+
+    def receive(self, timeout: float) -> tuple[int, bytes]:
+        """Returns the reply's status and body."""
+        self._socket.settimeout(timeout)
+        begun, self._begun = self._begun, b""
+        status = re.match(rb"HTTP/1\.[01] ([0-9]{3})\b", begun + self._line())
         if status is None:
             raise ConnectionError("the reply is not HTTP")
         headers = {}

@@ -2,9 +2,9 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -15,8 +15,9 @@ from rbfoundry.core.errors import InputError
 
 # How long a reply may take beyond the wait that was asked for. It doubles after each round of silence.
 _FIRST_GRACE_SECONDS = 3.0
-# A call that waits has little else to do, so its silence says more. The next coordinator serves it as well.
-_HASTY_GRACE_SECONDS = 0.3
+# A call that waits has little else to do, so its silence says more. The others are then asked as well.
+# That is soonest for a short wait, such as a request's first.
+_FIRST_LATE_SECONDS, _LATE_SECONDS = 0.05, 0.3
 _LONGEST_GRACE_SECONDS = 30.0
 # An address that has never answered and refuses connections is more likely a slip than a restart.
 _STRANGER_PATIENCE_SECONDS = 1.0
@@ -32,6 +33,15 @@ _ERRORS: dict[int, type[InputError]] = {
 
 class _Refusal(msgspec.Struct):
     error: str
+
+
+class _Call(NamedTuple):
+    method: str
+    target: str
+    body: bytes
+
+
+_Reply = tuple[int, bytes] | OSError
 
 
 class Session:
@@ -88,19 +98,16 @@ class Session:
 
     def _send(self, method: str, target: str, body: bytes | None, wait: float) -> bytes:
         started = time.monotonic()
-        grace, pause, hasty = _FIRST_GRACE_SECONDS, 0.01, bool(wait) and len(self.endpoints) > 1
+        call, grace, pause = _Call(method, target, body or b""), _FIRST_GRACE_SECONDS, 0.01
         while True:
             only_refused = True
             causes = []
-            first = self._preferred
-            for index in (*range(first, len(self.endpoints)), *range(first)):
-                timeout, hasty = wait + (_HASTY_GRACE_SECONDS if hasty else grace), False
-                try:
-                    status, data = self._exchange(index, method, target, body, timeout)
-                except OSError as error:
-                    only_refused &= not isinstance(error, TimeoutError | ConnectionResetError)
-                    causes.append(f"{self.endpoints[index]}: {error.strerror or error}")
+            for index, reply in self._replies(call, wait, grace):
+                if isinstance(reply, OSError):
+                    only_refused &= not isinstance(reply, TimeoutError | ConnectionResetError)
+                    causes.append(f"{self.endpoints[index]}: {reply.strerror or reply}")
                     continue
+                status, data = reply
                 self._has_answered = True
                 if status < 500:
                     self._preferred = index
@@ -117,20 +124,79 @@ class Session:
             time.sleep(pause)
             grace, pause = min(2 * grace, _LONGEST_GRACE_SECONDS), min(2 * pause, 0.5)
 
-    def _exchange(
-        self, index: int, method: str, target: str, body: bytes | None, timeout: float
-    ) -> tuple[int, bytes]:
+    def _replies(self, call: _Call, wait: float, grace: float) -> Iterator[tuple[int, _Reply]]:
+        """Each coordinator's reply to one round. If the first is late, all are asked side by side."""
+        order = [*range(self._preferred, len(self.endpoints)), *range(self._preferred)]
+        sent = None
+        if wait and len(order) > 1:
+            late = wait + (_FIRST_LATE_SECONDS if wait < _LATE_SECONDS else _LATE_SECONDS)
+            try:
+                sent = self._begin(order[0], call, late)
+                is_late = not sent.answers_within(late)
+            except BaseException as error:
+                if sent:
+                    sent.close()
+                if not isinstance(error, OSError):
+                    raise
+                sent, is_late = None, isinstance(error, TimeoutError)
+            if is_late:
+                yield from self._race(order, call, wait + grace, sent)
+                return
+        for index in order:
+            yield index, self._exchange(index, call, wait + grace, sent, keep=True)
+            sent = None
+
+    def _race(
+        self, order: list[int], call: _Call, timeout: float, sent: Connection | None
+    ) -> Iterator[tuple[int, _Reply]]:
+        """`sent` has carried the call to the first already."""
+        import queue
+        import threading
+
+        replies: queue.SimpleQueue[tuple[int, _Reply | Exception]] = queue.SimpleQueue()
+
+        def ask(index: int, sent: Connection | None) -> None:
+            try:
+                replies.put((index, self._exchange(index, call, timeout, sent, keep=False)))
+            except Exception as error:
+                replies.put((index, error))
+
+        for index in order:
+            threading.Thread(
+                target=ask, args=(index, sent if index == order[0] else None), daemon=True
+            ).start()
+        for _ in order:
+            index, reply = replies.get()
+            if isinstance(reply, Exception) and not isinstance(reply, OSError):
+                raise reply
+            yield index, reply
+
+    def _begin(self, index: int, call: _Call, timeout: float) -> Connection:
         try:
             connection = self._idle[index].pop()
         except IndexError:
             connection = Connection(self.endpoints[index], self._tls, min(timeout, _FIRST_GRACE_SECONDS))
         try:
-            reply = connection.call(method, target, self.token, body or b"", timeout)
+            connection.send(call.method, call.target, self.token, call.body, timeout)
         except BaseException:
             connection.close()
             raise
-        if connection.is_open:
-            self._idle[index].append(connection)
+        return connection
+
+    def _exchange(
+        self, index: int, call: _Call, timeout: float, sent: Connection | None, keep: bool
+    ) -> _Reply:
+        reply = None
+        try:
+            sent = sent or self._begin(index, call, timeout)
+            reply = sent.receive(timeout)
+        except OSError as error:
+            return error
+        finally:
+            if sent and reply and keep and sent.is_open:
+                self._idle[index].append(sent)
+            elif sent:
+                sent.close()
         return reply
 
 

@@ -19,11 +19,12 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
 from rbfoundry.cluster import messages as m
+from rbfoundry.cluster.beacon import Beacon
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.scheduler import Scheduler, Seat
-from rbfoundry.cluster.succession import LOOK_SECONDS, Succession
+from rbfoundry.cluster.succession import MISSED_SECONDS, Succession
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreachable
 
 HOLD_SECONDS, SHORTEST_HOLD_SECONDS = 0.5, 0.05
@@ -42,6 +43,7 @@ _SENDERS = {
     m.BorrowHosts: Role.WORKER,
     m.Publish: Role.LEARNER,
     m.GetOverview: Role.COORDINATOR,
+    m.Alive: Role.COORDINATOR,
 }
 _log = logging.getLogger(__name__)
 
@@ -57,6 +59,9 @@ class Coordinator:
         self.withdrawn: tuple[str, ...] = ()
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
+        others = [address for other, address in enumerate(layout.coordinators, 1) if other != number]
+        self._beacon = Beacon(others, self.credentials)
+        self._missing: asyncio.Handle | None = None
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
         self._followers: dict[str, set[asyncio.Queue[Any]]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
@@ -72,7 +77,7 @@ class Coordinator:
         await server.start(listener)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for loop in (self._follow, self._report, self._greet, self._observe):
+                for loop in (self._follow, self._report, self._observe):
                     tasks.create_task(loop())
         finally:
             server.close()
@@ -111,7 +116,7 @@ class Coordinator:
         version: int | None = None
         while True:
             asked = time.monotonic()
-            changes = await self.catalog.query(GetChanges(version), wait=LOOK_SECONDS)
+            changes = await self.catalog.query(GetChanges(version), wait=self._succession.look_seconds)
             now, version = time.monotonic(), changes.version
             self._succession.saw(changes.leader, asked, now)
             self._learn(changes, now)
@@ -154,14 +159,13 @@ class Coordinator:
                     await self.catalog.submit(news)
                     scheduler.saved(news)
 
-    async def _greet(self) -> None:
-        """As a standby, find out whether the active coordinator runs at all."""
-        while True:
-            await asyncio.sleep(LOOK_SECONDS)
-            if self.scheduler is None and self.leader.number:
-                with contextlib.suppress(Unreachable, Refused, IndexError):
-                    await self.peers[self.leader.number - 1].call(m.Hello(), None, HOLD_SECONDS)
-                    self._succession.greeted(time.monotonic())
+    def _greeted(self) -> None:
+        self._succession.greeted(time.monotonic())
+        if self._missing:
+            self._missing.cancel()
+        self._missing = asyncio.get_running_loop().call_later(
+            MISSED_SECONDS, lambda: self._succession.missed(time.monotonic())
+        )
 
     async def _observe(self) -> None:
         """As a standby, copy the active coordinator's overview."""
@@ -194,6 +198,7 @@ class Coordinator:
     def _plan(self) -> None:
         self._plan_at, now, used = math.inf, time.monotonic(), time.thread_time()
         if scheduler := self.scheduler:
+            self._beacon.feed()
             try:
                 for seat in scheduler.plan(now):
                     self._release(seat.stamp.worker)
@@ -210,6 +215,9 @@ class Coordinator:
             return None
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
+        if isinstance(message, m.Alive):
+            self._greeted()
+            return None
         if isinstance(message, m.GetOverview):
             return self.overview()
         if isinstance(message, m.AwaitLead):
@@ -254,7 +262,8 @@ class Coordinator:
         seat.answered = time.monotonic()
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
-        return m.Polled(seat.number, orders, policy, scheduler.keys_for(seat), workers=len(scheduler.seats))
+        keys, replica = scheduler.keys_for(seat), self.catalog.ledger.leader
+        return m.Polled(seat.number, orders, policy, keys, workers=len(scheduler.seats), replica=replica)
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest

@@ -93,6 +93,7 @@ class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
     `keys` are those that others have checked for the search in its orders. `workers` is how many there are.
+    `replica` is the ledger's leader, as the coordinator last found it.
     """
 
     number: int
@@ -101,6 +102,7 @@ class Polled(Struct, array_like=True, frozen=True):
     keys: bytes = b""
     fenced: bool = False
     workers: int = 0
+    replica: int | None = None
 
 
 class BorrowHosts(Message, frozen=True):
@@ -146,11 +148,15 @@ class GetOverview(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """Opens a connection before it is needed, or asks for a sign of life."""
+    """Opens a connection before it is needed."""
+
+
+class Alive(Message, frozen=True):
+    """From the active coordinator to a standby."""
 
 
 class AwaitLead(Message, frozen=True):
     """From a worker to a standby, which answers True as soon as it leads, and False after a while."""
 
 
-ToCoordinator = Hello | AwaitLead | Poll | BorrowHosts | Publish | GetOverview
+ToCoordinator = Hello | Alive | AwaitLead | Poll | BorrowHosts | Publish | GetOverview

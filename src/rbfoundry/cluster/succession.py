@@ -13,6 +13,10 @@ PULSE_SECONDS = 0.15
 LOOK_SECONDS = 0.1
 """How often a standby reads it."""
 TAKEOVER_SECONDS = 0.5
+BEACON_SECONDS, MISSED_SECONDS, CONFIRMED_SECONDS = 0.05, 0.15, 0.05
+"""Its beacon is missed after three periods. A fourth must pass, in case both coordinators stood still."""
+QUICK_TAKEOVER_SECONDS, QUICK_FOR_SECONDS = 0.25, 1.0
+"""When the beacon has just stopped, less silence in the ledger will do. If writes go on, it is only a cut."""
 WARY_TAKEOVER_SECONDS, WARY_SECONDS = 2.0, 30.0
 """One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
 STRANDED_SECONDS = 10.0
@@ -24,10 +28,10 @@ class Succession:
         self.leader = Leader()
         self._number, self._quiet_since = number, now
         self._deposed_at = self._polled_at = self._greeted_at = -math.inf
-        self._stranded_since = math.inf
+        self._stranded_since = self._missed_at = math.inf
 
     def saw(self, leader: Leader, asked: float, now: float) -> None:
-        """While the ledger is slow, the leader may be unable to write, and its greeting will do."""
+        """While the ledger is slow, the leader may be unable to write, and its beacon will do."""
         if leader != self.leader:
             self._quiet_since = now
         elif now - asked > 2 * LOOK_SECONDS:
@@ -37,7 +41,11 @@ class Succession:
         self.leader = leader
 
     def greeted(self, now: float) -> None:
-        self._greeted_at = now
+        self._greeted_at, self._missed_at = now, math.inf
+
+    def missed(self, now: float) -> None:
+        """Call this `MISSED_SECONDS` after the last greeting, or as soon after as this process runs."""
+        self._missed_at = now
 
     def polled(self, now: float) -> None:
         self._polled_at = now
@@ -48,11 +56,20 @@ class Succession:
         else:
             self._stranded_since = min(self._stranded_since, now)
 
+    @property
+    def look_seconds(self) -> float:
+        """How long the next read may wait for a change."""
+        if self.leader.number == self._number:
+            return TAKEOVER_SECONDS
+        return LOOK_SECONDS / 3 if self._quiet_since < self._missed_at < math.inf else LOOK_SECONDS
+
     def is_due(self, now: float) -> bool:
         """The first coordinator leads a new ledger, and one that has restarted resumes its own lead."""
         wary = now - self._deposed_at < WARY_SECONDS or not self.leader.pulse
+        stopped = CONFIRMED_SECONDS <= now - self._missed_at < QUICK_FOR_SECONDS
+        usual = QUICK_TAKEOVER_SECONDS if stopped else TAKEOVER_SECONDS
         return (
             (self.leader.number or 1) == self._number
-            or now - self._quiet_since > (WARY_TAKEOVER_SECONDS if wary else TAKEOVER_SECONDS)
+            or now - self._quiet_since > (WARY_TAKEOVER_SECONDS if wary else usual)
             or now - self._stranded_since > STRANDED_SECONDS
         )

@@ -93,6 +93,7 @@ class _Shift:
         self._prover = Prover(session.stamp.worker, host, coordinator, apart)
         self._tasks = asyncio.TaskGroup()
         self._orders, self._number = Orders(), 0
+        self._replica: int | None = None
         self._searches: dict[int, Search] = {}
         self._job: tuple[AnyJob, int, asyncio.Task[Setback | None]] | None = None
         self._news = asyncio.Event()
@@ -140,6 +141,9 @@ class _Shift:
             if polled.fenced:
                 raise LeaseOver
             self.policy, self._session.writers = polled.policy or self.policy, polled.workers
+            if polled.replica is not None and polled.replica != self._replica:
+                self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
+                self._session.catalog.ledger.aim(polled.replica)
             self._orders, self._number = polled.orders or self._orders, polled.number
             self._direct_searches(polled.keys)
             self._direct_job()
