@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 
@@ -214,7 +215,23 @@ def test_tokens_name_their_engineer_and_can_be_revoked(site):
             forger.whoami()
         site.run("token", "--revoke", token, "--data", site.data)
         with pytest.raises(api.Unauthorized, match="revoked"):
-            until(lambda: not client.whoami())
+            client.whoami()
+
+
+def test_a_coordinator_that_missed_a_revocation_does_not_serve_the_token(site):
+    site.up(workers=0).close()
+    token = site.run("token", "ada", "--data", site.data).strip()
+    site.run("token", "--revoke", token, "--data", site.data)
+    replicas, before = [site.pid(f"replica-{number}") for number in range(1, 6)], site.pid("coordinator-2")
+    for pid in replicas:
+        os.kill(pid, signal.SIGSTOP)
+    os.kill(before, signal.SIGKILL)
+    until(lambda: (site.data / "run" / "coordinator-2.pid").read_text().strip() not in ("", str(before)))
+    thaw = threading.Timer(1.0, lambda: [os.kill(pid, signal.SIGCONT) for pid in replicas])
+    thaw.start()
+    with Client(site.info["addresses"][1], token) as client, pytest.raises(api.Unauthorized, match="revoked"):
+        client.submit(api.Question(4, ("crash:1",), 9, seconds=0))
+    thaw.join()
 
 
 def test_every_role_has_metrics_and_json_logs(site):

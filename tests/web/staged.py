@@ -53,6 +53,9 @@ class StagedService:
             raise api.Unauthorized("the token is not valid")
         return api.Engineer("engineer")
 
+    async def catch_up(self):
+        return False
+
     async def submit(self, engineer, question, request_id, wait=0):
         question.models()
         self.saved.setdefault(request_id, api.Request(request_id, engineer.name, question, "searching", 0.0))

@@ -25,6 +25,7 @@ from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
 from rbfoundry.cluster.scheduler import Scheduler, Seat
 from rbfoundry.cluster.succession import MISSED_SECONDS, Succession
+from rbfoundry.cluster.tokens import REVOCATION_SECONDS
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreachable
 
 HOLD_SECONDS, SHORTEST_HOLD_SECONDS = 0.5, 0.05
@@ -56,6 +57,7 @@ class Coordinator:
         self.peers = [Channel(address, self.credentials, Role.COORDINATOR) for address in layout.coordinators]
         self.leader, self.counts = Leader(), api.Counts()
         self.revoked: frozenset[str] = frozenset()
+        self.read_at, self._read = -math.inf, asyncio.Event()
         self.withdrawn: tuple[str, ...] = ()
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
@@ -97,6 +99,11 @@ class Coordinator:
             if not self._followers[name]:
                 del self._followers[name]
 
+    async def read_since(self, moment: float) -> None:
+        """Returns once `revoked` holds all that the ledger had at that moment."""
+        while self.read_at < moment:
+            await self._read.wait()
+
     def overview(self) -> m.Overview:
         if self.scheduler is None:
             return self._overview
@@ -116,10 +123,14 @@ class Coordinator:
         version: int | None = None
         while True:
             asked = time.monotonic()
-            changes = await self.catalog.query(GetChanges(version), wait=self._succession.look_seconds)
+            wait = self._succession.look_seconds if asked - self.read_at < REVOCATION_SECONDS / 2 else 0.0
+            changes = await self.catalog.query(GetChanges(version), wait=wait)
             now, version = time.monotonic(), changes.version
             self._succession.saw(changes.leader, asked, now)
             self._learn(changes, now)
+            self.read_at = asked
+            self._read.set()
+            self._read.clear()
             if self.scheduler is None and self._succession.is_due(now):
                 leader = await self.catalog.submit(TakeLead(self.number, self.leader))
                 if leader.number == self.number:

@@ -6,6 +6,7 @@ standby coordinator serve alike. Only progress, which is never promised, comes f
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
@@ -17,7 +18,7 @@ from rbfoundry.catalog.records import CheckJob
 from rbfoundry.cluster import status
 from rbfoundry.cluster.coordinator import Coordinator
 from rbfoundry.cluster.telemetry import render_metrics
-from rbfoundry.cluster.tokens import Tokens
+from rbfoundry.cluster.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -40,6 +41,20 @@ class Service:
 
     def authenticate(self, token: str) -> api.Engineer:
         return self._tokens.holder(token, self._coordinator.revoked)
+
+    async def catch_up(self) -> bool:
+        """Wait until `authenticate` knows of every revocation. Returns whether it had to."""
+        moment = time.monotonic() - REVOCATION_SECONDS
+        if self._coordinator.read_at >= moment:
+            return False
+        try:
+            await asyncio.wait_for(self._coordinator.read_since(moment), LEDGER_SECONDS)
+        except TimeoutError:
+            await self._require_a_ledger()
+            raise api.Unavailable(
+                f"the ledger did not answer in {LEDGER_SECONDS:g} s; `rbfoundry status` says why"
+            ) from None
+        return True
 
     async def submit(
         self, engineer: api.Engineer, question: api.Question, request_id: str, wait: float = 0
@@ -131,10 +146,13 @@ class Service:
                 return await self._catalog.submit(message, timeout=LEDGER_SECONDS)
             return await self._catalog.query(message, timeout=LEDGER_SECONDS)
         except api.Unavailable:
-            health = await self._catalog.ledger.health(status.INSPECT_SECONDS)
-            if health.lost:  # Trying again would not help.
-                raise InputError(health.explanation) from None
+            await self._require_a_ledger()
             raise
+
+    async def _require_a_ledger(self) -> None:
+        health = await self._catalog.ledger.health(status.INSPECT_SECONDS)
+        if health.lost:  # Trying again would not help.
+            raise InputError(health.explanation) from None
 
     async def _await(
         self,

@@ -60,7 +60,7 @@ class Succession:
     def look_seconds(self) -> float:
         """How long the next read may wait for a change."""
         if self.leader.number == self._number:
-            return TAKEOVER_SECONDS
+            return 3 * LOOK_SECONDS
         return LOOK_SECONDS / 3 if self._quiet_since < self._missed_at < math.inf else LOOK_SECONDS
 
     def is_due(self, now: float) -> bool:

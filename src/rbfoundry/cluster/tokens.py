@@ -18,6 +18,10 @@ _FORMAT = "rbf1"
 _ID_BYTES = 6
 
 
+REVOCATION_SECONDS = 1.0
+"""A coordinator serves a call only if it read the revocations at most this long before the call came."""
+
+
 class Tokens:
     def __init__(self, credentials: Path) -> None:
         file = certificate_file(credentials, "coordinator")

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from rbfoundry.cluster.service import Service
 
 _ROUTES = *routes.table, *console.table
+_WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"
 _STATUSES: dict[type[Exception], int] = {
     api.Unauthorized: 401,
     api.Forbidden: 403,
@@ -68,6 +69,8 @@ async def _answer(service: "Service", call: Call) -> Response:
     try:
         if not _is_public(path):
             holder(service, call)
+            if path not in _WITHOUT_QUORUM and await service.catch_up():
+                holder(service, call)
         handler, name = find(_ROUTES, call)
         return _guarded(await handler(Request(call, service, name)))
     except (InputError, api.Unavailable) as error:

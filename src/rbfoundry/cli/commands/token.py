@@ -58,6 +58,8 @@ def command(
 
 
 def _revoke(identity: str, folder: Path, replicas: str) -> None:
+    import asyncio
+
     import uvloop
 
     from rbfoundry.api import Unavailable
@@ -66,12 +68,14 @@ def _revoke(identity: str, folder: Path, replicas: str) -> None:
     from rbfoundry.cluster.clients import CatalogClient
     from rbfoundry.cluster.credentials import Credentials, Role
     from rbfoundry.cluster.layout import Layout
+    from rbfoundry.cluster.tokens import REVOCATION_SECONDS
 
     async def save() -> None:
         layout = Layout(folder, tuple(parse_addresses(replicas)), ())
         catalog = CatalogClient(layout, Credentials(folder, Role.COORDINATOR))
         try:
             await catalog.submit(Revoke(identity), timeout=REVOKE_SECONDS)
+            await asyncio.sleep(REVOCATION_SECONDS)
         finally:
             catalog.ledger.close()
 
