@@ -42,6 +42,12 @@ def a_pass_with_a_state_missing(history: h.History) -> None:
     handed_pass(history)["states"] += 1
 
 
+@shows_as(1, "was not refused")
+def an_unbalanced_pass_taken(history: h.History) -> None:
+    call = next(call for call in Facts(history).accepted if call.unsound)
+    call.got = replace(call.got, refusals=())
+
+
 @shows_as(2, "is lost or changed")
 def a_lost_verdict(history: h.History) -> None:
     history.events.remove(written(history))
@@ -55,12 +61,18 @@ def a_rewritten_verdict(history: h.History) -> None:
 
 @shows_as(2, "before the backup, and is not in it")
 def an_empty_backup(history: h.History) -> None:
-    history.of(h.Restored)[-1].verdicts.clear()
+    history.of(h.Restored)[0].verdicts.clear()
 
 
 @shows_as(2, "came after the backup")
 def an_old_disk_that_joined_the_restored_ledger(history: h.History) -> None:
-    history.of(h.Restored)[-1].verdicts = list(Facts(history).marks.items())
+    history.of(h.Restored)[0].verdicts = list(Facts(history).marks.items())
+
+
+@shows_as(2, "in another place")
+def a_survivor_that_went_its_own_way(history: h.History) -> None:
+    survivor = history.of(h.Restored)[-1]
+    survivor.verdicts = [(position + 1, mark) for position, mark in survivor.verdicts]
 
 
 @shows_as(3, "the trace does not")
@@ -103,6 +115,17 @@ def a_verdict_saved_twice(history: h.History) -> None:
     history.events.append(h.Stored(10**9, written(history).record))
 
 
+@shows_as(7, "were taken for new")
+def repeats_in_a_batch_taken_for_new(history: h.History) -> None:
+    call = next(call for call in Facts(history).accepted if call.unsound)
+    call.got = replace(call.got, repeated=())
+
+
+@shows_as(7, "did not know it for a repeat")
+def a_key_missing_from_the_index(history: h.History) -> None:
+    history.of(h.SentAgain)[-1].unknown.append(written(history).record.key)
+
+
 @shows_as(8, "a calm run gives")
 def a_check_that_skipped_states(history: h.History) -> None:
     handed_pass(history)["states"] -= 1
@@ -138,6 +161,11 @@ def a_silent_conflict(history: h.History) -> None:
 @shows_as(12, "never came back")
 def a_cluster_that_stays_down(history: h.History) -> None:
     history.events.append(h.Stuck(0.0, "it never came back"))
+
+
+@shows_as(13, "and is served")
+def an_outsider_served(history: h.History) -> None:
+    history.of(h.BarredCall)[0].got = True
 
 
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:

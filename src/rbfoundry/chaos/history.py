@@ -85,8 +85,16 @@ class Ended(Event):
     learner: api.LearnerStatus | None
 
 
+class SentAgain(Event):
+    """All the `verdicts` that a ledger held were sent to it again, and it took `unknown` keys for new."""
+
+    ledger: str
+    verdicts: int
+    unknown: list[str]
+
+
 class BackedUp(Event):
-    """A backup that was asked for at `since` was whole by `until`."""
+    """A backup that was asked for at `since` was whole by `until`. A survivor's disk counts as one."""
 
     since: float
     until: float
@@ -178,9 +186,19 @@ class JoinCall(Call):
 
 
 class WriteCall(Call):
+    """The batch also held the `unsound` passes, whose accounts do not balance."""
+
     stamp: Stamp
     verdicts: list[Mark]
     got: Receipt | None = None
+    unsound: list[Mark] = []
+
+
+class BarredCall(Call):
+    """Its caller had no right to make it. `got` is whether it was served."""
+
+    attempt: str
+    got: bool = False
 
 
 class CountCall(Call):
@@ -216,6 +234,8 @@ _decode = msgspec.json.Decoder(
     | HealthCall
     | JoinCall
     | WriteCall
+    | BarredCall
+    | SentAgain
     | CountCall
     | PageCall
 ).decode

@@ -8,6 +8,7 @@ import contextlib
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,10 +17,22 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import GetTotals, ListAlarms, ListRequests, Page, ReadVerdicts, ShowKey
+from rbfoundry.catalog.commands import (
+    GetTotals,
+    Join,
+    ListAlarms,
+    ListRequests,
+    Page,
+    ReadVerdicts,
+    Receipt,
+    SaveVerdicts,
+    ShowKey,
+)
+from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.chaos import samples, writers
 from rbfoundry.chaos.engineers import Engineer
-from rbfoundry.chaos.history import Ended, Recorder, ShowCall, Stored, Stuck
+from rbfoundry.chaos.history import Ended, Recorder, SentAgain, ShowCall, Stored, Stuck
+from rbfoundry.chaos.outsiders import Outsider
 from rbfoundry.client import Client
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role
@@ -77,6 +90,17 @@ async def read_verdicts(catalog: CatalogClient) -> AsyncIterator[Page]:
         yield page
 
 
+async def send_again(catalog: CatalogClient, ledger: str, records: Sequence[VerdictRecord]) -> SentAgain:
+    """Tests the index of keys: each verdict that can be read must be known for a repeat."""
+    unknown: list[str] = []
+    for start in range(0, len(records), _PAGE):
+        batch, receipt = tuple(records[start : start + _PAGE]), Receipt(stale=True)
+        while receipt.stale:
+            receipt = await catalog.submit(SaveVerdicts(await catalog.submit(Join("reader", "life")), batch))
+        unknown += Counter(record.key for record in batch) - Counter(receipt.repeated)
+    return SentAgain(ledger, len(records), unknown)
+
+
 async def read_requests(catalog: CatalogClient) -> list[api.Request]:
     requests: list[api.Request] = []
     while more := await catalog.query(
@@ -90,22 +114,26 @@ class _Recording:
     def __init__(self, layout: Layout, sites: Sequence[str], load: Load, history: Recorder) -> None:
         self._load, self._history = load, history
         self._stop, self._stop_threads, self._give_up = asyncio.Event(), threading.Event(), threading.Event()
-        self._threads = ThreadPoolExecutor(len(ENGINEERS) + 2)
+        self._threads = ThreadPoolExecutor(len(ENGINEERS) + 3)
 
         def catalog() -> CatalogClient:
             return CatalogClient(layout, Credentials(layout.credentials, Role.WORKER))
 
+        authority = layout.credentials / AUTHORITY_FILE if sites[0].startswith("https:") else None
+
         def engineer(name: str, turn: int) -> Engineer:
             token = Tokens(layout.credentials).issue(api.Engineer(name, operator=name == "operator"))
             order = [*sites[turn % len(sites) :], *sites[: turn % len(sites)]]
-            authority = layout.credentials / AUTHORITY_FILE if order[0].startswith("https:") else None
             return Engineer(name, Client(order, token, authority, patience=CALL_SECONDS), history, load.seed)
 
         verdicts = samples.Verdicts(Random(load.seed))
         self._catalog = catalog()
         self._operator = engineer("operator", 0)
         self._engineers = [engineer(name, turn) for turn, name in enumerate(ENGINEERS)]
-        self._writers = [writers.Writer(name, catalog(), history, verdicts, load.seed) for name in WRITERS]
+        self._writers = [
+            writers.Writer(name, catalog(), self._catalog, history, verdicts, load.seed) for name in WRITERS
+        ]
+        self._outsider = Outsider(layout, sites, authority, history, verdicts, load.seed)
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -113,6 +141,7 @@ class _Recording:
         if self._load.seconds is not None:
             loop.call_later(self._load.seconds, self._stop.set)
         try:
+            await self._outsider.lose_a_token()
             async with asyncio.TaskGroup() as tasks:
                 watchers = [
                     tasks.create_task(watch)
@@ -121,6 +150,8 @@ class _Recording:
                         writers.inspect(self._catalog, self._history),
                         *(writers.count_at(index, self._catalog, self._history) for index in range(REPLICAS)),
                         self._on_thread(self._operate),
+                        self._on_thread(partial(self._outsider.try_coordinators, self._stop_threads)),
+                        self._outsider.try_replicas(),
                     )
                 ]
                 rate = self._load.rate / len(WRITERS)
@@ -183,13 +214,15 @@ class _Recording:
         for key in (key for writer in self._writers for key in writer.doubtful):
             with self._history.call(ShowCall(key)) as call:
                 call.got = await self._catalog.query(ShowKey(key))
-        end = 0
+        end, records = 0, []
         async for page in read_verdicts(self._catalog):
             end = page.end
             for place, verdict in page.verdicts:
                 self._history.add(Stored(place, verdict))
+                records.append(verdict)
         requests = await read_requests(self._catalog)
         self._history.add(Ended(since, end, requests, await self._catalog.query(ListAlarms(_PAGE)), learner))
+        self._history.add(await send_again(self._catalog, "the ledger", records))
 
     async def _at_rest(self) -> api.LearnerStatus:
         """Wait until no job is left and the learner has read the whole ledger."""

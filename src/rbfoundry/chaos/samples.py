@@ -7,11 +7,14 @@ dispute on purpose are in no engineer's answer.
 from dataclasses import replace
 from random import Random
 
+import msgspec
+
 from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
 from rbfoundry.check import check
 from rbfoundry.cluster.proving import record_of
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 
@@ -98,6 +101,16 @@ class Verdicts:
             on {test("C")}: send C to {pick(sets)}
             on {test("C")}: deliver
         """
+
+
+def unbalanced(passed: VerdictRecord) -> VerdictRecord:
+    body = unpack_body(passed.body)
+    return msgspec.structs.replace(passed, body=pack_body(body | {"states": body["states"] + 1}))
+
+
+def unfinished(record: VerdictRecord) -> VerdictRecord:
+    verdict = Verdict.from_json(unpack_body(record.body)).doubted(Reason.TIME_LIMIT, "it was cut short")
+    return record_of(record.source, verdict, record.note)
 
 
 def by_another_build(record: VerdictRecord, build: str) -> VerdictRecord:

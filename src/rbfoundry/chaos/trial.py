@@ -10,7 +10,7 @@ from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.faults import NotRecovering, Striker
 from rbfoundry.chaos.history import Recorder, Stuck
 from rbfoundry.chaos.record import Load
-from rbfoundry.chaos.restore import restore_and_read
+from rbfoundry.chaos.restore import keep_survivors, restore_and_read
 from rbfoundry.core.errors import InputError
 
 
@@ -36,9 +36,9 @@ async def run_trial(
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
-            for backup in rig.backups:
+            for backup in [*rig.backups, *await keep_survivors(rig, log)]:
                 try:
-                    log.add(await asyncio.wait_for(restore_and_read(rig, backup), load.patience))
+                    await asyncio.wait_for(restore_and_read(rig, backup, log), load.patience)
                 except (InputError, TimeoutError) as error:
                     log.add(Stuck(time.monotonic(), f"{backup.name} could not be restored: {error!r}"))
     return [calls, strikes]

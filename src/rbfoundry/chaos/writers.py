@@ -6,8 +6,7 @@ They judge nothing.
 import asyncio
 import contextlib
 import time
-from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from random import Random
 
 from rbfoundry.catalog.commands import GetTotals, Join, ReadVerdicts, SaveVerdicts, ShowKey, Totals
@@ -34,34 +33,49 @@ BUILD, SECOND_BUILD, FAULTY_BUILD, WITHDRAWN_BUILD = (
 BATCH = 4
 REPEATED_BATCH = 400
 """Repeats fill the log and not the ledger. Once the log is trimmed, an empty replica needs a snapshot."""
+RECENT = 256
+MIXED_BATCHES = (3, 60)
 WATCH_SECONDS = 0.2
 DISPUTING_SECONDS = 10.0
 """A dispute makes the learner start again, which would hide its earlier slips. So they all come early."""
 
 
 class Writer:
-    """`doubtful` are the keys that the final reading may not list, and that must be looked up one by one."""
+    """`doubtful` are the keys that the final reading may not list, and that must be looked up one by one.
+
+    It writes through `catalog`, and uses `rival` only to race itself.
+    """
 
     def __init__(
-        self, name: str, catalog: CatalogClient, history: Recorder, verdicts: samples.Verdicts, seed: int
+        self,
+        name: str,
+        catalog: CatalogClient,
+        rival: CatalogClient,
+        history: Recorder,
+        verdicts: samples.Verdicts,
+        seed: int,
     ) -> None:
-        self._name, self._catalog, self._history, self._verdicts = name, catalog, history, verdicts
+        self._name, self._history, self._verdicts = name, history, verdicts
+        self._catalog, self._rival = catalog, rival
         self._random = Random(f"{seed}/{name}")
         self._stamps: list[Stamp] = []
-        self._sent: deque[VerdictRecord] = deque(maxlen=256)
+        self._sent: list[VerdictRecord] = []
         self.doubtful: list[str] = []
 
     async def write(self, stop: asyncio.Event, rate: float) -> None:
         began = time.monotonic()
         await self._join(new_life=True)
         await self._save_new()
-        for turn in (self._contradict, self._save_stale, self._repeat, self._confirm):
+        for turn in (self._contradict, self._contradict_at_once, self._save_stale, self._repeat):
             await turn()
-        turns = [self._repeat, self._confirm, self._save_stale, self._save_withdrawn, self._read_back]
+        turns = [self._confirm, self._mix, self._finish_later]
+        for turn in turns:
+            await turn()
+        turns += [self._repeat, self._save_stale, self._save_withdrawn, self._read_back]
         while not stop.is_set():
             due = time.monotonic() + BATCH / rate
             await self._save_new()
-            if self._random.random() < 0.2:
+            if self._random.random() < 0.04 * len(turns):
                 await self._random.choice(turns)()
             if self._random.random() < 0.005 and time.monotonic() - began < DISPUTING_SECONDS:
                 await self._contradict()
@@ -73,11 +87,31 @@ class Writer:
             call.got = await self._catalog.submit(Join(self._name, life))
             self._stamps.append(call.got)
 
-    async def _save(self, records: Sequence[VerdictRecord], stamp: Stamp | None = None) -> None:
-        with self._history.call(WriteCall(stamp or self._stamps[-1], list(map(Mark.of, records)))) as call:
-            call.got = await self._catalog.submit(SaveVerdicts(call.stamp, tuple(records)))
-        if stamp is None and call.got and call.got.stale:  # A coordinator never heard from this writer.
+    async def _send(
+        self,
+        catalog: CatalogClient,
+        stamp: Stamp,
+        records: Sequence[VerdictRecord],
+        unsound: Collection[VerdictRecord] = (),
+    ) -> bool:
+        """Returns whether the lease was over."""
+        sound = [Mark.of(record) for record in records if record not in unsound]
+        with self._history.call(WriteCall(stamp, sound, unsound=list(map(Mark.of, unsound)))) as call:
+            call.got = await catalog.submit(SaveVerdicts(stamp, tuple(records)))
+        return bool(call.got and call.got.stale)
+
+    async def _save(self, records: Sequence[VerdictRecord]) -> bool:
+        """Returns whether the lease still held. It runs out because no coordinator hears from a writer."""
+        if stale := await self._send(self._catalog, self._stamps[-1], records):
             await self._join(new_life=False)
+        return not stale
+
+    def _earlier(self, count: int) -> list[VerdictRecord]:
+        """Recent ones may not have reached a disk yet. Old ones have been through restarts and snapshots."""
+        return self._random.choices(self._random.choice([self._sent[-RECENT:], self._sent]), k=count)
+
+    def _shuffled(self, records: Sequence[VerdictRecord]) -> list[VerdictRecord]:
+        return self._random.sample(records, len(records))
 
     async def _save_new(self) -> None:
         records = [self._verdicts.new(BUILD) for _ in range(BATCH)]
@@ -85,21 +119,49 @@ class Writer:
         self._sent += records
 
     async def _repeat(self) -> None:
-        await self._save(self._random.choices(self._sent, k=REPEATED_BATCH))
+        await self._save(self._earlier(REPEATED_BATCH))
 
     async def _confirm(self) -> None:
         """A second build agrees. The ledger keeps that, and the learner must not count it."""
-        await self._save([samples.by_another_build(self._random.choice(self._sent), SECOND_BUILD)])
+        await self._save([samples.by_another_build(self._earlier(1)[0], SECOND_BUILD)])
+
+    async def _mix(self) -> None:
+        """New, repeated, confirmed and unsound verdicts in one batch, sent twice at once in two orders."""
+        new = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
+        twice, confirmed = self._random.sample(new, 2)
+        unsound = [samples.unbalanced(self._verdicts.new(BUILD, "verified"))]
+        batch = [*new, twice, samples.by_another_build(confirmed, SECOND_BUILD), *self._earlier(len(new))]
+        await asyncio.gather(
+            *(
+                self._send(catalog, self._stamps[-1], self._shuffled(batch + unsound), unsound)
+                for catalog in (self._catalog, self._rival)
+            )
+        )
+        self._sent += new
+
+    async def _finish_later(self) -> None:
+        """An inconclusive verdict must not block a conclusive one, in its own batch or the next."""
+        record = self._verdicts.new(BUILD)
+        self.doubtful.append(record.key)
+        first = samples.unfinished(record)
+        for batch in self._random.choice([[[first, record]], [[first], [record]]]):
+            await self._save(batch)
 
     async def _contradict(self) -> None:
         passed = self._verdicts.new(BUILD, "verified")
         self.doubtful.append(passed.key)
-        await self._save([passed])
-        await self._save([self._verdicts.contradicting(passed, FAULTY_BUILD)])
+        if await self._save([passed]):
+            await self._save([self._verdicts.contradicting(passed, FAULTY_BUILD)])
+
+    async def _contradict_at_once(self) -> None:
+        passed = self._verdicts.new(BUILD, "verified")
+        self.doubtful.append(passed.key)
+        failed = self._verdicts.contradicting(passed, FAULTY_BUILD)
+        await self._save(self._shuffled([passed, failed, self._verdicts.new(BUILD)]))
 
     async def _save_stale(self) -> None:
         await self._join(new_life=self._random.random() < 0.5)
-        await self._save([self._verdicts.new(BUILD)], self._random.choice(self._stamps[-4:-1]))
+        await self._send(self._catalog, self._random.choice(self._stamps[-4:-1]), [self._verdicts.new(BUILD)])
 
     async def _save_withdrawn(self) -> None:
         record = self._verdicts.new(WITHDRAWN_BUILD)
@@ -107,7 +169,7 @@ class Writer:
         await self._save([record])
 
     async def _read_back(self) -> None:
-        with self._history.call(ShowCall(self._random.choice(self._sent).key)) as call:
+        with self._history.call(ShowCall(self._earlier(1)[0].key)) as call:
             call.got = await self._catalog.query(ShowKey(call.key))
 
 

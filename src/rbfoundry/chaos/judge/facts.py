@@ -66,14 +66,15 @@ class Facts:
         for write in self.writes:
             for mark in write.verdicts:
                 outcomes[mark.key].add(mark.outcome)
-        self.contradicted = {key for key, said in outcomes.items() if len(said) > 1}
+        self.contradicted = {key for key, said in outcomes.items() if said >= {"verified", "failed"}}
         self.last_reports = {
             call.key: call.got for call in history.of(ShowCall) if self.end and call.started >= self.end.since
         }
 
     def is_hidden(self, mark: Mark) -> bool:
         """Whether the clients themselves took this verdict out of those that stand."""
-        return mark.key in self.contradicted or any(call.build == mark.build for call in self.withdrawals)
+        withdrawn = any(call.build == mark.build for call in self.withdrawals)
+        return withdrawn or mark.key in self.contradicted or mark.outcome == "inconclusive"
 
     def handed_out(self) -> dict[tuple[str, Model], list[tuple[api.Found, api.Proof]]]:
         """Each text that an engineer was shown as proven, by the model that it was proven under."""

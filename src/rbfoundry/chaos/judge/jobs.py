@@ -5,12 +5,12 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from rbfoundry import api
-from rbfoundry.chaos.history import AuditCall, Call, CheckCall, RequestCall, Stuck
+from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, RequestCall, Stuck
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 
 _JobCall = RequestCall | CheckCall | AuditCall
-_UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
+UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
 _JUDGED_ELSEWHERE = ("NotFound", "Conflict")
 
 
@@ -87,7 +87,8 @@ def service_returns(facts: Facts, finding: Finding) -> None:
     for stuck in facts.history.of(Stuck):
         finding.breaches.append(stuck.problem)
     for call in facts.history.of(Call):
-        expected = call.error.startswith((*_UNANSWERED, *_JUDGED_ELSEWHERE))
+        expected = call.error.startswith((*UNANSWERED, *_JUDGED_ELSEWHERE))
+        expected |= isinstance(call, BarredCall)
         finding.demand(expected or not call.error, f"a {type(call).__name__} ended in {call.error}")
     for status in facts.statuses:
         finding.demand(status.writable or status.warnings, "status said that writes wait, and not why")

@@ -4,7 +4,7 @@ import hashlib
 from collections import Counter, deque
 
 from rbfoundry.catalog.records import unpack_body
-from rbfoundry.chaos.history import Stored
+from rbfoundry.chaos.history import SentAgain, Stored
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.trace import Trace
@@ -21,6 +21,7 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     for write in facts.accepted:
         for key in write.got.repeated if write.got else ():
             finding.demand(offered[key] > 1, f"the one write of {key[:16]} was applied twice")
+    _each_is_new_once(facts, finding)
 
     feed: dict[str, Stored] = {}
     for one in facts.stored:
@@ -41,6 +42,24 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
         )
     finding.rests_on(len(feed) - len(unread), "verdicts learned", 100)
     finding.rests_on(len(states), "states of the learner")
+
+
+def _each_is_new_once(facts: Facts, finding: Finding) -> None:
+    """Of all the writes that held a verdict, exactly one is not told that it is a repeat."""
+    unsure = {mark.key for write in facts.writes for mark in write.verdicts if write.got is None}
+    unsure |= {mark.key for write in facts.writes for mark in write.verdicts if mark not in facts.saved_at}
+    taken = Counter(mark.key for write in facts.accepted for mark in write.verdicts)
+    taken.subtract(key for write in facts.accepted if write.got for key in write.got.repeated)
+    for key, count in Counter(mark.key for mark in facts.saved_at).items():
+        finding.demand(
+            key in unsure or taken[key] == count,
+            f"the {count} verdicts on {key[:16]} were taken for new {taken[key]} times",
+        )
+    resent = facts.history.of(SentAgain)
+    for again in resent:
+        for key in again.unknown:
+            finding.breaches.append(f"{again.ledger} held {key[:16]}, and did not know it for a repeat")
+    finding.rests_on(sum(again.verdicts for again in resent), "verdicts read and sent back", 100)
 
 
 def _states(facts: Facts) -> list[tuple[int, int, str]]:

@@ -27,7 +27,9 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     finding.rests_on(facts.faults("replica"), "faults of replicas")
     finding.rests_on(facts.end is not None, "final readings")
     for write in facts.accepted:
-        finding.demand(not (write.got and write.got.refusals), f"a sound verdict was refused: {write.got}")
+        for refusal in write.got.refusals if write.got else ():
+            unsound = refusal.startswith(tuple(mark.key for mark in write.unsound))
+            finding.demand(unsound, f"a sound verdict was refused: {refusal}")
     read: dict[int, Mark] = {}
     for call in facts.history.of(PageCall):
         for position, mark in call.got or ():
@@ -66,7 +68,8 @@ def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored:
     later -= {mark for write in facts.writes if write.started <= backup.until for mark in write.verdicts}
     out = {call.build for call in facts.withdrawals if call.got and call.ended < backup.since}
     for mark, position in held.items():
-        in_place = facts.is_hidden(mark) or facts.positions.get(mark) == position
+        unread = facts.end is not None and position >= facts.end.verdicts and mark not in facts.positions
+        in_place = unread or facts.is_hidden(mark) or facts.positions.get(mark) == position
         finding.demand(in_place, f"the restored ledger has {_named(mark)} in another place")
         finding.demand(mark not in later, f"{_named(mark)} came after the backup, and was restored")
         finding.demand(
@@ -154,7 +157,8 @@ def stale_writes_do_not_count(facts: Facts, finding: Finding) -> None:
 
 
 def conflicts_are_disputed(facts: Facts, finding: Finding) -> None:
-    outcomes = Counter(key for key, _ in {(mark.key, mark.outcome) for mark in facts.saved_at})
+    decided = {(mark.key, mark.outcome) for mark in facts.saved_at if mark.outcome != "inconclusive"}
+    outcomes = Counter(key for key, _ in decided)
     conflicts = {key for key, count in outcomes.items() if count > 1}
     finding.rests_on(len(conflicts), "conflicts")
     finding.rests_on(facts.end is not None, "final readings")

@@ -56,6 +56,13 @@ def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
 
 def passes_are_accounted_for(facts: Facts, finding: Finding) -> None:
     finding.rests_on(_examine(facts, finding, "verified"), "passes", 10)
+    unsound = [(mark, write.got) for write in facts.accepted for mark in write.unsound if write.got]
+    for mark, receipt in unsound:
+        refused = any(refusal.startswith(mark.key) for refusal in receipt.refusals)
+        finding.demand(
+            refused and mark not in facts.positions, f"the unbalanced pass on {mark.key[:16]} was not refused"
+        )
+    finding.rests_on(len(unsound), "unbalanced passes offered")
     sharded = [check for check, _ in facts.check_verdicts("verified") if check.question.shards]
     finding.rests_on(len(sharded), "sharded passes")
     finding.rests_on(len(_interrupted(facts)), "sharded checks that met a worker's fault")
