@@ -31,6 +31,7 @@ AIM_SECONDS = 8.0
 ROLE_FAULTS = ("kill", "pause", "cut off", "power loss")
 LATER_ROLE_FAULTS = ("cut off one way", "cut off from its kind", "full disk", "clock jump")
 """These join in once each of the others has come."""
+FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 SLOW_SYNC_SECONDS = (0.2, 2.0)
 CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
 STORM_FAULTS = 8
@@ -96,6 +97,13 @@ class Striker:
         async with self._rig.network.cut(self._struck("cut off", order[:2]), order[2:]):
             await self._outage()
             await self._written(order[2:])
+
+    async def followers(self, order: list[str]) -> None:
+        """Two at a time fail while they pass batches on to the leader, and its answers back."""
+        for kind in self._random.sample(FOLLOWER_FAULTS, len(FOLLOWER_FAULTS)):
+            victims = self._struck(kind, self._random.sample(order[1:], 2))
+            await self._inflict(kind, victims, self._random.uniform(0.3, 1.5), self._random)
+            await self._recovered()
 
     async def empty_disks(self, order: list[str]) -> None:
         for name in await self._stop("empty disk", order[:2]):
@@ -359,6 +367,7 @@ LEDGER_FAULTS: dict[str, Callable[[Striker, list[str]], Awaitable[None]]] = {
         Striker.pause,
         Striker.cut_leader,
         Striker.cut_minority,
+        Striker.followers,
         Striker.empty_disks,
         Striker.corrupt_disks,
         Striker.rotten_source,
