@@ -126,11 +126,12 @@ class Writer:
         await self._save([samples.by_another_build(self._earlier(1)[0], SECOND_BUILD)])
 
     async def _mix(self) -> None:
-        """New, repeated, confirmed and unsound verdicts in one batch, sent twice at once in two orders."""
+        """New, repeated, confirmed, withdrawn and unsound verdicts in one batch, sent twice at once."""
         new = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
         twice, confirmed = self._random.sample(new, 2)
         unsound = [samples.unbalanced(self._verdicts.new(BUILD, "verified"))]
         batch = [*new, twice, samples.by_another_build(confirmed, SECOND_BUILD), *self._earlier(len(new))]
+        batch.append(self._withdrawn())
         await asyncio.gather(
             *(
                 self._send(catalog, self._stamps[-1], self._shuffled(batch + unsound), unsound)
@@ -157,16 +158,20 @@ class Writer:
         passed = self._verdicts.new(BUILD, "verified")
         self.doubtful.append(passed.key)
         failed = self._verdicts.contradicting(passed, FAULTY_BUILD)
-        await self._save(self._shuffled([passed, failed, self._verdicts.new(BUILD)]))
+        others = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
+        await self._save(self._shuffled([passed, failed, *others]))
 
     async def _save_stale(self) -> None:
         await self._join(new_life=self._random.random() < 0.5)
         await self._send(self._catalog, self._random.choice(self._stamps[-4:-1]), [self._verdicts.new(BUILD)])
 
-    async def _save_withdrawn(self) -> None:
+    def _withdrawn(self) -> VerdictRecord:
         record = self._verdicts.new(WITHDRAWN_BUILD)
         self.doubtful.append(record.key)
-        await self._save([record])
+        return record
+
+    async def _save_withdrawn(self) -> None:
+        await self._save([self._withdrawn()])
 
     async def _read_back(self) -> None:
         with self._history.call(ShowCall(self._earlier(1)[0].key)) as call:
