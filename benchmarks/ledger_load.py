@@ -27,6 +27,7 @@ from msgspec.structs import replace
 from benchmarks.alternatives.ledger_vet_in_apply import VetInApply
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
+from rbfoundry.catalog.parcels import Vetted, wrap
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import Credentials, Role
@@ -43,7 +44,7 @@ from tests.ledger.rig import ALL, Rig
 SEARCHES = [(7, "byzantine:2", 66), (16, "byzantine:2", 120), (16, "crash:3", 60), (9, "crash:3,uniform", 72)]
 BATCH_SIZES = [16, 32, 64, 128, 128, 256]
 MEAN_BATCH = sum(BATCH_SIZES) / len(BATCH_SIZES)
-PRELOAD_BATCH, PRELOAD_SHARE = 1000, 50_000
+PRELOAD_BATCH, PRELOAD_SHARE = 250, 50_000
 
 
 class Batch(NamedTuple):
@@ -120,7 +121,7 @@ def preload_findings(job: tuple[Stamp, str, list[VerdictRecord]]) -> list[bytes]
     batches = (
         tuple(itertools.islice(verdicts, PRELOAD_BATCH)) for _ in range(PRELOAD_SHARE // PRELOAD_BATCH)
     )
-    return [Catalog().vet(encode(commands.SaveVerdicts(stamp, batch))) for batch in batches]
+    return [encode(Vetted(stamp, wrap(batch, [None] * len(batch), compress=True))) for batch in batches]
 
 
 def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], count: int) -> dict[str, int]:

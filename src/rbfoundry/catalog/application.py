@@ -8,13 +8,12 @@ from typing import assert_never, cast
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from rbfoundry.catalog import admission, audits, fronts, jobs, leases, pages, verdicts, withdrawals
+from rbfoundry.catalog import admission, audits, batches, fronts, jobs, leases, pages, verdicts, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.disputes import MAX_LISTED
-from rbfoundry.catalog.parcels import Parcel, cuts, wrap
+from rbfoundry.catalog.parcels import Vetted, cuts, wrap
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
-    Stamp,
     VerdictRecord,
     decode,
     encode,
@@ -27,15 +26,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 
-class _Vetted(Struct, frozen=True):
-    """The findings on a batch of verdicts, which take its place in the log."""
-
-    stamp: Stamp
-    parcels: list[Parcel]
-
-
 class _Unopened(Struct, frozen=True):
-    """The same bytes."""
+    """The same bytes as Vetted."""
 
     stamp: Raw
     parcels: list[Raw]
@@ -43,9 +35,9 @@ class _Unopened(Struct, frozen=True):
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = _Vetted | c.Offer | c.SaveLive | c.SaveCheck | c.SaveAudit
+_Write = Vetted | c.Offer | c.SaveLive | c.SaveCheck | c.SaveAudit
 _FromWorker = c.Join | _Write
-_FINDINGS = _Vetted | list[str | None]
+_FINDINGS = Vetted | list[str | None]
 _BATCH = tuple[str, Raw, list[Raw]]
 _SMALLEST_PART = 20
 
@@ -63,7 +55,7 @@ class Catalog:
                 admission.require_sound(message.evidence)
             elif isinstance(message, c.SaveVerdicts):
                 problems = [admission.problem_with(verdict) for verdict in message.verdicts]
-                return encode(_Vetted(message.stamp, wrap(message.verdicts, problems, compress=True)))
+                return encode(Vetted(message.stamp, wrap(message.verdicts, problems, compress=True)))
             return encode([])
 
     def split(self, command: bytes, most: int) -> list[bytes]:
@@ -95,7 +87,7 @@ class Catalog:
             elif context.role in _SUPERVISORS and isinstance(message, c.CoordinatorCommand):
                 result = _from_coordinator(tables, message)
             else:
-                kind = c.SaveVerdicts if isinstance(message, _Vetted) else type(message)
+                kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
                 raise InputError(f"a {context.role} may not send {kind.__name__}")
             if tables.meta.generation != generation:
                 Requests(tables).reconsider()
@@ -128,9 +120,9 @@ def _rejecting() -> Iterator[None]:
 def _logged(command: bytes, findings: bytes) -> _FromWorker | c.CoordinatorCommand:
     """What an entry asks for. Up to format 2, a batch was logged as it came, with a list of its problems."""
     found = decode(findings, _FINDINGS)
-    message = found if isinstance(found, _Vetted) else decode(command, _COMMANDS)
+    message = found if isinstance(found, Vetted) else decode(command, _COMMANDS)
     if isinstance(message, c.SaveVerdicts):
-        return _Vetted(message.stamp, wrap(message.verdicts, found, compress=False))
+        return Vetted(message.stamp, wrap(message.verdicts, found, compress=False))
     return cast(_FromWorker | c.CoordinatorCommand, message)
 
 
@@ -141,8 +133,8 @@ def _from_worker(tables: Tables, command: _FromWorker) -> object:
         setattr(tables.counts, kind, getattr(tables.counts, kind) + _verdicts_in(command))
         return c.Receipt(stale=True)
     match command:
-        case _Vetted():
-            return verdicts.save(tables, command.stamp.worker, command.parcels)
+        case Vetted():
+            return batches.save(tables, command.stamp.worker, command.parcels)
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command))
         case c.SaveLive():
@@ -159,7 +151,7 @@ def _from_worker(tables: Tables, command: _FromWorker) -> object:
 
 def _verdicts_in(command: _Write) -> int:
     match command:
-        case _Vetted():
+        case Vetted():
             return sum(len(parcel.keys) for parcel in command.parcels)
         case c.Offer():
             return len(command.evidence)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from itertools import combinations
 
 from rbfoundry import api
-from rbfoundry.catalog import verdicts
+from rbfoundry.catalog import batches, verdicts
 from rbfoundry.catalog.commands import Known
 from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.parcels import wrap
@@ -32,7 +32,7 @@ Models = tuple[Model, ...]
 def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecord | None:
     """Save an admitted verdict with its re-check. Returns the proof that they make, if they make one."""
     verdict, recheck = evidence.verdict, evidence.recheck
-    verdicts.save(tables, worker, wrap([verdict], [None], compress=False))
+    batches.save(tables, worker, wrap([verdict], [None], compress=False))
     if recheck is None or verdict.outcome != "verified" or verdict.build in tables.meta.withdrawn:
         return None
     if not verdicts.save_recheck(tables, verdict, recheck, "disagreement"):

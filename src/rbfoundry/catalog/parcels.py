@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import msgspec
 import zstandard
 
-from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
+from rbfoundry.catalog.records import Record, Stamp, VerdictRecord, decode, encode
 
 PARCEL_VERDICTS = 48
 """More would hardly compress better, and a look-up opens a whole parcel."""
@@ -45,6 +45,13 @@ class Parcel(Record, frozen=True, gc=False):
     labels: list[Label]
     problems: dict[int, str]
     content: bytes
+
+
+class Vetted(msgspec.Struct, frozen=True):
+    """The findings on a batch of verdicts, which take its place in the log."""
+
+    stamp: Stamp
+    parcels: list[Parcel]
 
 
 def wrap(

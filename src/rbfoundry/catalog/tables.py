@@ -3,7 +3,7 @@
 Knows where each record lives, and nothing of when it may be written.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from typing import Any, Generic, Literal, TypeVar, cast, get_args
 
 from rbfoundry import api
@@ -40,44 +40,34 @@ class Table(Generic[T]):
 
     def __init__(self, reader: Reader, prefix: bytes, kind: Any) -> None:
         self._reader = reader
-        self._prefix = prefix
+        self.prefix = prefix
         self._kind = kind
 
     def get(self, key: str) -> T | None:
-        data = self._reader.get(self._prefix + key.encode())
+        data = self._reader.get(self.prefix + key.encode())
         return None if data is None else decode(data, self._kind)
 
     def __getitem__(self, key: str) -> T:
         value = self.get(key)
         if value is None:
-            raise KeyError(self._prefix + key.encode())
+            raise KeyError(self.prefix + key.encode())
         return value
-
-    def get_many(self, keys: Sequence[bytes]) -> dict[bytes, T]:
-        """Those of some encoded keys that have a value."""
-        prefix = self._prefix
-        found = self._reader.get_many([prefix + key for key in keys])
-        return {key: decode(data, self._kind) for key, data in zip(keys, found, strict=True) if data}
 
     def items(
         self, prefix: str = "", start: str | None = None, reverse: bool = False
     ) -> Iterator[tuple[str, T]]:
-        first = None if start is None else self._prefix + start.encode()
-        for key, data in self._reader.scan(self._prefix + prefix.encode(), start=first, reverse=reverse):
-            yield key[len(self._prefix) :].decode(), decode(data, self._kind)
+        first = None if start is None else self.prefix + start.encode()
+        for key, data in self._reader.scan(self.prefix + prefix.encode(), start=first, reverse=reverse):
+            yield key[len(self.prefix) :].decode(), decode(data, self._kind)
 
     def values(self, prefix: str = "", start: str | None = None, reverse: bool = False) -> Iterator[T]:
         return (value for _, value in self.items(prefix, start, reverse))
 
     def put(self, key: str, value: T) -> None:
-        cast(Store, self._reader).put(self._prefix + key.encode(), encode(value))
-
-    def put_many(self, values: Mapping[bytes, T]) -> None:
-        prefix = self._prefix
-        cast(Store, self._reader).put_many([(prefix + key, encode(v)) for key, v in values.items()])
+        cast(Store, self._reader).put(self.prefix + key.encode(), encode(value))
 
     def delete(self, key: str) -> None:
-        cast(Store, self._reader).delete(self._prefix + key.encode())
+        cast(Store, self._reader).delete(self.prefix + key.encode())
 
 
 class _Declared(Generic[T]):
@@ -86,13 +76,13 @@ class _Declared(Generic[T]):
     __orig_class__: Any
 
     def __init__(self, name: str) -> None:
-        self._prefix = f"{name}/".encode()
+        self.prefix = f"{name}/".encode()
 
     def __set_name__(self, owner: type, attribute: str) -> None:
         self._attribute, (self._kind,) = attribute, get_args(self.__orig_class__)
 
     def __get__(self, tables: "Tables", owner: type) -> Table[T]:
-        table: Table[T] = Table(tables.reader, self._prefix, self._kind)
+        table: Table[T] = Table(tables.reader, self.prefix, self._kind)
         setattr(tables, self._attribute, table)
         return table
 

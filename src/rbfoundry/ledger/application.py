@@ -3,7 +3,7 @@
 Owns the contract only. The log never looks inside a command, a query or an answer.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol, runtime_checkable
 
 MAX_COMMAND_BYTES = 8 << 20
@@ -56,7 +56,7 @@ class Store(Reader, Protocol):
 
     def put(self, key: bytes, value: bytes) -> None: ...
 
-    def put_many(self, pairs: Iterable[tuple[bytes, bytes]]) -> None: ...
+    def put_many(self, pairs: Mapping[bytes, bytes]) -> None: ...
 
     def delete(self, key: bytes) -> None: ...
 

@@ -7,7 +7,7 @@ import heapq
 import itertools
 import logging
 import struct
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -97,7 +97,7 @@ class Transaction:
 
     def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
         stored = self._table.get_many(keys)
-        return list(map(self.changes.get, keys, stored)) if self.changes else stored
+        return stored if self.changes.keys().isdisjoint(keys) else list(map(self.changes.get, keys, stored))
 
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
@@ -113,7 +113,7 @@ class Transaction:
     def put(self, key: bytes, value: bytes) -> None:
         self.changes[key] = value
 
-    def put_many(self, pairs: Iterable[tuple[bytes, bytes]]) -> None:
+    def put_many(self, pairs: Mapping[bytes, bytes]) -> None:
         self.changes.update(pairs)
 
     def delete(self, key: bytes) -> None:

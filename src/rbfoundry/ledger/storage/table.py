@@ -29,7 +29,7 @@ _DAMAGE = re.compile(
 def _options() -> rocksdict.Options:
     blocks = rocksdict.BlockBasedOptions()
     blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
-    blocks.set_bloom_filter(10, False)
+    blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
     blocks.set_block_size(16 << 10)
     options = rocksdict.Options(raw_mode=True)
     options.create_if_missing(True)
