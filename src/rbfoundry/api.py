@@ -7,6 +7,7 @@ imports little, because every command loads it, and knows nothing of how a reque
 import math
 import os
 import re
+from functools import lru_cache
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -83,7 +84,12 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("seconds", self.seconds, 0, MAX_SECONDS)
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
-        return tuple(dict.fromkeys(Model.parse(self.n, fault) for fault in self.faults))
+        return _models(self.n, tuple(self.faults))
+
+
+@lru_cache(maxsize=256, typed=True)
+def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
+    return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
 
 
 class Effort(Struct, frozen=True):

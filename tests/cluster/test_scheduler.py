@@ -135,7 +135,7 @@ def test_young_searches_are_served_side_by_side_and_not_displaced():
 
 def test_in_a_burst_a_search_gets_more_workers_only_once_it_has_not_ended_at_once():
     def claims(*used):
-        return [shares.Claim(n, frozenset([f"e{n}"]), seconds, workers=1) for n, seconds in enumerate(used)]
+        return [shares.Claim(n, frozenset([f"e{n}"]), s, workers=1, tried=s > 0) for n, s in enumerate(used)]
 
     assert shares.divide(claims(0, 0), 16, {})[0] == {0: 8, 1: 8}
     assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {})[0] == {0: 1, 1: 1, 2: 4, 3: 6}

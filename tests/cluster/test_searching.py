@@ -43,7 +43,9 @@ def test_a_winner_is_checked_once_and_its_verdict_saved_once(monkeypatch, quick_
 
     async def run():
         own, prover = session_on(ledger), proving.Prover("worker", None, None, Apart())
-        search = searching.Search(ORDER, own, prover, Policy(), lambda: ends_at_the_find and search.end())
+        search = searching.Search(
+            ORDER, own, prover, Policy(), lambda: ends_at_the_find and search.has_winner and search.end()
+        )
         search.resume(Known(), Policy(), b"")
         saving, running = asyncio.create_task(own.save_batches()), asyncio.create_task(search.run())
         while not (ledger.offers or running.done()):

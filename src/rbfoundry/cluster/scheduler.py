@@ -116,9 +116,11 @@ class Scheduler:
         seat.answered, seat.stalled = math.inf, poll.stalled
         seat.heard, seat.present, seat.holding, seat.proving = now, True, poll.holding, poll.proving
         seat.builds, seat.shard_address, seat.has_shard = poll.builds, poll.shard_address, poll.has_shard
+        tried = False
         for search_id, work in poll.work.items():
             seat.checked += work.effort.checked
             if search := self.searches.open.get(search_id):
+                tried |= not search.effort.proposed
                 search.effort = added(search.effort, work.effort)
                 search.failures.extend([work.last_failure] if work.last_failure else [])
                 if search_id == seat.search and now - seat.since >= SURVIVAL_SECONDS:
@@ -140,7 +142,7 @@ class Scheduler:
             elif poll.job_done and poll.job not in self.backlog.jobs:  # Others end when the ledger says so.
                 seat.job = None
             finished = seat.job is None
-        return seat, finished or any(truces) or was_ready != self._is_ready(seat)
+        return seat, finished or tried or any(truces) or was_ready != self._is_ready(seat)
 
     def keys_for(self, seat: Seat) -> bytes:
         """The keys to send with a worker's orders."""

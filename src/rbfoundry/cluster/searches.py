@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass, field
+from operator import add, sub
 
 from msgspec.structs import astuple
 
@@ -31,7 +32,7 @@ HINTS, HINTS_UNTIL_SECONDS = 3, 2.0
 
 
 def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
-    return Effort(*(a + sign * b for a, b in zip(astuple(left), astuple(right), strict=True)))
+    return Effort(*map(add if sign > 0 else sub, astuple(left), astuple(right)))
 
 
 @dataclass(slots=True)
@@ -77,7 +78,8 @@ class Search:
 
     def claim(self) -> Claim:
         engineers = frozenset(request.engineer for request in self.requests.values())
-        return Claim(self.id, engineers, self.used, self.satisfied, self.workers, self.suspect)
+        tried = self.effort.proposed > 0
+        return Claim(self.id, engineers, self.used, self.satisfied, self.workers, self.suspect, tried)
 
 
 class Searches:

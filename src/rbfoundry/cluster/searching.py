@@ -22,11 +22,12 @@ from rbfoundry.cluster.messages import Policy, SearchOrder, Work
 from rbfoundry.cluster.proving import Prover, Witness, record_of
 from rbfoundry.cluster.searches import added
 from rbfoundry.cluster.session import Session
+from rbfoundry.cluster.shares import GLANCE_SECONDS
 from rbfoundry.core.model import Model
 from rbfoundry.search.goal import Found, Goal, Harvest
 from rbfoundry.search.searcher import Searcher
 
-SLICE_SECONDS = 0.02
+SLICE_SECONDS = GLANCE_SECONDS
 MAX_CANDIDATES = 16
 MAX_ADVICE = 1024
 NEAREST_SECONDS = 1.0
@@ -46,12 +47,12 @@ class Search:
         session: Session,
         prover: Prover,
         policy: Policy,
-        on_winner: Callable[[], None],
+        on_news: Callable[[], None],
     ) -> None:
         shape = order.shape
         self._work = Work(Effort())
         self._goal = Goal(shape.models[0].n, shape.models, shape.budget, shape.max_steps)
-        self._session, self._prover, self._on_winner = session, prover, on_winner
+        self._session, self._prover, self._on_news = session, prover, on_news
         self._witness = Witness()
         self._searcher = Searcher(
             self._goal, _seed(order), policy.weights or None, checker=self._witness.check
@@ -65,6 +66,7 @@ class Search:
         self._nearest: Found | None = None
         self._started = time.monotonic()
         rank = order.stream % 1024
+        self._scouting = rank == 0  # Others may be waiting for the result of its first slice.
         self._nearest_after = NEAREST_SECONDS * (1 + rank)
         self._seeds, self._seeds_at = Known().seeds, self._started + (SEEDS_SECONDS if rank else 0.0)
         self._running = self._ended = False
@@ -168,8 +170,9 @@ class Search:
         )
         self._session.tally.update(proposed=harvest.screened, checked=len(records))
         self._winners += harvest.found
-        if harvest.found:
-            self._on_winner()
+        if harvest.found or (self._scouting and harvest.screened):
+            self._scouting = False
+            self._on_news()
         self._nearest = harvest.nearest or self._nearest
         if self._nearest and time.monotonic() - self._started > self._nearest_after:
             self._nearest_after = 2 * (time.monotonic() - self._started)

@@ -13,7 +13,8 @@ from dataclasses import dataclass
 
 GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
 """The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
-FEW_SEARCHES = 2
+BURST_SEARCHES, BURST_SECONDS = 3, 2.0
+"""So many searches with less use than this are a burst."""
 FIRST_WORKERS, WORKERS_A_SECOND = 8, 8
 """A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
 all find an easy answer at once, and their proofs would queue in front of the reply."""
@@ -33,6 +34,7 @@ class Claim:
     """A search that wants workers.
 
     It is `satisfied` once it only improves on an answer that it has, and `suspect` while its workers die.
+    It has been `tried` once a worker has reported on it, which the first does after `GLANCE_SECONDS`.
     """
 
     search: int
@@ -41,6 +43,7 @@ class Claim:
     satisfied: bool = False
     workers: int = 0
     suspect: bool = False
+    tried: bool = False
 
 
 def divide(
@@ -72,8 +75,9 @@ def divide(
     # Two workers do not halve a short search's time, so the young are served side by side.
     most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
     most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
-    if len(young) > FEW_SEARCHES:  # Several workers on an easy search all find the same protocol.
-        most |= {claim.search: 1 for claim in young if claim.used < GLANCE_SECONDS}
+    if sum(claim.used < BURST_SECONDS for claim in claims) >= BURST_SEARCHES:
+        # Several workers on an easy search would all find, check and prove the same protocol.
+        most |= {claim.search: 1 for claim in young if claim.used < TURN_SECONDS and not claim.tried}
     most |= {claim.search: 1 for claim in claims if claim.suspect}
 
     price = {engineer: _price(own) for engineer, own in owned.items()}
