@@ -34,6 +34,21 @@ DESIGNS = {
     "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 4,")],
     # New searches are divided like old ones, so a popular one takes most of the workers.
     "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
+    # A new search keeps its worker for a quarter of a second, and has no more weight than one of a second.
+    "long-turns": [
+        ("cluster/shares.py", "0.02, 0.08, 0.32", "0.02, 0.25, 0.25"),
+        ("cluster/shares.py", "(TURN_SECONDS, YOUNG_SECONDS, 2.0,", "(2.0,"),
+    ],
+    # In a burst too, a new search has several workers from the start.
+    "no-glance": [("cluster/shares.py", "BURST_SECONDS = 3,", "BURST_SECONDS = 9999,")],
+    # An open search does not hear of answers for other group sizes.
+    "no-hints": [("cluster/searches.py", "HINTS_UNTIL_SECONDS = 3,", "HINTS_UNTIL_SECONDS = 0,")],
+    # A worker's first request takes its page faults.
+    "no-rehearsal": [("cluster/rehearsal.py", "IDLE_SECONDS = 0.05", "IDLE_SECONDS = 1e9")],
+    # The standby judges by the ledger alone.
+    "no-beacon": [("cluster/succession.py", "QUICK_FOR_SECONDS = 0.25,", "QUICK_FOR_SECONDS = 0.5,")],
+    # A client asks the other coordinator only when its first reply is 0.3 s late.
+    "patient-client": [("client/session.py", "_LATE_SECONDS = 0.05,", "_LATE_SECONDS = 0.3,")],
     # Workers search on while a winner is proved.
     "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
     # Every find is re-checked in a child process.
