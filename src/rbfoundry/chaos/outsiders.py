@@ -20,7 +20,7 @@ from rbfoundry.cluster import ledger_wire as wire
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.tokens import Tokens, token_id
+from rbfoundry.cluster.tokens import REVOCATION_SECONDS, Tokens, token_id
 from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.ledger.state import Outcome
 
@@ -48,6 +48,7 @@ class Outsider:
 
     async def lose_a_token(self) -> None:
         await self._coordinator.submit(Revoke(token_id(self._lost)))
+        await asyncio.sleep(REVOCATION_SECONDS)
 
     def try_coordinators(self, stop: threading.Event) -> None:
         """Each is asked alone and again at once, so that a call meets it just as it starts or is healed."""
