@@ -59,8 +59,23 @@ The last row says that the gain is in dependability and in exact thresholds, mor
 A run did not get cheaper. At n=16 its 4 CPU-seconds are spread over start-up (1.0), the calm (0.4), the drills
 (0.9), the storm (1.0) and the repair (0.6). The foundry's own runs get a lower priority instead.
 
-Letting the checker steer would catch all, and `--trace` does. The plain run stays blind on purpose: it is the one
-piece of evidence that owes nothing to either checker.
+## Letting the checker steer
+
+At first the plain run stayed blind on purpose, as the one piece of evidence that owes nothing to either checker. But it said
+`confirmed` for 17 of those 300 wrong protocols, and whoever runs `live` on a file of their own takes that for a pass.
+
+| Option | Outcome |
+|---|---|
+| More drills | Not built. Tuning them had moved the held-out figure from 281 to 283 |
+| Report `violated` on the checker's word | No: the outcome must be something that the nodes did |
+| Blind attacks first, then a second run along the checker's trace | Two runs and two sets of logs in one folder, for the same outcomes |
+| Ask the checker first; follow its trace if it has one, and otherwise attack blind | Chosen |
+
+A protocol that the checker passes gets the very run that it got before, so that evidence is as independent as it was. On 300
+new failed near misses, picked by the re-checker, the plain run caught all 300 and `--blind` 290.
+
+A limit on the check alone would either confirm a wrong protocol with a large space, or keep a right one waiting for minutes.
+So after 500,000 states the re-checker is asked. It gives no trace, but says in about a second whether one is worth waiting for.
 
 ## What went wrong
 

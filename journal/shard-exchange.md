@@ -23,7 +23,8 @@ A range takes its newest states once it has 32,000 waiting, and its oldest until
 
 The gain is less certain than that table suggests, since uneven delays and ranges taken in turn already let some branches run
 far ahead. In the simulator, at n=12 on ten shards, the violation came after 28,093 expansions, and after 42,685 with the oldest
-first. Newest first stays, so that finding a violation does not rest on such luck.
+first. Newest first stays, so that finding a violation does not rest on such luck. It was not enough: see
+[finding-violations.md](finding-violations.md).
 
 ## Who owns a state
 
