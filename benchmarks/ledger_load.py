@@ -10,6 +10,7 @@ import hashlib
 import itertools
 import multiprocessing
 import random
+import shutil
 import tempfile
 import time
 from collections import deque
@@ -124,12 +125,31 @@ def preload_findings(job: tuple[Stamp, str, list[VerdictRecord]]) -> list[bytes]
     return [encode(Vetted(stamp, wrap(batch, [None] * len(batch), compress=True))) for batch in batches]
 
 
-def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], count: int) -> dict[str, int]:
-    """Apply verdicts straight to one replica's table, and give the others hard links to its files.
+def preload(
+    rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], count: int, kept: Path
+) -> dict[str, int]:
+    """Give the replicas hard links to one table, so that 50 million need one machine's disk, not five.
 
-    That way 50 million need one machine's disk, not five. Returns how many each pretended writer saved.
+    The table and its samples are `kept` for the next run. Returns how many each pretended writer saved.
     """
-    table, started = RocksTable(rig.folders[0] / "state-0"), time.monotonic()
+    writers = [f"preload-{number}" for number in range(count // PRELOAD_SHARE)]
+    if not (kept / "samples").exists():
+        shutil.rmtree(kept, ignore_errors=True)
+        fill(RocksTable(kept / "table"), pool, samples, writers)
+        (kept / "samples").write_bytes(encode(samples))
+    samples[:] = decode((kept / "samples").read_bytes(), list[VerdictRecord])
+    table = RocksTable(kept / "table")
+    for folder in rig.folders:
+        table.copy_to(folder / "state-0")
+    table.close()
+    return dict.fromkeys(writers, PRELOAD_SHARE)
+
+
+def fill(
+    table: RocksTable, pool: ProcessPoolExecutor, samples: list[VerdictRecord], writers: list[str]
+) -> None:
+    """Apply verdicts straight to a table, through the catalog."""
+    started, seconds = time.monotonic(), []
     state = State(table, Catalog())
 
     def apply(payload: bytes | None, findings: bytes) -> bytes:
@@ -139,22 +159,24 @@ def preload(rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], c
 
     join = encode(commands.Join("preload", "life"))
     stamp = decode(apply(join, Catalog().vet(join)), Stamp)
-    writers = [f"preload-{number}" for number in range(count // PRELOAD_SHARE)]
     jobs = (pool.submit(preload_findings, (stamp, writer, samples)) for writer in writers)
     ahead = deque(itertools.islice(jobs, 16))
     while ahead:
         ahead.extend(itertools.islice(jobs, 1))
         for findings in ahead.popleft().result():
+            before = time.monotonic()
             if decode(apply(None, findings), commands.Receipt) != commands.Receipt():
                 raise RuntimeError("new verdicts were not all saved")
+            seconds.append(time.monotonic() - before)
     table.flush(wait=True)
     while table.compacting:
         time.sleep(0.1)
-    for folder in rig.folders[1:]:
-        table.copy_to(folder / "state-0")
-    print(f"preloaded {table.size_bytes / 1e9:.1f} GB in {time.monotonic() - started:.0f} s", flush=True)
+    print(f"preloaded {table.size_bytes / 1e9:.1f} GB in {time.monotonic() - started:.0f} s")
+    print(
+        f"  applying {PRELOAD_BATCH}, in the last fifth: {percentiles(seconds[-len(seconds) // 5 :])}",
+        flush=True,
+    )
     table.close()
-    return dict.fromkeys(writers, PRELOAD_SHARE)
 
 
 def percentiles(seconds: list[float]) -> str:
@@ -250,7 +272,11 @@ class Bench:
 @click.option("--verdicts", default=500_000, show_default=True, help="Saved first, as fast as they go.")
 @click.option("--preloaded", default=0, help="Verdicts put in place beforehand, at about 250 bytes each.")
 @click.option("--writers", default=8, show_default=True, help="Writer processes.")
-@click.option("--folder", type=click.Path(file_okay=False, exists=True), help="Where to keep the data.")
+@click.option(
+    "--folder",
+    type=click.Path(file_okay=False, exists=True),
+    help="Where to put the data. What was preloaded stays there, for the next run.",
+)
 @click.option("--vet-in-apply", is_flag=True, help="Measure the design in alternatives/ instead.")
 def main(
     rates: tuple[int, ...],
@@ -270,7 +296,8 @@ def main(
     async def run(rig: Rig, pool: ProcessPoolExecutor) -> None:
         bench = Bench(rig, pool, writers, samples)
         if preloaded:
-            bench.written = preload(rig, pool, samples, preloaded)
+            kept = Path(folder or rig.data) / f"preloaded-{preloaded}"
+            bench.written = preload(rig, pool, samples, preloaded, kept)
         rig.start(*ALL)
         watching = asyncio.create_task(bench.watch_memory())
         await bench.load("flat out", verdicts, 0)
