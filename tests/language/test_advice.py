@@ -49,7 +49,8 @@ def test_no_theorem_rules_out_a_known_verified_protocol():
         (9, "crash:3", 99, 0, "0 steps"),
         (9, "byzantine:1", 99, 1, "1 step"),
         (9, "crash:2,uniform", 99, 1, "1 step"),
-        (9, "crash:1,uniform", 99, 1, None),
+        (9, "crash:1,uniform", 99, 1, "1 step"),
+        (9, "crash:1,uniform", 99, 2, None),
     ],
 )
 def test_theorems(n, fault, budget, steps, reason):

@@ -41,8 +41,8 @@ def impossible(model: Model, budget: int | None = None, max_steps: int | None = 
     if max_steps is not None and max_steps < 2 and n >= 3:
         if liars:
             return f"1 step is too few under {model.fault}: nodes would deliver on the word of a lying origin"
-        if model.uniform and crashes >= 2:
-            return f"1 step is too few under {model.fault}: a node could deliver and crash with the origin"
+        if model.uniform and crashes:
+            return f"1 step is too few under {model.fault}: the origin would deliver unheard, and could crash"
     return None
 
 
