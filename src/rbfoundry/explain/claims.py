@@ -1,7 +1,18 @@
 """What a verified verdict proves, and what it takes for granted, in words for a design review."""
 
 from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.explain.facts import facts
 from rbfoundry.explain.words import faults_in_words
+
+
+def review(protocol: Protocol, model: Model) -> dict[str, list[str]]:
+    """All that goes with a pass, by heading."""
+    return {
+        "What is proven": proven(model),
+        "What is assumed": assumed(model),
+        "Easy to miss": facts(protocol, [model]),
+    }
 
 
 def proven(model: Model) -> list[str]:

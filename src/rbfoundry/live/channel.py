@@ -35,15 +35,18 @@ class Hello(msgspec.Struct, array_like=True, frozen=True):
 _decode_hello = msgspec.msgpack.Decoder(Hello).decode
 
 
-def _with_length(data: bytes) -> bytes:
+def framed(data: bytes) -> bytes:
     return len(data).to_bytes(_LENGTH_BYTES) + data
 
 
 class Owner:
-    """Whoever makes channels, and is told what comes of them."""
+    """Whoever makes channels, and is told what comes of them. By default it has one `key` for every peer."""
+
+    def __init__(self, key: bytes) -> None:
+        self._key = key
 
     def key_for(self, peer: str) -> bytes | None:
-        return None
+        return self._key
 
     def greeting(self, channel: "Channel") -> bytes:
         """The first sealed frame. The other side is not authenticated yet, so this must change nothing."""
@@ -118,7 +121,7 @@ class Channel(asyncio.Protocol):
         if self._ciphers is None:
             raise RuntimeError("nothing can be sealed before the other side's hello")
         self._sealed += 1
-        return _with_length(self._ciphers[0].encrypt(self._sealed.to_bytes(12), frame, None))
+        return framed(self._ciphers[0].encrypt(self._sealed.to_bytes(12), frame, None))
 
     def _write(self, data: bytes) -> None:
         if self.transport is not None and not self.transport.is_closing():
@@ -188,7 +191,7 @@ class Channel(asyncio.Protocol):
 
     def _say_hello(self) -> None:
         self._hello = encode(Hello(FORMAT, self._name, self.peer, self._digest, secrets.token_bytes(16)))
-        self._write(_with_length(self._hello))
+        self._write(framed(self._hello))
 
     def _take_hello(self, data: bytes) -> None:
         try:

@@ -175,9 +175,8 @@ def _print_verdict(path: Path, protocol: Protocol, verdict: "Verdict") -> None:
     elif verdict.outcome != "verified":
         result = f"{verdict.detail}. That is not a pass"
     elif verdict.rechecked:
-        bullets("What is proven", claims.proven(model))
-        bullets("What is assumed", claims.assumed(model))
-        bullets("Easy to miss", facts.facts(protocol, [model]))
+        for title, sentences in claims.review(protocol, model).items():
+            bullets(title, sentences)
         result = f"{cost}; {counted(verdict.states, 'state')} explored, and independently re-checked"
     else:
         result = f"{cost}; {counted(verdict.states, 'state')} explored, NOT re-checked, so do not rely on it"

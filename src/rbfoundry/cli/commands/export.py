@@ -139,20 +139,13 @@ def _write(folder: Path, text: str, verdict: "Verdict", report: "KeyReport | Non
     import msgspec
 
     from rbfoundry.explain import claims
-    from rbfoundry.explain.facts import facts
     from rbfoundry.explain.words import protocol_in_words
     from rbfoundry.language.parse import parse
     from rbfoundry.recheck.export.folder import evidence_files, write_folder
 
     model = verdict.model
     protocol = parse(text, model)
-    words = {
-        "The protocol in plain words": protocol_in_words(protocol),
-        "What is proven": claims.proven(model),
-        "What is assumed": claims.assumed(model),
-        "Easy to miss": facts(protocol, [model]),
-    }
-    words = {title: sentences for title, sentences in words.items() if sentences}
+    words = {"The protocol in plain words": protocol_in_words(protocol), **claims.review(protocol, model)}
     files = evidence_files(text, model.fault, verdict.to_json(), words, msgspec.to_builtins(report))
     _require_room(folder)
     try:

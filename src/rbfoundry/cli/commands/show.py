@@ -23,7 +23,6 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
 
     from rbfoundry.core.model import Model
     from rbfoundry.explain import claims, saved
-    from rbfoundry.explain.facts import facts
     from rbfoundry.explain.story import story
     from rbfoundry.explain.words import protocol_in_words
     from rbfoundry.language.parse import parse
@@ -40,8 +39,7 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
     if broken:
         bullets("How it breaks", story(protocol, model, *broken))
     if report.standing == "verified":
-        bullets("What is proven", claims.proven(model))
-        bullets("What is assumed", claims.assumed(model))
-        bullets("Easy to miss", facts(protocol, [model]))
+        for title, sentences in claims.review(protocol, model).items():
+            bullets(title, sentences)
     bullets("On record", saved.records(report, protocol, model))
     click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}")

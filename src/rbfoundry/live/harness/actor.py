@@ -13,6 +13,7 @@ import msgspec
 from rbfoundry.core.protocol import mask
 from rbfoundry.language.parse import parse
 from rbfoundry.live.bundle import Bundle
+from rbfoundry.live.channel import framed
 from rbfoundry.live.config import Config
 from rbfoundry.live.controller import Controller
 from rbfoundry.live.events import Event, Missed, Replayed
@@ -149,7 +150,7 @@ async def act(folder: Path, control: socket.socket, listening: socket.socket) ->
     decode = msgspec.msgpack.Decoder(orders.Order).decode
     async with Actor(setup, folder, listening) as actor, asyncio.TaskGroup() as tasks:
         tasks.create_task(actor.log_deliveries())
-        writer.write(orders.framed(encode(Reply())))
+        writer.write(framed(encode(Reply())))
         while True:
             try:
                 reply = Reply(encode(await actor.obey(decode(await orders.read_framed(reader)))))
@@ -157,4 +158,4 @@ async def act(folder: Path, control: socket.socket, listening: socket.socket) ->
                 reply = Reply(error=str(error))
             except ConnectionError:
                 os._exit(0)
-            writer.write(orders.framed(encode(reply)))
+            writer.write(framed(encode(reply)))

@@ -17,12 +17,13 @@ from typing import Protocol
 import msgspec
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.live.channel import framed
 from rbfoundry.live.controller import listen
 from rbfoundry.live.files import write_new
 from rbfoundry.live.group import split_address
 from rbfoundry.live.harness import orders
 from rbfoundry.live.harness.actor import DATA, ERRORS, LOG, OLD_DATA
-from rbfoundry.live.harness.orders import Reply, framed, read_framed
+from rbfoundry.live.harness.orders import Reply, read_framed
 from rbfoundry.live.wire import encode
 
 _SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
@@ -171,11 +172,9 @@ class LocalHost:
 
     async def _tell(self, node: _Node, data: bytes) -> bytes:
         async with node.turn:
-            if node.control is None:
+            if node.control is None or node.control[1].is_closing():
                 raise ConnectionError("the process has ended")
             reader, writer = node.control
-            if writer.is_closing():
-                raise ConnectionError("the process has ended")
             writer.write(framed(data))
             return await read_framed(reader)
 

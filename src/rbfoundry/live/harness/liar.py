@@ -173,11 +173,5 @@ class LyingRuntime(DisturbedRuntime):
 
 
 class _Impostor(Owner):
-    def __init__(self, key: bytes) -> None:
-        self._key = key
-
-    def key_for(self, peer: str) -> bytes | None:
-        return self._key
-
     def greeting(self, channel: Channel) -> bytes:
         return encode((b"impostor", FIRST_LIFE, b"", 0, b""))

@@ -187,10 +187,6 @@ def fingerprint(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()[:24]
 
 
-def framed(data: bytes) -> bytes:
-    return len(data).to_bytes(4) + data
-
-
 async def read_framed(reader: asyncio.StreamReader) -> bytes:
     try:
         return await reader.readexactly(int.from_bytes(await reader.readexactly(4)))

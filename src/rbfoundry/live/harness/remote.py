@@ -27,15 +27,7 @@ def read_host_key(path: Path) -> bytes:
     return hashlib.sha256(secret).digest()
 
 
-class _Keyed(Owner):
-    def __init__(self, key: bytes) -> None:
-        self._key = key
-
-    def key_for(self, peer: str) -> bytes | None:
-        return self._key
-
-
-class RemoteHost(_Keyed):
+class RemoteHost(Owner):
     """The Host behind a `rbfoundry live-host` at `address`. It connects whenever it has to."""
 
     def __init__(self, address: str, key: bytes) -> None:
@@ -98,7 +90,7 @@ class RemoteHost(_Keyed):
                 call.set_exception(ConnectionError(reason))
 
 
-class _Server(_Keyed):
+class _Server(Owner):
     def __init__(self, host: Host, key: bytes) -> None:
         super().__init__(key)
         self._host = host
