@@ -112,7 +112,7 @@ def test_a_saved_key_is_exported_only_while_its_pass_stands(tmp_path, monkeypatc
     saved = api.SavedVerdict(verdict.build, "worker", verdict.to_json())
     report = api.KeyReport(verdict.key, 4, model.fault, text or saved_text, standing, (saved,))
     client = SimpleNamespace(show={verdict.key[:8]: report}.__getitem__)
-    monkeypatch.setattr(export_command, "consulted", lambda *_: contextlib.nullcontext(client))
+    monkeypatch.setattr(export_command, "consulted", lambda *_, **__: contextlib.nullcontext(client))
     assert export(verdict.key[:8], "--out", tmp_path / "evidence").exit_code == code
     if code == 0:
         assert json.loads((tmp_path / "evidence" / "ledger.json").read_text())["report"]["key"] == verdict.key
