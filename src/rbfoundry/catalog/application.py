@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from rbfoundry.catalog import admission, audits, batches, fronts, jobs, leases, pages, verdicts, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.disputes import MAX_LISTED
-from rbfoundry.catalog.parcels import Vetted, cuts, wrap
+from rbfoundry.catalog.parcels import PARCEL_VERDICTS, Vetted, cuts, wrap
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     VerdictRecord,
@@ -39,7 +39,6 @@ _Write = Vetted | c.Offer | c.SaveLive | c.SaveCheck | c.SaveAudit
 _FromWorker = c.Join | _Write
 _FINDINGS = Vetted | list[str | None]
 _BATCH = tuple[str, Raw, list[Raw]]
-_SMALLEST_PART = 20
 
 
 class Catalog:
@@ -65,7 +64,7 @@ class Catalog:
             return []
         if name != c.SaveVerdicts.__name__:
             return []
-        count = min(len(batch) // _SMALLEST_PART, most)
+        count = min(-(-len(batch) // PARCEL_VERDICTS), most)
         if count <= 1:
             return [command]
         return [encode((name, stamp, batch[cut])) for cut in cuts(len(batch), count)]

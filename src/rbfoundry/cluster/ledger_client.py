@@ -169,15 +169,22 @@ class LedgerClient:
     async def _hand_in(self, request: wire.Bulk) -> Outcome:
         attempt = 0
         while True:
+            if self._bulk_line is self._lines[self._target]:
+                self._move_bulk()
             line, sent = self._bulk_line, time.monotonic()
             answer = await line.call(request)
             slow = time.monotonic() - sent > SLOW_BULK_SECONDS and random.random() < MOVING_SHARE
             if line is self._bulk_line and (slow or line.grudge):
-                self._bulk_line = min(self._lines, key=lambda other: (other.grudge, random.random()))
+                self._move_bulk()
             if isinstance(answer, Outcome):
                 return answer
             await _pause(attempt)
             attempt += 1
+
+    def _move_bulk(self) -> None:
+        """To a replica that has not failed lately, and if possible not the leader, whose core is scarcest."""
+        leader = self._lines[self._target]
+        self._bulk_line = min(self._lines, key=lambda line: (line.grudge, line is leader, random.random()))
 
     async def _ask(self, request: Callable[[], wire.Submit | wire.Query], wait: float) -> Outcome:
         self._calls += 1

@@ -24,7 +24,7 @@ from rbfoundry.ledger.state import Outcome, vet
 
 SMALL_BYTES = 512
 """Vetting a command this small takes less time than handing it over would."""
-BEHIND_JOBS = 64
+BEHIND_JOBS = 16
 """Parts shorten a command's wait, and cost time that a replica cannot spare when this many are waiting."""
 BUSY_SHARE = 0.1
 BUSY_SECONDS = 0.25

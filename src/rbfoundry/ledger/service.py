@@ -13,7 +13,7 @@ from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.state import Command, Outcome, State
 
-APPLY_BYTES = 128 << 10
+APPLY_BYTES = 24 << 10
 """How much log one call of `advance` applies, so that heartbeats and queries are not held up."""
 
 Respond = Callable[[Outcome | None], None]
