@@ -106,7 +106,7 @@ def test_the_catalog_says_the_same_of_a_batch_whole_or_in_parts():
     keys = [f"{number:064x}" if number % 7 else "not a key" for number in range(100)]
     batch = tuple(VerdictRecord(key, model, "", "failed", "build", b"body") for key in keys)
     results = []
-    for most in (1, 3, 4):
+    for most in (1, 2, 3):
         bench = Bench()
         command = encode(SaveVerdicts(bench.stamp, batch))
         parts = catalog.split(command, most)

@@ -150,8 +150,8 @@ class LedgerClient:
     def close(self) -> None:
         if self._watchdog is not None:
             self._watchdog.cancel()
-        for channel in self.channels:
-            channel.close()
+        for line in self._lines:
+            line.close()
 
     async def _within(
         self, timeout: float | None, wait: float, call: Callable[[], Awaitable[Outcome]]

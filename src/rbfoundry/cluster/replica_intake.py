@@ -18,10 +18,10 @@ from rbfoundry.ledger.state import Command, Outcome
 
 WINDOW_BYTES = 256 << 10
 """How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
-WAVE_SECONDS = 0.008
+WAVE_SECONDS = 0.004
 """How long bulk is gathered after a wave. The commands of a wave share their messages and their syncs."""
-WAVE_BYTES = 48 << 10
-"""This much is worth a wave at once."""
+WAVE_BYTES = 96 << 10
+"""This much is worth a wave at once, and less room than this is not worth one."""
 MAX_WAITING_BYTES = 256 << 20
 FORWARDING_SECONDS = 10.0
 """How long a vetted command is offered to a leader that has no room, before its client must send it again."""
@@ -116,19 +116,21 @@ class _Window:
         self._wave()
 
     def _wave(self) -> None:
-        if not self._has_room_for_next():
+        if self._room < WAVE_BYTES:
             return
         if self._rest is not None:
             if self._entered - self._queue[0][0] < WAVE_BYTES:
                 return
             self._rest.cancel()
-        while self._has_room_for_next():
+        while self._room > 0:
             if not (turn := self._queue.popleft()[1]).done():
                 turn.set_result(None)
         self._rest = self._loop.call_later(WAVE_SECONDS, self._rested)
 
-    def _has_room_for_next(self) -> bool:
-        return bool(self._queue) and self._queue[0][0] - self._left < WINDOW_BYTES
+    @property
+    def _room(self) -> int:
+        """For the next in the queue, if any."""
+        return WINDOW_BYTES - (self._queue[0][0] - self._left) if self._queue else 0
 
     def _rested(self) -> None:
         self._rest = None

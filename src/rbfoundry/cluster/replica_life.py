@@ -41,6 +41,8 @@ HOLD_SECONDS = 0.25
 IN_TOUCH_TICKS = 8
 """A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
 MAX_BACKLOG = 20_000
+BEHIND_BYTES = 2 << 20
+"""A follower with this much log to apply takes no bulk. It may have to lead, and would catch up first."""
 MAX_DEFERRED = 16
 
 _log = logging.getLogger(__name__)
@@ -92,6 +94,8 @@ class Life:
 
     @property
     def has_room(self) -> bool:
+        if self.machine.leadership is None:
+            return self._volume.log.bytes_after(self._service.state.applied.op) < BEHIND_BYTES
         return self.machine.has_room and self._service.backlog < MAX_BACKLOG
 
     async def save(self, command: Command) -> wire.Answer:
@@ -99,7 +103,7 @@ class Life:
 
     async def forward(self, leader: int, command: Command) -> wire.Answer | None:
         """Returns None if that leader is silent, or is no longer the leader here."""
-        return await self._lines[leader].call(wire.Forward(command), self._leader_changed)
+        return await self._lines[leader].call(wire.Forward(command))
 
     async def query(self, query: wire.Query, role: Role) -> wire.Answer:
         await self.locate()
@@ -172,8 +176,8 @@ class Life:
         self._ended = True
         self._syncer.stop()
         self._service.dismiss()
-        for channel in self._channels:
-            channel.close()
+        for line in self._lines:
+            line.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -228,6 +232,8 @@ class Life:
             self._fail(error)
         in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
         if (leader := machine.leader if in_touch else None) != self._leader:
+            if self._leader is not None:
+                self._lines[self._leader].give_up()
             self._leader = leader
             self._leader_changed.set_result(None)
             self._leader_changed = self._loop.create_future()

@@ -6,6 +6,7 @@ so is the session: what it had not saved would not count, and is dropped.
 
 import asyncio
 import logging
+import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -14,15 +15,17 @@ from rbfoundry.catalog.commands import Offer, Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Evidence, Stamp, VerdictRecord
 from rbfoundry.cluster.clients import CatalogClient
 
-BATCH_VERDICTS = 256
+BATCH_VERDICTS = 512
 BATCH_BYTES = 1 << 20
-SHORTEST_BATCH_SECONDS, BATCHES_A_SECOND = 0.2, 500
+SHORTEST_BATCH_SECONDS, BATCHES_A_SECOND = 0.2, 250
 """A verdict waits for others this long, or longer if all the workers together would send more batches."""
-SLOW_SAVE_SECONDS, BACKING_OFF, RECOVERY, LEAST_AUDITS = 0.2, 0.8, 0.04, 0.05
-"""A slow save means a queue at the ledger, in which requests wait too. The search then checks less."""
+SLOW_SAVE_SECONDS, BACKING_OFF, RECOVERY, LEAST_AUDITS = 0.2, 0.85, 0.05, 0.05
+"""A slow save means a queue at the ledger, and the search then checks less."""
+SLOW_SAVE_WRITERS = 100
+"""More workers than this save so seldom that a longer queue must keep the ledger busy while they adjust."""
 STALL_SECONDS = 0.25
 """With a proof unsaved for this long, the worker may be cut off from the ledger."""
-MAX_UNSAVED = 8 * BATCH_VERDICTS
+MAX_UNSAVED = 4 * BATCH_VERDICTS
 """With this many verdicts waiting for the ledger, the search waits too."""
 
 _log = logging.getLogger(__name__)
@@ -81,12 +84,14 @@ class Session:
     async def save_batches(self) -> None:
         while await self._waiting.wait():
             seconds = max(SHORTEST_BATCH_SECONDS, self.writers / BATCHES_A_SECOND)
-            timer = asyncio.get_running_loop().call_later(seconds, self._full.set)
+            # Workers that began together must not all save together.
+            wait = random.uniform(SHORTEST_BATCH_SECONDS, 2 * seconds - SHORTEST_BATCH_SECONDS)
+            timer = asyncio.get_running_loop().call_later(wait, self._full.set)
             await self._full.wait()
             timer.cancel()
             batch, sent = self._take_batch(), time.monotonic()
             receipt = await self.write(SaveVerdicts(self.stamp, batch))
-            if time.monotonic() - sent > SLOW_SAVE_SECONDS:
+            if time.monotonic() - sent > SLOW_SAVE_SECONDS * max(1, self.writers / SLOW_SAVE_WRITERS):
                 self.audits = max(self.audits * BACKING_OFF, LEAST_AUDITS)
             else:
                 self.audits = min(self.audits + RECOVERY, 1.0)

@@ -5,7 +5,8 @@ Owns what to send to whom, what is committed, and which beats a quorum has confi
 
 from collections import deque
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
+
+import msgspec
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position
 from rbfoundry.ledger.messages import Ack, Append, Header, Standing
@@ -14,8 +15,7 @@ BATCH_BYTES = 1 << 20
 BATCHES_IN_FLIGHT = 8
 
 
-@dataclass(slots=True)
-class Follower:
+class Follower(msgspec.Struct):
     next_op: int
     life: int | None = None
     vouched: bool = False
@@ -25,7 +25,7 @@ class Follower:
     synced: int = 0
     beat: int = 0
     rewound_at: int = 0
-    in_flight: deque[int] = field(default_factory=deque)
+    in_flight: deque[int] = msgspec.field(default_factory=deque)
     quiet_ticks: int = 0
     cramped: bool = False
     due: bool = True

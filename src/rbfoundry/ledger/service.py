@@ -6,7 +6,8 @@ after the query arrived, that this replica still leads. Like the machine, it has
 
 from collections import deque
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+
+import msgspec
 
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.leadership import Leadership
@@ -20,8 +21,7 @@ Respond = Callable[[Outcome | None], None]
 """Gets None when this replica does not lead, and the client must try again."""
 
 
-@dataclass(slots=True, eq=False)
-class Read:
+class Read(msgspec.Struct, eq=False):
     query: bytes
     role: str
     respond: Respond
