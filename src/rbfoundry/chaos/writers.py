@@ -107,8 +107,9 @@ class Writer:
         return not stale
 
     def _earlier(self, count: int) -> list[VerdictRecord]:
-        """Recent ones may not have reached a disk yet. Old ones have been through restarts and snapshots."""
-        return self._random.choices(self._random.choice([self._sent[-RECENT:], self._sent]), k=count)
+        """That many recent ones, perhaps on no disk yet, and some that may have been through snapshots."""
+        recent = self._random.choices(self._sent[-RECENT:], k=count)
+        return recent + self._random.choices(self._sent, k=1 + count // 4)
 
     def _shuffled(self, records: Sequence[VerdictRecord]) -> list[VerdictRecord]:
         return self._random.sample(records, len(records))
@@ -123,7 +124,7 @@ class Writer:
 
     async def _confirm(self) -> None:
         """A second build agrees. The ledger keeps that, and the learner must not count it."""
-        await self._save([samples.by_another_build(self._earlier(1)[0], SECOND_BUILD)])
+        await self._save([samples.by_another_build(record, SECOND_BUILD) for record in self._earlier(1)])
 
     async def _mix(self) -> None:
         """New, repeated, confirmed, withdrawn and unsound verdicts in one batch, sent twice at once."""
@@ -174,8 +175,9 @@ class Writer:
         await self._save([self._withdrawn()])
 
     async def _read_back(self) -> None:
-        with self._history.call(ShowCall(self._earlier(1)[0].key)) as call:
-            call.got = await self._catalog.query(ShowKey(call.key))
+        for record in self._earlier(1):
+            with self._history.call(ShowCall(record.key)) as call:
+                call.got = await self._catalog.query(ShowKey(call.key))
 
 
 async def count_at(index: int, catalog: CatalogClient, history: Recorder) -> None:

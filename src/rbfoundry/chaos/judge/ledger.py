@@ -68,7 +68,7 @@ def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored:
     later -= {mark for write in facts.writes if write.started <= backup.until for mark in write.verdicts}
     out = {call.build for call in facts.withdrawals if call.got and call.ended < backup.since}
     for mark, position in held.items():
-        unread = facts.end is not None and position >= facts.end.verdicts and mark not in facts.positions
+        unread = facts.end and backup.since >= facts.end.since and position >= facts.end.verdicts
         in_place = unread or facts.is_hidden(mark) or facts.positions.get(mark) == position
         finding.demand(in_place, f"the restored ledger has {_named(mark)} in another place")
         finding.demand(mark not in later, f"{_named(mark)} came after the backup, and was restored")
