@@ -3,9 +3,8 @@
 Only the choice of what to propose next differs, so the comparison weighs the policy and nothing else.
 """
 
-from dataclasses import replace
-
 import numpy as np
+from msgspec.structs import replace
 
 from rbfoundry.check import check
 from rbfoundry.search import codec, features, rows

@@ -7,17 +7,19 @@ makes no progress starts again from a fresh sample. Only cheap candidates count 
 import numpy as np
 
 from rbfoundry.search import rows
-from rbfoundry.search.courses import Course
+from rbfoundry.search.courses import Course, luby
 from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
 _ENOUGH = 8  # passes in one generation
-_PATIENCE = 3  # a climb may go this many times as long without progress as its descent
+_STALL = 18  # generations without progress that end the shortest climbs
 _NO_CEILING = 30_000
 
 
 class Climb:
-    def __init__(self, shop: Workshop, course: Course) -> None:
+    def __init__(self, shop: Workshop, course: Course, attempt: int = 1) -> None:
+        """`attempt` counts the climbs since one last arrived. Later ones may take longer."""
+        self.attempt = attempt
         self._shop, self.course = shop, course
         self._chains = rows.blank(shop.settings.batch)
         self._idle = np.zeros(shop.settings.batch, int)
@@ -28,7 +30,7 @@ class Climb:
     @property
     def exhausted(self) -> bool:
         """The chains can all end up in one dead end."""
-        return self._stalled > _PATIENCE * self.course.stall
+        return self._stalled > _STALL * luby(self.attempt)
 
     def step(self) -> Entries:
         """One generation. Returns the candidates that passed."""

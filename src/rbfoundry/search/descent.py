@@ -50,7 +50,7 @@ class Descent:
         children = self.children
         niches = niches_of(children)  # by the steps of a run with no faults, which is all that is known yet
         order = self._rank(children, niches, children["digest"] != digests_before, best)
-        tried = order[: shop.screens.attack(children, order, quota=shop.settings.passes)]
+        tried = order[: shop.screens.attack(children, order, quota=self.course.passes)]
         passed = self._confirm(children, tried, best)
         fresh = rows.take(children, passed)
         shop.descending.observe(children["choice"])
@@ -86,6 +86,9 @@ class Descent:
         repairs = int(shop.settings.batch * shop.settings.repair_share) if len(misses) else 0
         direct = shop.settings.batch - repairs
         parents = rows.join(self._niches.pick(direct - len(self._strays), self.course.greed), self._strays)
+        # A child that is slower than its parent and the limit then fails at once, and can be repaired.
+        limit = self.course.step_limit
+        rows.set_deadline(parents, np.maximum(parents["steps"].astype(np.intp), limit) if limit else 0)
         children = rows.join(parents, rows.take(misses, shop.dice.below(repairs, len(misses))))
         levels, digests = children["level"].copy(), children["digest"].copy()
         shop.edit(children, shop.descending)
@@ -134,5 +137,9 @@ class Descent:
         shop, levels, top = self._shop, children["level"][tried], self._shop.screens.top_level
         cheaper = self.price(children)[tried] < children["bar"][tried]
         missed = tried[cheaper & (levels < top) & ((levels_before == top) | (levels >= levels_before))]
-        kept = shop.dice.generator.permutation(missed)[: shop.settings.near_misses]
+        # The less that a near miss saves, the likelier it is to be mended.
+        savings = np.maximum(children["bar"][missed] - children["messages"][missed], 1)
+        kept = missed[
+            (savings * shop.dice.generator.random(len(missed))).argsort()[: shop.settings.near_misses]
+        ]
         self._near_misses = rows.take(children, kept)

@@ -2,19 +2,20 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING
 
+from msgspec import Struct, field
+
+from rbfoundry.core.model import Model
+
 if TYPE_CHECKING:
-    from rbfoundry.core.model import Model
     from rbfoundry.core.verdict import Verdict
 
 HINT_DIGITS = 9
 """How much of a key tells whether it was checked. A clash only skips a candidate, or its audit."""
 
 
-@dataclass(frozen=True, slots=True)
-class Goal:
+class Goal(Struct, frozen=True):
     """One protocol for `n` nodes that is correct under every model and costs no more than the bounds."""
 
     n: int
@@ -24,14 +25,14 @@ class Goal:
 
     def for_group(self, n: int) -> Goal:
         """The same faults and bounds in a group of another size."""
-        return replace(self, n=n, models=tuple(replace(model, n=n) for model in self.models))
+        models = tuple(Model(n, model.liars, model.crashes, model.uniform) for model in self.models)
+        return Goal(n, models, self.budget, self.max_steps)
 
     def admits(self, messages: int, steps: int) -> bool:
         return messages <= self.budget and (self.max_steps is None or steps <= self.max_steps)
 
 
-@dataclass(frozen=True, slots=True)
-class Checked:
+class Checked(Struct, frozen=True):
     """An exhaustive check of the canonical text `source`. `note` tells the learner how it was proposed."""
 
     key: str
@@ -41,8 +42,7 @@ class Checked:
     note: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class Found:
+class Found(Struct, frozen=True):
     """A protocol within the goal's bounds, with its key under each of the goal's models."""
 
     source: str
@@ -51,8 +51,7 @@ class Found:
     keys: tuple[str, ...]
 
 
-@dataclass(slots=True)
-class Harvest:
+class Harvest(Struct):
     """The results of one time slice.
 
     The checker verified everything in `found` under every model. What is in `oversized` passed the screens

@@ -12,6 +12,7 @@ from rbfoundry.search.rows import (
     ANCHOR,
     AT,
     COUNT,
+    DEADLINE,
     DELIVER,
     FROM_ALL,
     FROM_NONE,
@@ -44,7 +45,7 @@ def grown(entry: Entries, faults: int, dice: Dice) -> Entries:
     extra = int(plain["sizes"][0, ABSENT])
     if not extra:
         return entry
-    plain["sizes"][0, ABSENT] = 0
+    plain["sizes"][0, [ABSENT, DEADLINE]] = 0
     present = plain["sizes"][0, :ROLES] > 0
     roles, free = np.flatnonzero(present)[1:], np.flatnonzero(~present)
     ways = [_stretched(plain, entry["pruned"], roles.repeat(_STRETCHES), extra, dice)]
@@ -89,8 +90,8 @@ def _told(plain: Entries, free: Ints, faults: int, dice: Dice) -> Entries:
     """Some nodes tell the listeners when they would deliver: just enough for a count to outlast faults."""
     lines, listeners = plain["rules"][0], 1 << free[-1]
     delivering, slots = lines[lines[:, ACTION] == DELIVER], np.flatnonzero(lines[:, ACTION] == OFF)
-    unused = np.setdiff1d(np.arange(1, TYPES), lines[:, TYPE])
-    if len(slots) <= len(delivering) or not len(unused):
+    unused = sorted({*range(1, TYPES)} - {*lines[:, TYPE].tolist()})
+    if len(slots) <= len(delivering) or not unused:
         return rows.blank(0)
     counts = np.arange(1, faults + 2).repeat(_TELLINGS)
     entries, each = _copies(plain, len(counts)), np.arange(len(counts))

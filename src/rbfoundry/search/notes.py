@@ -34,7 +34,7 @@ class Note(msgspec.Struct, array_like=True, frozen=True):
     unused: list[tuple[int, int]]  # format 1 kept choices of another policy here
     # For each rule, the name in the canonical text of the type that it tests, and its features' values.
     rules: Annotated[list[tuple[str, _Values]], msgspec.Meta(max_length=RULES)]
-    story: Story | None = None  # only a would-be answer has one
+    story: Story | None = None  # only a would-be answer has one, or the nearest miss so far
 
     def values(self) -> bytes:
         return b"".join([values for _, values in self.rules])

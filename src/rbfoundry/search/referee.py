@@ -134,7 +134,7 @@ class Referee:
 
     def _note(self, entry: Entries, form: Canonical) -> bytes:
         shop, story = self._shop, None
-        if self.wants(entry):
+        if self.wants(entry) or (not rows.absent(entry) and self.nearer(*rows.cost(entry))):
             tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
             story = Story(VOCABULARY, trail_of(entry), tries)
         names = {

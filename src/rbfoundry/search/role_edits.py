@@ -33,7 +33,7 @@ def regroup(site: Site) -> None:
     present, adding = site.pruned[each, column], how & 1
     role = site.dice.member(np.where(adding, site.entries["occupied"] & ~present, present))
     bit = 1 << np.where(how >= 2, site.entries["victim"], role)
-    site.line[each, column] = site.line[each, column] & ~bit | bit * adding
+    site.set_role(column, bit, adding)
     site.connect(site.line, column, bit * adding)
 
 
@@ -56,7 +56,7 @@ def split_role(site: Site) -> None:
     """Move some nodes to a new role that acts as their old one, except in one set of this rule."""
     column = _SET_COLUMNS[site.variant % 3]
     bit = _detach(site, column, several=site.variant >= 3)
-    site.line[site.each, column] &= ~bit
+    site.set_role(column, bit, np.zeros_like(bit))
 
 
 def split_rule(site: Site) -> None:

@@ -18,6 +18,7 @@ TYPES: int = lib.TYPES
 LINE = 16
 EVERY_ROLE = (1 << ROLES) - 1
 ABSENT = LINE - 1  # the column of sizes that says how many nodes short of the whole group a row is
+DEADLINE = LINE - 2  # and the one that says within how many steps it must deliver; 0 for any
 
 # Columns of a rule's line. A second test follows the first, TEST_WIDTH columns on.
 ACTION, TYPE, TO, NEXT, AT, TESTED, SENDERS, ANCHOR, OFFSET = range(9)
@@ -60,6 +61,7 @@ ENTRY = np.dtype(
         ("bulk", np.int16),
         ("ringed", np.int16),
         ("digest", np.uint32),
+        ("traffic", np.uint32),
         ("fates", np.int8, RULES),
         ("gaps", np.int8, RULES),
         ("starved", np.int8, RULES),
@@ -112,6 +114,11 @@ def plain(entries: Entries) -> Entries:
     copies["sizes"], copies["rules"] = entries["pruned_sizes"], entries["pruned"]
     copies["rules"][:, :, [ANCHOR, ANCHOR + TEST_WIDTH]] = FROM_NONE
     return copies
+
+
+def set_deadline(entries: Entries, steps: Ints | int) -> None:
+    """From their next costing, the screens fail those that take more steps. 0 lifts the deadline."""
+    entries["sizes"][:, DEADLINE] = entries["pruned_sizes"][:, DEADLINE] = np.minimum(steps, 127)
 
 
 def split_role(entries: Entries, old: Ints, new: Ints, moved: Ints) -> None:

@@ -41,13 +41,14 @@ _PARTS = {
     "borrowed action": _DEED,
 }
 PARTS = tuple(_PARTS)
-_COLUMNS = np.array([np.isin(np.arange(LINE), np.arange(LINE)[part]) for part in _PARTS.values()])  # type: ignore[call-overload]
+_COLUMNS = np.array([np.eye(LINE, dtype=bool)[part].reshape(-1, LINE).any(0) for part in _PARTS.values()])  # type: ignore[call-overload]
 
 
 def recount(site: Site) -> None:
     step = np.array([1, -1, 2, -2])[site.variant]
     each, shift = site.each, site.either_test()
     base = site.pruned[each, SET_SIZE + shift] * site.line[each, ANCHOR + shift] // FROM_ALL
+    site.rules[each, :, OFFSET + shift] += step[:, None] * site.peers(OFFSET + shift)
     site.line[each, OFFSET + shift] = site.pruned[each, COUNT + shift] + step - base
 
 

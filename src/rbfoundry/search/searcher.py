@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import replace
 
 import numpy as np
 
@@ -100,7 +99,8 @@ class Searcher:
             self._plant_seeds()
         elif self._descent is None:
             if self._climb is None or self._climb.exhausted:
-                self._climb = Climb(self._shop, self._planner.fresh(self._referee.front))
+                attempt = self._climb.attempt + 1 if self._climb else 1
+                self._climb = Climb(self._shop, self._planner.fresh(self._referee.front), attempt)
             self._step_climb(self._climb)
         elif self._descent.exhausted:
             self._end_descent(self._descent)
@@ -128,12 +128,12 @@ class Searcher:
         passed = rows.join(*(self._shop.survivors(self._shop.grow(seed), 2, 2) for seed in seeds[:, None]))
         passed = rows.take(passed, passed["messages"].argsort())
         for entry in passed[:, None]:
-            self._planner.honour(entry)
+            self._planner.shelf.add(entry, *rows.cost(entry))
         # Later seeds wait their turn: if all workers dropped their work for one, all would search one place.
         if self._descended:
             self._consider(passed)
         else:
-            self._begin_descent(passed, self._planner.whole())
+            self._begin_descent(passed, self._planner.course(self._goal.n, self._goal.max_steps))
 
     def _begin_descent(self, start: Entries, course: Course) -> None:
         if len(start):
@@ -143,17 +143,28 @@ class Searcher:
     def _end_descent(self, descent: Descent) -> None:
         self._descent = self._climb = None
         self._audits.offer(rows.blank(0))
-        if len(leader := descent.leader):
-            if rows.absent(leader):
-                grown = self._shop.survivors(self._shop.grow(descent.parents[:_GROWN]), 2, _GROWN)
-                self._begin_descent(grown, replace(descent.course, n=self._goal.n))
-                return
-            self._planner.honour(leader)
+        if len(leader := descent.leader) and rows.absent(leader):
+            self._move_to_whole_group(descent)
+        elif len(leader):
+            self._planner.shelf.add(leader, *rows.cost(leader))
             if self._referee.nearer(*rows.cost(leader)):
                 self._referee.hand_over(polish(self._shop, leader))
-        if revisit := self._planner.revisit():
+        if self._descent is None and (revisit := self._planner.revisit(self._referee.front)):
             earlier, course = revisit
-            self._begin_descent(self._shop.survivors(earlier, 2), course)
+            if len(self._shop.survivors(earlier, 2)):  # its spare rules and roles would dilute the edits
+                self._begin_descent(polish(self._shop, earlier), course)
+
+    def _move_to_whole_group(self, descent: Descent) -> None:
+        """Grow a smaller group's best, and descend from there. Ways within the limit on steps come first."""
+        shop, limit = self._shop, descent.course.step_limit
+        ways = shop.grow(descent.parents[:_GROWN])
+        timely = rows.take(ways, np.flatnonzero(ways["steps"] <= (limit or 0)))
+        rows.set_deadline(timely, limit or 0)
+        shop.screens.cost(timely)
+        grown = shop.survivors(timely, 2, _GROWN - 1)
+        if len(grown := rows.join(grown, shop.survivors(ways, 2, _GROWN - len(grown)))):
+            self._planner.shelf.add(descent.leader, *rows.cost(grown))
+            self._begin_descent(grown, self._planner.course(self._goal.n, limit))
 
     def _consider(self, passed: Entries) -> None:
         """Hand over those that would be answers. Cheapest first."""

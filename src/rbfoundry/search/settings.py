@@ -1,29 +1,37 @@
 """The search's constants. They are the same for every request; benchmarks vary them to weigh each part."""
 
-from dataclasses import dataclass
+from msgspec import Struct
 
 
-@dataclass(frozen=True, slots=True)
-class Settings:
+class Settings(Struct, frozen=True):
     batch: int = 512  # candidates proposed in a generation
 
     # The climb to a first correct candidate.
     patience: float = 0.5  # generations that a chain may go without progress; it doubles with each level
     duels: int = 160  # in a generation; the higher of two chains replaces the other
-    ceiling_growth: float = 1.05  # the most that a candidate may cost starts at the budget and grows so
+    ceiling_growth: float = 1.1  # the most that a candidate may cost starts at the budget and grows so
 
     # The descent through correct ones.
     passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
     greed: float = 4.0  # how much a niche's odds fall with its price
-    revisit_greed: float = 40.0  # the same, in a descent from an earlier leader
-    slack: float = 1.5  # the most that a child may cost to open a niche, as a multiple of the best
+    slack: float = 1.25  # the most that a child may cost to open a niche, as a multiple of the best
     near_misses: int = 48  # cheaper children that failed, kept for a generation to be repaired
-    repair_share: float = 0.35
-    bulk_price: float = 0.3  # messages that a rule, test or role is worth
-    stall: int = 6  # generations without progress before the shortest descents end
+    repair_share: float = 0.3
+    bulk_price: float = 0.15  # messages that a rule, test or role is worth
+    stall: int = 4  # generations without progress that end it
     leader_effort: int = 10
-    haste: float = 0.1  # the share of descents that put the fewest steps before the fewest messages
-    revisit: float = 0.25  # the share of descents that start from an earlier leader
+    haste: float = 0.05  # the share of descents that put the fewest steps before the fewest messages
+
+    # Returns to the places where descents ended.
+    first_descents: int = 8  # that end before any return
+    revisit: float = 0.45  # the share of descents that are followed by one
+    tolerance: float = 0.06  # a place that is dearer than the best by this share has 1/e of its odds
+    lateness: float = 0.1  # the share that each step over the limit adds to a place's cost
+    boredom: float = 0.7  # a place's odds fall with its visits to this power
+    free_revisits: float = 0.4  # the share that ignore the limit on steps
+    revisit_stall: int = 12
+    revisit_greed: float = 25.0
+    revisit_passes: int = 8
 
     # Exhaustive checks.
     check_share: float = 0.2  # of the time, on parents that are not yet answers

@@ -1,8 +1,7 @@
 """What an edit works on: some screened entries, with one rule picked out in each. Makes no edit itself."""
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec import Struct
 
 from rbfoundry.search.rows import (
     ACTION,
@@ -21,8 +20,7 @@ from rbfoundry.search.rows import (
 from rbfoundry.search.sampler import Sampler
 
 
-@dataclass(slots=True)
-class Site:
+class Site(Struct):
     """`line` is the picked rule's genes, written back to `slot` afterwards. `pruned` is their effect."""
 
     entries: Entries
@@ -58,6 +56,22 @@ class Site:
         second = (self.pruned[:, TESTED + TEST_WIDTH] > 0) & self.dice.chance(len(self), 0.5)
         shift: Ints = second * TEST_WIDTH
         return shift
+
+    def peers(self, column: Ints) -> Ints:
+        """For half of the entries, the rules that should change in `column` as the picked rule does.
+
+        Those send the same type, or test it. Once a rule has been split, its parts seldom can change alone.
+        """
+        each = self.each
+        named = np.where(column < TESTED, TYPE, column - (column - TESTED) % TEST_WIDTH)
+        alike: Ints = self.rules[each, :, named] == self.line[each, named, None]
+        return alike & self.dice.chance(len(self), 0.5)[:, None]
+
+    def set_role(self, column: Ints, bit: Ints, present: Ints) -> None:
+        """Put a role into one of the rule's sets or take it out, and do the same for the rule's peers."""
+        each, bits = self.each, bit[:, None] * self.peers(column)
+        self.rules[each, :, column] = self.rules[each, :, column] & ~bits | bits * present[:, None]
+        self.line[each, column] = self.line[each, column] & ~bit | bit * present
 
     def sent_types(self) -> Ints:
         sent: Ints = np.bitwise_or.reduce(1 << self.entries["pruned"][:, :, TYPE], axis=1) & ~1

@@ -2,9 +2,9 @@
 
 import struct
 import zlib
-from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from rbfoundry.core.errors import InputError
@@ -23,8 +23,7 @@ _TOTAL = 3 * _RULES + 2 * 2 * len(Stage) * CHOICES
 _MOST_BYTES = 1 << 20
 
 
-@dataclass(slots=True)
-class Weights:
+class Weights(Struct):
     """All zeros is the untrained policy."""
 
     verdicts: int = 0

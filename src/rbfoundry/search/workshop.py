@@ -60,7 +60,9 @@ class Workshop:
         """Costed rows of the whole group that follow these costed ones, cheapest first."""
         ways = rows.join(*(growth.grown(entry, self.faults, self.dice) for entry in entries[:, None]))
         self.screens.cost(ways)
-        distinct = np.unique(ways["digest"], return_index=True)[1]
+        distinct = np.array(
+            [*{d: index for index, d in enumerate(ways["digest"].tolist())}.values()], np.intp
+        )
         alive = distinct[ways["level"][distinct] > 0]
         return rows.take(ways, alive[np.lexsort((ways["bulk"][alive], ways["messages"][alive]))])
 

@@ -11,7 +11,7 @@ typedef struct {
 } Rule;
 
 typedef struct {
-    int n, rule_count, ringed;
+    int n, rule_count, ringed, deadline;
     Nodes everyone, sending, roles[ROLES];
     Rule rules[RULES];
 } Candidate;
@@ -157,6 +157,7 @@ static int prune(Candidate *candidate, Row *row, int n) {
 /* Spells out a pruned row over ranks. */
 static void compile(Candidate *candidate, Row *row, int n) {
     seat_roles(candidate, row, n);
+    candidate->deadline = row->deadline;
     candidate->rule_count = candidate->ringed = candidate->sending = 0;
     for (int slot = 0; slot < RULES; slot++) {
         const RuleGene *gene = &row->rules[slot];

@@ -107,7 +107,7 @@ static int try_placement(Hearing *hearing) {
     forge(candidate, spread, attack->liars, NULL, hearing->locked);
     if (spread->acted[0] & judged) return report_forged(hearing, attack->liars);
     if (hearing->trial->kind == INTEGRITY) return 0;
-    spread_plainly(candidate, spread, correct, hearing->locked);
+    spread_plainly(candidate, spread, correct, hearing->locked, candidate->deadline);
     if (correct & ~spread->acted[0]) return report_starved(hearing, correct, NULL);
     if (spread->last_delivery > hearing->report->steps) hearing->report->steps = spread->last_delivery;
     return 0;
@@ -212,6 +212,16 @@ static uint32_t digest_of(const Row *row) {
     return digest >> 32 | 1u << 31;
 }
 
+static void count_messages(const Candidate *candidate, const Spread *spread, Report *report) {
+    for (int node = 0; node < candidate->n; node++) {
+        uint32_t received = 0;
+        for (int type = 1; type < TYPES; type++) received += size_of(spread->inbox[type][node] & ~only(node));
+        report->messages += received;
+        uint32_t mark = (received + 1 + 256 * !node) * 0x9E3779B1u;
+        report->traffic += (mark ^ mark >> 15) * 0x85EBCA77u;
+    }
+}
+
 void screen_cost(Screen *screen, int count, Entry *entries) {
     Hearing hearing = {.screen = screen};
     Candidate *candidate = &hearing.candidate;
@@ -228,10 +238,8 @@ void screen_cost(Screen *screen, int count, Entry *entries) {
             report->bulk += 1 + rule->test_count;
             report->ringed |= rule->test_count && entry->pruned.rules[rule->slot].next;
         }
-        spread_plainly(candidate, spread, candidate->everyone, NULL);
-        for (int type = 1; type < TYPES; type++)
-            for (int node = 0; spread->acted[type] && node < candidate->n; node++)
-                report->messages += size_of(spread->inbox[type][node] & ~only(node));
+        spread_plainly(candidate, spread, candidate->everyone, NULL, 0);
+        count_messages(candidate, spread, report);
         report->steps = spread->last_delivery;
         report->level = spread->acted[0] == candidate->everyone;
         report_starved(&hearing, candidate->everyone, NULL);

@@ -20,7 +20,12 @@ enum { DEAD, FIRED, ONE_SHORT, FAR_SHORT, UNHEARD, LOCKED };  /* how a rule fare
 /* A candidate as the policy writes it. Sets are bit masks over roles. */
 typedef struct { int8_t type, senders, anchor, offset; } TestGene;
 typedef struct { int8_t action, type, to, next, at; TestGene tests[TESTS]; int8_t spare[3]; } RuleGene;
-typedef struct { int8_t sizes[15], absent; /* nodes that it leaves out */ RuleGene rules[RULES]; } Row;
+typedef struct {
+    int8_t sizes[14];
+    int8_t deadline; /* a later delivery fails validity; 0 for none */
+    int8_t absent;   /* nodes that it leaves out */
+    RuleGene rules[RULES];
+} Row;
 
 typedef struct {
     int8_t level;  /* trials passed, the run with no faulty node included */
@@ -32,6 +37,7 @@ typedef struct {
     int16_t bulk; /* rules, tests and roles, counted together */
     int16_t ringed; /* whether a rule with a test uses `next` */
     uint32_t digest; /* equal for rows that express the same rules in the same slots */
+    uint32_t traffic; /* equal for rows whose nodes receive as many messages, in any order of ranks */
     int8_t fates[RULES];
     int8_t gaps[RULES];     /* what to add to a rule's first count for it to fare otherwise */
     int8_t starved[RULES];  /* the role of the node that came nearest to firing it */

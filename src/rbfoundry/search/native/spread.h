@@ -6,6 +6,7 @@ typedef struct {
     Nodes inbox[TYPES][NODES]; /* senders, whether or not their links are open */
     Nodes helped;              /* rules, by index, that needed a faulty node's message */
     int last_delivery;         /* the round in which a node last delivered */
+    int deadline;              /* the last round to run; 0 for none */
 } Spread;
 
 typedef const Nodes (*Links)[NODES]; /* open senders by type and receiver; NULL when all are open */
@@ -32,7 +33,7 @@ static inline Nodes holding(const Spread *spread, const Rule *rule, Links open, 
 
 /* Runs rounds until nothing fires. `news` has a bit for each type to look at first; bit 0 broadcasts. */
 static void settle(const Candidate *candidate, Spread *spread, const Nodes *permit, Links open, int news) {
-    for (int round = 0; news; round++) {
+    for (int round = 0; news && !(spread->deadline && round > spread->deadline); round++) {
         Nodes firing[RULES];
         unsigned active = 0;
         for (int index = 0; index < candidate->rule_count; index++) {
@@ -65,10 +66,12 @@ static void permit_all(const Candidate *candidate, Nodes *permit, Nodes nodes, c
 }
 
 /* Spreads the origin's value among `nodes`, with no help. */
-static void spread_plainly(const Candidate *candidate, Spread *spread, Nodes nodes, const Nodes *locked) {
+static void spread_plainly(const Candidate *candidate, Spread *spread, Nodes nodes, const Nodes *locked,
+                           int deadline) {
     Nodes permit[RULES];
     permit_all(candidate, permit, nodes, locked);
     start(spread, 0);
+    spread->deadline = deadline;
     settle(candidate, spread, permit, NULL, 1);
 }
 
