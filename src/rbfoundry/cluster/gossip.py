@@ -4,7 +4,7 @@ The keys ride on heartbeats, cut short, and are only hints: whatever is dropped 
 which the ledger counts and ignores. When there are too many to pass on, those that came up twice go first.
 """
 
-from dataclasses import dataclass, field
+from msgspec import Struct, field
 
 from rbfoundry.search.goal import HINT_DIGITS
 
@@ -15,8 +15,7 @@ KEPT = 32768
 FAMILIES_KEPT = 64
 
 
-@dataclass(slots=True)
-class _Log:
+class _Log(Struct):
     """Packed keys in order of arrival. The first `forgotten` are gone."""
 
     packed: bytearray = field(default_factory=bytearray)
@@ -43,8 +42,7 @@ class _Log:
         return self.forgotten + len(self.members)
 
 
-@dataclass(slots=True)
-class Cursor:
+class Cursor(Struct):
     """How far one worker's search has been told."""
 
     seen: int = 0

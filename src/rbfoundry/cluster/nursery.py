@@ -23,6 +23,8 @@ from rbfoundry.core.errors import InputError
 if TYPE_CHECKING:
     from rbfoundry.cluster.roles import WebLoader
 
+_SHARED = "cluster.supervisor", "catalog.commands", "core.verdict", "language.canonical", "language.parse"
+"""What replicas and workers both need, and would otherwise load twice."""
 _MOST_BYTES, _MOST_FILES = 1 << 16, 64
 
 _waiting: list[tuple[int, socket.socket]] = []
@@ -73,8 +75,9 @@ def _await_plan(line: socket.socket, load_web: "WebLoader") -> None:
     with open(os.devnull, "r+b") as nothing:
         for descriptor in range(3):
             os.dup2(nothing.fileno(), descriptor)
-    with contextlib.suppress(Exception):  # It is raised again below, where it reaches the log.
-        import_module("rbfoundry.cluster.supervisor")
+    with contextlib.suppress(Exception):  # It is raised again later, when there is a log to tell.
+        for module in _SHARED:
+            import_module(f"rbfoundry.{module}")
     message, files, _, _ = socket.recv_fds(line, _MOST_BYTES, _MOST_FILES)
     if not message:
         return

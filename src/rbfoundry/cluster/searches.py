@@ -4,9 +4,9 @@ import hashlib
 import math
 from collections import deque
 from collections.abc import Container
-from dataclasses import dataclass, field
 from operator import add, sub
 
+from msgspec import Struct, field
 from msgspec.structs import astuple
 
 from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Request
@@ -35,8 +35,7 @@ def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
     return Effort(*map(add if sign > 0 else sub, astuple(left), astuple(right)))
 
 
-@dataclass(slots=True)
-class Search:
+class Search(Struct):
     """`used` is the worker-seconds that it has been given, and `streams` how many workers have started it."""
 
     id: int

@@ -9,7 +9,8 @@ import heapq
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
 """The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
@@ -29,8 +30,7 @@ STAYING = 0.04
 """The lead in recent workers that one engineer may have over another before a worker moves between them."""
 
 
-@dataclass(frozen=True, slots=True)
-class Claim:
+class Claim(Struct, frozen=True):
     """A search that wants workers.
 
     It is `satisfied` once it only improves on an answer that it has, and `suspect` while its workers die.

@@ -161,7 +161,7 @@ def _coordinators(cluster: _Cluster) -> Iterable[Child]:
 
 
 def _workers(cluster: _Cluster) -> Iterable[Child]:
-    roles.preload_worker()
+    roles.preload_worker(cluster.plan.lasting)
     plan, layout, data = cluster.plan, cluster.plan.layout, cluster.plan.data
 
     def run_worker(number: int, metrics: socket.socket | None) -> None:

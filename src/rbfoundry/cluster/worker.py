@@ -17,7 +17,7 @@ from typing import Any
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import Join
 from rbfoundry.catalog.records import AnyJob
-from rbfoundry.cluster import chores, rehearsal
+from rbfoundry.cluster import rehearsal
 from rbfoundry.cluster.apart import Apart
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
@@ -212,6 +212,8 @@ class _Shift:
             self._job = job, handed, self._tasks.create_task(self._do(job, self._orders.final))
 
     async def _do(self, job: AnyJob, final: tuple[Setback, ...]) -> Setback | None:
+        from rbfoundry.cluster import chores  # A first search does not wait for it.
+
         setback = await chores.do(job, final, self._session, self._prover, self._folder)
         self._session.tally["jobs"] += setback is None
         self._news.set()
