@@ -16,11 +16,11 @@ from rbfoundry.cluster.replica_life import HOLD_SECONDS, Life
 from rbfoundry.cluster.replica_vetting import Vetter
 from rbfoundry.ledger.state import Command, Outcome
 
-WINDOW_BYTES = 256 << 10
+WINDOW_BYTES = 640 << 10
 """How much bulk may be in the log and not yet applied, and so ahead of an urgent command."""
 WAVE_SECONDS = 0.004
 """How long bulk is gathered after a wave. The commands of a wave share their messages and their syncs."""
-WAVE_BYTES = 96 << 10
+WAVE_BYTES = 128 << 10
 """This much is worth a wave at once, and less room than this is not worth one."""
 MAX_WAITING_BYTES = 256 << 20
 FORWARDING_SECONDS = 10.0
