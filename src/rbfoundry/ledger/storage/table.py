@@ -9,6 +9,7 @@ import contextlib
 import errno
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,9 @@ import rocksdict
 from rbfoundry.ledger.disk import DiskUnusable
 
 CACHE_BYTES = 512 << 20
-MEMTABLE_BYTES = 128 << 20
+MEMTABLE_BYTES = 4 << 20
+"""Small, since filing a random key in a large one is mostly waiting for memory."""
+MEMTABLES_A_FILE = 32
 _STEP_BYTES = 400
 """Stepping to the next key takes about as long as reading this much."""
 
@@ -35,8 +38,9 @@ def _options() -> rocksdict.Options:
     options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
     options.set_write_buffer_size(MEMTABLE_BYTES)
-    options.set_max_write_buffer_number(3)
-    options.set_memtable_prefix_bloom_ratio(0.005)
+    options.set_min_write_buffer_number_to_merge(MEMTABLES_A_FILE)
+    options.set_max_write_buffer_number(3 * MEMTABLES_A_FILE)
+    options.set_memtable_prefix_bloom_ratio(0.01)
     options.set_memtable_whole_key_filtering(True)
     options.set_compression_type(rocksdict.DBCompressionType.lz4())
     options.set_bottommost_compression_type(rocksdict.DBCompressionType.zstd())
@@ -74,6 +78,8 @@ def _translating() -> Iterator[None]:
 class RocksTable:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._flusher = ThreadPoolExecutor(1)
+        self._flush: Future[None] | None = None
         self._writing = rocksdict.WriteOptions()
         self._writing.disable_wal = True  # type: ignore[method-assign,assignment]
         with _translating():
@@ -140,12 +146,18 @@ class RocksTable:
 
     def flush(self, *, wait: bool) -> None:
         """Make what is written so far durable. Without `wait`, that is so once `flushing` is false."""
-        with _translating():
-            self._db.flush(wait)
+        self._flush = self._flusher.submit(self._db.flush, True)
+        if wait:
+            with _translating():
+                self._flush.result()
 
     @property
     def flushing(self) -> bool:
-        return bool(self._db.property_int_value("rocksdb.num-immutable-mem-table"))
+        if self._flush is None or not self._flush.done():
+            return self._flush is not None
+        with _translating():
+            self._flush.result()
+        return False
 
     @property
     def compacting(self) -> bool:
@@ -162,6 +174,7 @@ class RocksTable:
             rocksdict.Checkpoint(self._db).create_checkpoint(str(folder))
 
     def close(self) -> None:
+        self._flusher.shutdown()
         with contextlib.suppress(Exception):  # A table that failed cannot flush, and is closed all the same.
             self._db.close()
 
