@@ -8,7 +8,18 @@ from typing import assert_never, cast
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from rbfoundry.catalog import admission, audits, batches, fronts, jobs, leases, pages, verdicts, withdrawals
+from rbfoundry.catalog import (
+    admission,
+    audits,
+    batches,
+    fronts,
+    jobs,
+    leases,
+    pages,
+    sightings,
+    verdicts,
+    withdrawals,
+)
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.disputes import MAX_LISTED
 from rbfoundry.catalog.parcels import PARCEL_VERDICTS, Vetted, cuts, wrap
@@ -27,7 +38,7 @@ from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 
 class _Unopened(Struct, frozen=True):
-    """The same bytes as Vetted."""
+    """A Vetted that has no sighting yet."""
 
     stamp: Raw
     parcels: list[Raw]
@@ -75,9 +86,13 @@ class Catalog:
         parts = [decode(part, _Unopened) for part in findings]
         return encode(_Unopened(parts[0].stamp, [parcel for part in parts for parcel in part.parcels]))
 
+    def foresee(self, store: Reader, findings: bytes) -> bytes:
+        batch = decode(findings, Vetted)
+        return encode(replace(batch, sighting=sightings.sight(Tables(store), batch.parcels)))
+
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with _rejecting():
-            tables = Tables(store, context.time)
+            tables = Tables(store, context.time, context.memory)
             generation = tables.meta.generation
             message = _logged(command, context.findings)
             result: object
@@ -133,7 +148,7 @@ def _from_worker(tables: Tables, command: _FromWorker) -> object:
         return c.Receipt(stale=True)
     match command:
         case Vetted():
-            return batches.save(tables, command.stamp.worker, command.parcels)
+            return batches.save(tables, command.stamp.worker, command.parcels, command.sighting)
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command))
         case c.SaveLive():

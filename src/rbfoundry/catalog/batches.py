@@ -5,21 +5,22 @@ together, and a verdict whose key is new costs no object but its bytes in the in
 """
 
 from collections.abc import Sequence
-from itertools import compress
+from itertools import chain, compress
 from typing import cast
 
 from rbfoundry import api
 from rbfoundry.catalog import sequence
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.disputes import dispute
-from rbfoundry.catalog.parcels import Label, Parcel
+from rbfoundry.catalog.parcels import Label, Parcel, Sighting
 from rbfoundry.catalog.records import KeyEntry, decode, encode
+from rbfoundry.catalog.sightings import Recent, names_of
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.ledger.application import Store
 
 
-def save(tables: Tables, worker: str, parcels: Sequence[Parcel]) -> Receipt:
-    batch = _Batch(tables, parcels)
+def save(tables: Tables, worker: str, parcels: Sequence[Parcel], sighting: Sighting | None = None) -> Receipt:
+    batch = _Batch(tables, parcels, sighting)
     for parcel, names in zip(parcels, batch.names, strict=True):
         batch.add(parcel, names, worker)
     return batch.finish()
@@ -39,11 +40,12 @@ def _first_entry(label: Label) -> list[bytes]:
 class _Batch:
     """`names` are each parcel's keys as the store knows them."""
 
-    def __init__(self, tables: Tables, parcels: Sequence[Parcel]) -> None:
+    def __init__(self, tables: Tables, parcels: Sequence[Parcel], sighting: Sighting | None) -> None:
         self._tables, self._store = tables, cast(Store, tables.reader)
-        self.names = [list(map(tables.keys.prefix.__add__, parcel.keys)) for parcel in parcels]
-        names = [name for some in self.names for name in some]
-        stored = cast(list[bytes], self._store.get_many(names))
+        self._recent: Recent = tables.memory.get(Recent) or tables.memory.setdefault(Recent, Recent())
+        self.names = [names_of(tables, parcel) for parcel in parcels]
+        names = self._recent.doubtful(list(chain(*self.names)), sighting, tables.counts.verdicts)
+        stored = cast(list[bytes], self._store.get_many(names) if names else [])
         self._index = dict(compress(zip(names, stored, strict=True), stored))
         self._stored = dict(self._index)
         self._by_build: dict[str, int] = {}
@@ -84,6 +86,7 @@ class _Batch:
             if self._index[name] is value:
                 del self._index[name]
         self._store.put_many(self._index)
+        self._recent.note(self._index, self._tables.counts.verdicts)
         for build, count in self._by_build.items():
             credit(self._tables, build, verdicts=count)
         return Receipt(tuple(self._repeated), tuple(self._refusals))

@@ -47,11 +47,19 @@ class Parcel(Record, frozen=True, gc=False):
     content: bytes
 
 
+class Sighting(Record, frozen=True, gc=False):
+    """When the ledger had `end` verdicts, only the keys at these places of a batch had any."""
+
+    end: int
+    known: list[int]
+
+
 class Vetted(msgspec.Struct, frozen=True):
     """The findings on a batch of verdicts, which take its place in the log."""
 
     stamp: Stamp
     parcels: list[Parcel]
+    sighting: Sighting | None = None
 
 
 def wrap(

@@ -114,8 +114,9 @@ class Tables:
     builds = _Declared[api.Build]("build")
     changes = _Declared[list[tuple[Subject, str]]]("change")
 
-    def __init__(self, reader: Reader, now: float = 0.0) -> None:
+    def __init__(self, reader: Reader, now: float = 0.0, memory: dict[type, Any] | None = None) -> None:
         self.reader = reader
+        self.memory = {} if memory is None else memory
         self.now = now
         stored = reader.get(META_KEY)
         self.meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)

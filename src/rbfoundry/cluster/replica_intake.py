@@ -46,7 +46,8 @@ class Intake:
             if vetted.rejection is not None:
                 return vetted
             sender = request.client, request.number, request.oldest_open
-            command = Command(*sender, 0.0, role, None if bulk else payload, vetted.answer)
+            findings = life.foresee(vetted.answer) if bulk else vetted.answer
+            command = Command(*sender, 0.0, role, None if bulk else payload, findings)
             return await (self._deliver(life, command) if bulk or anywhere else life.save(command))
 
     async def admit(self, life: Life, command: Command) -> wire.Answer:

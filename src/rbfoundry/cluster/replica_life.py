@@ -98,6 +98,13 @@ class Life:
             return self._volume.log.bytes_after(self._service.state.applied.op) < BEHIND_BYTES
         return self.machine.has_room and self._service.backlog < MAX_BACKLOG
 
+    def foresee(self, findings: bytes) -> bytes:
+        try:
+            return findings if self._ended else self._service.state.foresee(findings)
+        except Exception as error:
+            self._fail(error)
+            return findings
+
     async def save(self, command: Command) -> wire.Answer:
         return await self._serve(partial(self._service.submit, replace(command, time=time.time())))
 

@@ -4,7 +4,7 @@ Owns the contract only. The log never looks inside a command, a query or an answ
 """
 
 from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple, Protocol, runtime_checkable
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 MAX_COMMAND_BYTES = 8 << 20
 RESERVED_PREFIX = b"\x00"
@@ -26,6 +26,9 @@ class Context(NamedTuple):
     """The role in the sender's certificate."""
     findings: bytes = b""
     """What the application's `vet` said of the command, if it has one."""
+    memory: dict[type, Any] | None = None
+    """The exception: this replica's own, kept between commands until it opens another table. Nothing in it is
+    undone with a command, and it may change how long one takes but never what it does."""
 
 
 class Wait(NamedTuple):
@@ -86,3 +89,9 @@ class Vetting(Protocol):
 
     def join(self, findings: list[bytes]) -> bytes:
         """The findings on bulk, given those on each part. They alone are logged: `apply` gets no command."""
+
+
+@runtime_checkable
+class Foreseeing(Protocol):
+    def foresee(self, store: Reader, findings: bytes) -> bytes:
+        """Add to the findings on bulk what one replica's state shows, however old, to save all five work."""

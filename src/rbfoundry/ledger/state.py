@@ -8,7 +8,7 @@ import itertools
 import logging
 import struct
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -16,6 +16,7 @@ from rbfoundry.ledger.application import (
     RESERVED_PREFIX,
     Application,
     Context,
+    Foreseeing,
     Reader,
     Rejected,
     Vetting,
@@ -131,6 +132,8 @@ class State:
     def __init__(self, table: Table, application: Application) -> None:
         self._table = table
         self._application = application
+        self._foresee = application.foresee if isinstance(application, Foreseeing) else None
+        self._memory: dict[type, Any] = {}
         self.applied = applied_position(table)
 
     def apply(self, *entries: Entry) -> tuple[list[Outcome], Collection[bytes]]:
@@ -159,6 +162,9 @@ class State:
             return _rejection(error)
         return answer if isinstance(answer, Wait) else Outcome(answer)
 
+    def foresee(self, findings: bytes) -> bytes:
+        return findings if self._foresee is None else self._foresee(self._table, findings)
+
     def _once(self, command: Command, op: int, batch: Transaction) -> Outcome:
         """Run a command unless its client's session, which holds the outcomes still awaited, has seen it."""
         session = _SESSION_PREFIX + command.client
@@ -176,7 +182,7 @@ class State:
 
         transaction = Transaction(batch)
         try:
-            context = Context(op, command.time, command.role, command.findings)
+            context = Context(op, command.time, command.role, command.findings, self._memory)
             outcome = Outcome(bytes(self._application.apply(transaction, command.payload or b"", context)))
             transaction.validate()
             batch.changes.update(transaction.changes)
@@ -249,7 +255,8 @@ class MemoryLedger:
     def submit(self, command: bytes, role: str, time: float = 0.0) -> bytes:
         number = self._state.applied.op
         findings = vet(self._vetting, command).unwrap()
-        bulk = self._vetting is not None and self._vetting.split(command, 1)
+        if bulk := self._vetting is not None and self._vetting.split(command, 1):
+            findings = self._state.foresee(findings)
         body = _encode(Command(b"memory", number, number, time, role, None if bulk else command, findings))
         return self._state.apply(Entry(1, body))[0][0].unwrap()
 
