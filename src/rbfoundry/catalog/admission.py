@@ -8,7 +8,7 @@ import re
 from collections.abc import Sequence
 
 from rbfoundry.api import MAX_MODELS
-from rbfoundry.catalog.records import Evidence, VerdictRecord, unpack_body
+from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex, unpack_body
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import canonical
@@ -18,12 +18,7 @@ from rbfoundry.language.parse import parse
 
 MAX_NOTE_BYTES = 4096
 
-_HEX = re.compile(r"[0-9a-f]{1,64}")
 _BUILD = re.compile(r"[A-Za-z0-9_.+-]{1,80}")
-
-
-def is_hex(text: str, least: int) -> bool:
-    return len(text) >= least and _HEX.fullmatch(text) is not None
 
 
 def problem_with(record: VerdictRecord) -> str | None:

@@ -61,15 +61,14 @@ class _Batch:
         for name, number in zip(names, parcel.numbers, strict=True):
             if suspect or name in index:
                 at = position - first + len(unsaved)
+                key = parcel.keys[at].hex()
                 entries = decode(index[name], list[KeyEntry]) if name in index else []
-                if not self._admits(
-                    parcel.keys[at].decode(), labels[number], entries, parcel.problems.get(at)
-                ):
+                if not self._admits(key, labels[number], entries, parcel.problems.get(at)):
                     unsaved.append(at)
                     continue
                 if entries:
                     later.append(position)
-                    self._add_later(parcel.keys[at].decode(), name, entries, labels[number], position)
+                    self._add_later(key, name, entries, labels[number], position)
                     position += 1
                     continue
             index[name] = position.to_bytes(8).join(molds[number])
@@ -100,7 +99,7 @@ class _Batch:
             self._repeated.append(key)
         elif problem:
             counts.refused += 1
-            self._refusals.append(f"{key[:64]}: {problem}")
+            self._refusals.append(problem)
         else:
             return True
         return False

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import msgspec
 import zstandard
 
-from rbfoundry.catalog.records import Record, Stamp, VerdictRecord, decode, encode
+from rbfoundry.catalog.records import Record, Stamp, VerdictRecord, decode, encode, is_hex
 
 PARCEL_VERDICTS = 48
 """More would hardly compress better, and a look-up opens a whole parcel."""
@@ -38,7 +38,10 @@ class Label(Record, frozen=True, gc=False):
 
 
 class Parcel(Record, frozen=True, gc=False):
-    """For each verdict its key, and the number of its label. One with a problem leaves a gap in `content`."""
+    """For each verdict its key's bytes, or none if it is malformed, and the number of its label.
+
+    A verdict with a problem leaves a gap in `content`.
+    """
 
     keys: list[bytes]
     numbers: bytes
@@ -69,14 +72,17 @@ def wrap(
     parcels = []
     for cut in cuts(len(verdicts), -(-len(verdicts) // PARCEL_VERDICTS)):
         own = verdicts[cut]
-        refused = {at: problem for at, problem in enumerate(problems[cut]) if problem}
+        refused = {
+            at: f"{own[at].key[:64]}: {problem}" for at, problem in enumerate(problems[cut]) if problem
+        }
         labels: dict[Label, int] = {}
         numbers = bytes(
             labels.setdefault(Label(one.outcome, one.build, one.note is not None), len(labels)) for one in own
         )
         content = encode([None if at in refused else one for at, one in enumerate(own)])
         content = zstandard.compress(content, 1) if compress else content
-        parcels.append(Parcel([one.key.encode() for one in own], numbers, list(labels), refused, content))
+        keys = [bytes.fromhex(one.key) if is_hex(one.key, 64) else b"" for one in own]
+        parcels.append(Parcel(keys, numbers, list(labels), refused, content))
     return parcels
 
 

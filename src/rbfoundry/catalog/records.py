@@ -1,6 +1,7 @@
 """The records that the catalog stores, and how they become bytes. Holds no rule about what may be stored."""
 
 import hashlib
+import re
 import zlib
 from collections.abc import Callable, Iterable
 from functools import cache
@@ -15,6 +16,7 @@ from rbfoundry.core.model import Model
 
 FORMAT = 1
 BACKGROUND_AUDIT = "background"
+_HEX = re.compile(r"[0-9a-f]{1,64}")
 _MAX_BODY = 16 << 20
 _LARGE_BODY = 16 << 10
 
@@ -245,6 +247,10 @@ def read_body(body: bytes, decode_json: Callable[[bytes], T]) -> T:
         )
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"a verdict's body is malformed: {error}") from None
+
+
+def is_hex(text: str, least: int) -> bool:
+    return len(text) >= least and _HEX.fullmatch(text) is not None
 
 
 def text_digest(source: str) -> str:

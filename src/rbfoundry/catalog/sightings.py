@@ -5,6 +5,7 @@ A key that it did not find can only have been saved since, and every replica rem
 that remembers too few looks them all up, with the same result.
 """
 
+from binascii import hexlify
 from collections import deque
 from collections.abc import Collection
 from itertools import compress
@@ -19,7 +20,7 @@ SPANS = 32
 def names_of(tables: Tables, parcel: Parcel) -> list[bytes]:
     """Its keys as the store knows them."""
     prefix = tables.keys.prefix
-    return [prefix + key for key in parcel.keys]
+    return [prefix + hexlify(key) for key in parcel.keys]
 
 
 def sight(tables: Tables, parcels: list[Parcel]) -> Sighting:

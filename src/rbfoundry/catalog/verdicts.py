@@ -5,10 +5,10 @@ from itertools import islice
 import msgspec
 
 from rbfoundry import api
-from rbfoundry.catalog import admission, sequence
+from rbfoundry.catalog import sequence
 from rbfoundry.catalog.batches import credit
 from rbfoundry.catalog.disputes import dispute, is_disputed
-from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, text_digest, unpack_body
+from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, is_hex, text_digest, unpack_body
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.core.errors import InputError
 
@@ -87,7 +87,7 @@ def _standing(
 
 
 def _find(tables: Tables, prefix: str) -> tuple[str, list[KeyEntry]]:
-    if not admission.is_hex(prefix.lower(), SHORTEST_PREFIX):
+    if not is_hex(prefix.lower(), SHORTEST_PREFIX):
         raise InputError(f"the key is {prefix[:80]!r}: expected {SHORTEST_PREFIX} to 64 hexadecimal digits")
     if entries := tables.keys.get(prefix.lower()):  # A whole key needs no scan, and so one block of one file.
         return prefix.lower(), entries
