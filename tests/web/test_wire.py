@@ -68,6 +68,12 @@ def test_an_offer_of_http_2_is_passed_over(line):
         assert receive(line)[1]["id"] == name
 
 
+def test_a_call_that_stops_halfway_is_not_held_for_long(line, monkeypatch):
+    monkeypatch.setattr(wire, "ARRIVAL_SECONDS", 0.05)
+    send(line, head("PUT", "/api/v1/requests/a", LENGTH) + BODY[:9])
+    assert line.read() == b""
+
+
 def test_head_gets_no_body(line):
     send(line, head("HEAD", "/") + head("GET", "/api/v1/me"))
     status, headers = receive(line, has_body=False)

@@ -1,8 +1,6 @@
 """Plain output for a terminal. Text that came from a user or a file cannot carry control codes through it."""
 
-import shutil
 import sys
-import textwrap
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
@@ -30,13 +28,19 @@ def status_line() -> Iterator[Callable[[object], None]]:
 
     def show(status: object) -> None:
         if sys.stderr.isatty():
-            text = printable(str(status))[: shutil.get_terminal_size().columns - 1]
+            text = printable(str(status))[: _columns(80) - 1]
             click.echo(f"\r\x1b[K{text}", nl=False, err=True)
 
     try:
         yield show
     finally:
         show("")
+
+
+def _columns(otherwise: int) -> int:
+    import shutil
+
+    return shutil.get_terminal_size((otherwise, 24)).columns
 
 
 def heading(text: str) -> None:
@@ -48,7 +52,9 @@ def listing(source: str) -> None:
 
 
 def paragraph(text: str, marker: str = "") -> None:
-    width = min(_WIDEST, shutil.get_terminal_size((_WIDEST, 24)).columns)
+    import textwrap
+
+    width = min(_WIDEST, _columns(_WIDEST))
     lines = textwrap.wrap(
         printable(text),
         width,

@@ -12,7 +12,6 @@ import sys
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
-from types import ModuleType
 from typing import TYPE_CHECKING
 
 import uvloop
@@ -30,10 +29,8 @@ LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
-_FOR_SEARCH = "rbfoundry.cluster.worker", "numpy.random", "encodings.idna"
+_FOR_SEARCH = "rbfoundry.arrays", "rbfoundry.cluster.worker", "numpy.random", "encodings.idna"
 _FOR_JOBS = "rbfoundry.cluster.chores", "rbfoundry.shard.director", "rbfoundry.shard.job"
-_NUMPY_MANUAL = "numpy._core._add_newdocs", "numpy._core._add_newdocs_scalars"
-"""These only attach the texts of `help()`, and are an eighth of numpy's import."""
 
 Web = Callable[["Service", socket.socket, ssl.SSLContext | None], AbstractAsyncContextManager[None]]
 """Serves a service over HTTP. It is passed in, because this package may not import the web's."""
@@ -63,8 +60,6 @@ def run_coordinator(
 
 def preload_worker(lasting: bool = True) -> None:
     """Load once what each worker would load for a first search, and if it is `lasting`, for other work."""
-    for module in _NUMPY_MANUAL:
-        sys.modules.setdefault(module, ModuleType(module))
     for module in (*_FOR_SEARCH, *(_FOR_JOBS if lasting else ())):
         importlib.import_module(module)
 

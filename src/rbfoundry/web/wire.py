@@ -16,6 +16,8 @@ import httptools
 MAX_BODY_BYTES = 1 << 20
 MAX_HEAD_BYTES = 64 << 10
 IDLE_SECONDS = 3600.0
+ARRIVAL_SECONDS = 30.0
+"""A call is held in memory before its token is looked at, so it must arrive whole in this time."""
 
 
 class Call(NamedTuple):
@@ -48,7 +50,7 @@ class _Reader:
 
     def __init__(self) -> None:
         self.calls: deque[Call] = deque()
-        self.awaits_consent = False
+        self.is_within_call = self.awaits_consent = False
         self._parser = httptools.HttpRequestParser(self)
         self._head_bytes = 0
 
@@ -74,7 +76,7 @@ class _Reader:
         return _head(f"{call.method} {call.target} HTTP/{version}", call.headers)
 
     def on_message_begin(self) -> None:
-        self._target, self._body = b"", bytearray()
+        self._target, self._body, self.is_within_call = b"", bytearray(), True
         self._headers: dict[str, str] = {}
 
     def on_url(self, part: bytes) -> None:
@@ -96,7 +98,8 @@ class _Reader:
         method, target = self._parser.get_method().decode(), self._target.decode("latin-1")
         body = bytes(self._body) if len(self._body) <= MAX_BODY_BYTES else None
         self.calls.append(Call(method, target, self._headers, body, self._parser.should_keep_alive()))
-        self._head_bytes, self.awaits_consent = 0, False
+        self._head_bytes, self._body = 0, bytearray()
+        self.is_within_call = self.awaits_consent = False
 
 
 async def converse(
@@ -119,14 +122,20 @@ async def converse(
 
 
 async def _next_call(reader: _Reader, incoming: asyncio.StreamReader, outgoing: asyncio.StreamWriter) -> Call:
+    async def read() -> None:
+        if not (data := await incoming.read(MAX_HEAD_BYTES)):
+            raise EOFError
+        reader.feed(data)
+
     async with asyncio.timeout(IDLE_SECONDS):
+        while not (reader.calls or reader.is_within_call):
+            await read()
+    async with asyncio.timeout(ARRIVAL_SECONDS):
         while not reader.calls:
             if reader.awaits_consent:
                 reader.awaits_consent = False
                 await _send(outgoing, _head("HTTP/1.1 100 Continue", {}))
-            if not (data := await incoming.read(MAX_HEAD_BYTES)):
-                raise EOFError
-            reader.feed(data)
+            await read()
     return reader.calls.popleft()
 
 
