@@ -19,8 +19,8 @@ BATCH_VERDICTS = 512
 BATCH_BYTES = 1 << 20
 SHORTEST_BATCH_SECONDS, BATCHES_A_SECOND = 0.2, 250
 """A verdict waits for others this long, or longer if all the workers together would send more batches."""
-SLOW_SAVE_SECONDS, BACKING_OFF, RECOVERY, LEAST_AUDITS = 0.2, 0.85, 0.05, 0.05
-"""A slow save means a queue at the ledger, and the search then checks less."""
+SLOW_SAVE_SECONDS, LEAST_AUDITS = 0.2, 0.05
+"""A slower save means a queue at the ledger. After one that took twice as long, the search checks half."""
 SLOW_SAVE_WRITERS = 100
 """More workers than this save so seldom that a longer queue must keep the ledger busy while they adjust."""
 STALL_SECONDS = 0.25
@@ -91,10 +91,8 @@ class Session:
             timer.cancel()
             batch, sent = self._take_batch(), time.monotonic()
             receipt = await self.write(SaveVerdicts(self.stamp, batch))
-            if time.monotonic() - sent > SLOW_SAVE_SECONDS * max(1, self.writers / SLOW_SAVE_WRITERS):
-                self.audits = max(self.audits * BACKING_OFF, LEAST_AUDITS)
-            else:
-                self.audits = min(self.audits + RECOVERY, 1.0)
+            slow = SLOW_SAVE_SECONDS * max(1, self.writers / SLOW_SAVE_WRITERS)
+            self.audits = max(slow / max(time.monotonic() - sent, slow), LEAST_AUDITS)
             self.tally["repeated"] += len(receipt.repeated)
             self.tally["saved"] += len(batch) - len(receipt.repeated) - len(receipt.refusals)
 
