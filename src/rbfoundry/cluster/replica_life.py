@@ -41,7 +41,7 @@ HOLD_SECONDS = 0.25
 IN_TOUCH_TICKS = 8
 """A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
 MAX_BACKLOG = 20_000
-BEHIND_BYTES = 2 << 20
+BEHIND_BYTES = 8 << 20
 """A follower with this much log to apply takes no bulk. It may have to lead, and would catch up first."""
 MAX_DEFERRED = 16
 
