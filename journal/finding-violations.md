@@ -43,3 +43,14 @@ Six of the 39 that took over 20,000 either way got slower, the worst from 23,873
 
 The look fails all but 4 of the 15,695. If it finds nothing it is thrown away, so a pass still comes from the shards alone, with
 the same count. Of the 24, none is inconclusive now, and the slowest took 4.8 s against one process's 3.3, before the dives.
+
+## Whole commands
+
+Three alternating runs of each version, on a 32-core virtual machine that ran nothing else, on a shared host:
+
+| `check` | 0.2.0 | With both changes |
+|---|---|---|
+| The ring vote of `tests/check/test_limits.py`, with `--time 5` | inconclusive | failed in 0.32 to 0.39 s |
+| `wrong-echo-quorum`, n=10, `--reduce placements --shards 16` | failed in 2.1 to 2.8 s | 0.80 to 0.95 s |
+| Bracha's pass, n=12, `--reduce order` | 3.2 to 3.6 s | 3.4 to 3.7 s |
+| The same at n=14 with `--shards 16` | 3.6 to 4.0 s | 3.5 to 4.4 s |
