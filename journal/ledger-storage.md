@@ -58,4 +58,4 @@ on a busy machine, where it had been 160 to 220, and was again ahead of the work
 | A row a batch, left encoded | 4.9 to 8.2 | 2.4 to 3.2. Chosen |
 
 A row is filed under the position of its last verdict, so one forward seek finds any position, and a row of format 1 is simply a row of one. Nothing is
-migrated. What remains is the index: a random insert and a Bloom test for each key.
+migrated. Format 3 kept that and made the row opaque: see [ledger-parcels.md](ledger-parcels.md), and [ledger-index.md](ledger-index.md) for the keys.

@@ -1,7 +1,7 @@
 """Other indexes of keys, against the one in use: what each costs the replica's loop, and all its threads.
 
-Waves of new keys are looked up and filed, beside rows of their size. The cache is spoilt between waves, as a
-replica's other work spoils it. The last design is kept in memory alone, and merges on the loop.
+Waves of new keys are all looked up and filed, beside rows of their size. The cache is spoilt between waves,
+as a replica's other work spoils it. The last design is kept in memory alone, and merges on the loop.
 """
 
 import os
@@ -29,14 +29,15 @@ def ten_bit_filter(options: rocksdict.Options) -> None:
     options.set_block_based_table_factory(blocks)
 
 
-def small_memtables(options: rocksdict.Options) -> None:
-    options.set_write_buffer_size(4 << 20)
-    options.set_min_write_buffer_number_to_merge(24)
-    options.set_max_write_buffer_number(72)
-    options.set_memtable_prefix_bloom_ratio(0.01)
+def large_memtable(options: rocksdict.Options) -> None:
+    options.set_write_buffer_size(storage.MEMTABLE_BYTES * storage.MEMTABLES_A_FILE)
+    options.set_min_write_buffer_number_to_merge(1)
+    options.set_max_write_buffer_number(3)
+    options.set_memtable_prefix_bloom_ratio(0.005)
 
 
 def hashed_memtable(options: rocksdict.Options) -> None:
+    large_memtable(options)
     options.set_allow_concurrent_memtable_write(False)
     options.set_prefix_extractor(rocksdict.SliceTransform.create_max_len_prefix(2))
     options.set_memtable_factory(rocksdict.MemtableFactory.hash_skip_list(1 << 16, 8, 4))
@@ -78,7 +79,7 @@ DESIGNS = {
     "in use": (InTable, unchanged, in_hex),
     "ten-bit filter": (InTable, ten_bit_filter, in_hex),
     "binary keys": (InTable, unchanged, b"k".__add__),
-    "small memtables": (InTable, small_memtables, in_hex),
+    "large memtable": (InTable, large_memtable, in_hex),
     "hashed memtable": (InTable, hashed_memtable, bytes),
     "sorted runs": (SortedRuns, unchanged, bytes),
 }
