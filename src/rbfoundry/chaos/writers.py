@@ -68,10 +68,10 @@ class Writer:
         await self._save_new()
         for turn in (self._contradict, self._contradict_at_once, self._save_stale, self._repeat):
             await turn()
-        turns = [self._confirm, self._mix, self._finish_later]
+        turns = [self._save_withdrawn, self._confirm, self._mix, self._finish_later]
         for turn in turns:
             await turn()
-        turns += [self._repeat, self._save_stale, self._save_withdrawn, self._read_back]
+        turns += [self._repeat, self._save_stale, self._read_back]
         while not stop.is_set():
             due = time.monotonic() + BATCH / rate
             await self._save_new()
@@ -161,6 +161,7 @@ class Writer:
         failed = self._verdicts.contradicting(passed, FAULTY_BUILD)
         others = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
         await self._save(self._shuffled([passed, failed, *others]))
+        await self._save([samples.by_another_build(passed, SECOND_BUILD)])  # The key stays disputed.
 
     async def _save_stale(self) -> None:
         await self._join(new_life=self._random.random() < 0.5)
@@ -172,7 +173,9 @@ class Writer:
         return record
 
     async def _save_withdrawn(self) -> None:
-        await self._save([self._withdrawn()])
+        """It must not block another build's verdict, whether it came before the withdrawal or after."""
+        await self._save([record := self._withdrawn()])
+        await self._save([samples.by_another_build(record, BUILD)])
 
     async def _read_back(self) -> None:
         for record in self._earlier(1):
