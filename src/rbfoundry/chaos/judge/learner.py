@@ -46,8 +46,13 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
 
 def _each_is_new_once(facts: Facts, finding: Finding) -> None:
     """Of all the writes that held a verdict, exactly one is not told that it is a repeat."""
-    unsure = {mark.key for write in facts.writes for mark in write.verdicts if write.got is None}
-    unsure |= {mark.key for write in facts.writes for mark in write.verdicts if mark not in facts.saved_at}
+    withdrawn = {call.build for call in facts.withdrawals}
+    unsure = {
+        mark.key
+        for write in facts.writes
+        for mark in write.verdicts
+        if write.got is None or mark.build in withdrawn or mark not in facts.saved_at
+    }
     taken = Counter(mark.key for write in facts.accepted for mark in write.verdicts)
     taken.subtract(key for write in facts.accepted if write.got for key in write.got.repeated)
     for key, count in Counter(mark.key for mark in facts.saved_at).items():
