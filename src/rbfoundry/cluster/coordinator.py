@@ -69,7 +69,7 @@ class Coordinator:
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning: asyncio.Handle | None = None
-        self._plan_at, self._rested_at = math.inf, 0.0
+        self._plan_at, self._rested_at, self._rest = math.inf, 0.0, 0.0
         self._overview = m.Overview()
         self._policy, self._policy_at = m.Policy(), 0.0
         self._learner: tuple[api.LearnerStatus, float] | None = None
@@ -200,8 +200,10 @@ class Coordinator:
     # Directing workers
 
     def _plan_soon(self, seconds: float = 0.0) -> None:
+        """A plan for news may be one rest early, which the next plan makes up for."""
         now = time.monotonic()
-        if (due := max(now + seconds, self._rested_at)) < self._plan_at:
+        rested_at = self._rested_at if seconds else self._rested_at - self._rest
+        if (due := max(now + seconds, rested_at)) < self._plan_at:
             if self._planning:
                 self._planning.cancel()
             self._planning, self._plan_at = asyncio.get_running_loop().call_later(due - now, self._plan), due
@@ -214,7 +216,8 @@ class Coordinator:
                 for seat in scheduler.plan(now):
                     self._release(seat.stamp.worker)
             finally:
-                self._rested_at = now + (time.thread_time() - used) / PLANNING_SHARE
+                self._rest = (time.thread_time() - used) / PLANNING_SHARE
+                self._rested_at = max(self._rested_at, now) + self._rest
                 self._plan_soon(YOUNG_PLAN_SECONDS if scheduler.has_young else PLAN_SECONDS)
 
     def _release(self, worker: str) -> None:
