@@ -40,9 +40,14 @@ DESIGNS = {
         ("cluster/shares.py", "(TURN_SECONDS, YOUNG_SECONDS, 2.0,", "(2.0,"),
     ],
     # In a burst too, a new search has several workers from the start.
-    "no-glance": [("cluster/shares.py", "BURST_SECONDS = 3,", "BURST_SECONDS = 9999,")],
-    # An open search does not hear of answers for other group sizes.
-    "no-hints": [("cluster/searches.py", "HINTS_UNTIL_SECONDS = 3,", "HINTS_UNTIL_SECONDS = 0,")],
+    "no-glance": [("cluster/shares.py", "and not claim.tried", "and False")],
+    # Every worker searches in a burst.
+    "no-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0")],
+    # So it does here, but the kernel runs it only on a core that nothing else wants.
+    "idle-class": [
+        ("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0"),
+        ("cluster/roles.py", "os.nice(WORKER_NICENESS)", "os.sched_setscheduler(0, 5, os.sched_param(0))"),
+    ],
     # A worker's first request takes its page faults.
     "no-rehearsal": [("cluster/rehearsal.py", "IDLE_SECONDS = 0.05", "IDLE_SECONDS = 1e9")],
     # The standby judges by the ledger alone.

@@ -137,26 +137,24 @@ def test_in_a_burst_a_search_gets_more_workers_only_once_it_has_not_ended_at_onc
     def claims(*used):
         return [shares.Claim(n, frozenset([f"e{n}"]), s, workers=1, tried=s > 0) for n, s in enumerate(used)]
 
-    assert shares.divide(claims(0, 0), 16, {})[0] == {0: 8, 1: 8}
-    assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {})[0] == {0: 1, 1: 1, 2: 4, 3: 6}
+    assert shares.divide(claims(0, 0), 16, {}, burst=False)[0] == {0: 8, 1: 8}
+    assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {}, burst=True)[0] == {
+        0: 1,
+        1: 1,
+        2: 4,
+        3: 6,
+    }
 
 
-def test_an_answer_seeds_the_open_searches_of_its_fault_model():
-    world = World(3)
-    proof = evidence("bracha")
-    world.submit("answered", "ada", first=True)
-    for name, fault in (("same", proof.verdict.model.fault), ("other", "crash:1")):
-        world.do(c.Submit(name, name, api.Question(12, (fault,), 90, seconds=9), None))
+@pytest.mark.parametrize(("workers", "searching"), [(12, 12), (32, 20), (64, 48)])
+def test_a_burst_leaves_some_of_many_workers_idle_but_not_for_long(workers, searching):
+    world = World(workers)
+    for budget in range(20, 40):
+        world.submit(f"r{budget}", f"engineer{budget}", budget=budget, seconds=999)
     world.run(0)
-    world.offer(proof)
-    world.run(0)
-    seeds = {
-        orders.search.shape.models[0].fault: orders.search.known.seeds for orders in world.orders.values()
-    }
-    assert seeds == {
-        proof.verdict.model.fault: ((proof.verdict.source, proof.verdict.model.n),),
-        "crash:1": (),
-    }
+    assert min(shares.BURST_WORKERS, workers) <= world.budgets().total() <= searching
+    world.run(1.25)
+    assert world.budgets().total() == workers
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])

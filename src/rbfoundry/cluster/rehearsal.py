@@ -26,8 +26,8 @@ def keep_heap() -> None:
         mallopt(_M_ARENA_MAX, 1)
 
 
-def rehearse(is_idle: Callable[[], bool]) -> None:
-    searcher = Searcher(Goal(6, (Model(6, liars=1),), budget=60), seed=0)
+def rehearse(weights: bytes, is_idle: Callable[[], bool]) -> None:
+    searcher = Searcher(Goal(6, (Model(6, liars=1),), budget=60), seed=0, weights=weights)
     checked = [one for _ in range(GENERATIONS) if is_idle() for one in searcher.run(0).checked]
     if checked and is_idle():
         recheck_of(record_of(checked[0].source, checked[0].verdict, None))

@@ -94,7 +94,7 @@ class Scheduler:
     def update(self, changes: Changes, now: float) -> None:
         self._settle(now)
         self._withdrawn = frozenset(changes.withdrawn)
-        self.searches.update(changes)
+        self.searches.update(changes, now)
         self.backlog.update(changes, now)
         if changes.whole:
             self._inherited = [job for job in changes.jobs.values() if isinstance(job, CheckJob)]
@@ -345,7 +345,7 @@ class Scheduler:
         size = max(sum(not (seat.job or seat.lent_to) for seat in usable), math.ceil(len(usable) / 2))
         searches = self.searches.open
         claims = [search.claim() for search in searches.values() if search.truce_until <= self._now]
-        wanted, self._charged = divide(claims, size, self._recent)
+        wanted, self._charged = divide(claims, size, self._recent, self.searches.in_burst(self._now))
         for search in searches.values():
             search.workers = wanted[search.id]
         free = []

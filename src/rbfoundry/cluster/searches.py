@@ -11,10 +11,9 @@ from msgspec.structs import astuple
 
 from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Request
 from rbfoundry.catalog.commands import Changes, Known
-from rbfoundry.catalog.records import encode, family_of, scope_of
+from rbfoundry.catalog.records import encode, scope_of
 from rbfoundry.cluster.messages import Progress, Shape
 from rbfoundry.cluster.shares import Claim
-from rbfoundry.core.model import Model
 
 LEAST_CPU_SECONDS = 30.0
 """However long it has queued, a request without a time is not given up before it has had this much."""
@@ -27,8 +26,8 @@ TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
 SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
 """A search that has lost this many workers, with none lasting this long between, may be what kills them."""
 FAILURES_SHOWN = 5
-HINTS, HINTS_UNTIL_SECONDS = 3, 2.0
-"""While a search has fewer seeds and less use than this, it gets its family's answers as they come."""
+BURST_SEARCHES, BURST_SECONDS = 16, 1.0
+"""So many new searches in so short a time are a burst."""
 
 
 def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
@@ -89,10 +88,11 @@ class Searches:
         self.ended: dict[str, Effort] = {}
         """The last effort of requests that have left their search, until it has been saved."""
         self._joined: dict[str, tuple[Search, Effort]] = {}
+        self._opened: deque[float] = deque(maxlen=BURST_SEARCHES)
 
-    def update(self, changes: Changes) -> None:
+    def update(self, changes: Changes, now: float) -> None:
+        before = set(self.open)
         present = {request.id for request in changes.requests}
-        searched = present & self._joined.keys()
         for request_id in [*self._joined, *self.confirming] if changes.whole else ():
             if request_id not in present:
                 self._leave(request_id)
@@ -103,20 +103,12 @@ class Searches:
             self._leave(request.id)
             if request.state == "confirming":
                 self.confirming[request.id] = request
+        self._opened += [now] * len(self.open.keys() - before)
         known = self.known | changes.known
         self.known = {search.scope: known[search.scope] for search in self.open.values()}
-        for request in changes.requests:
-            if request.front and request.id in searched:
-                self._hint(request.question.models(), request.front[0].source)
 
-    def _hint(self, models: tuple[Model, ...], source: str) -> None:
-        """An answer for one group size often grows into one for another."""
-        family, seed = family_of(models), (source, models[0].n)
-        for search in self.open.values():
-            known = self.known[search.scope]
-            wanted = search.used < HINTS_UNTIL_SECONDS and len(known.seeds) < HINTS and not known.front
-            if wanted and search.family == family and seed not in known.seeds:
-                self.known[search.scope] = Known(known.front, (*known.seeds, seed))
+    def in_burst(self, now: float) -> bool:
+        return len(self._opened) == BURST_SEARCHES and now - self._opened[0] < BURST_SECONDS
 
     def _join(self, request: Request, generation: int) -> None:
         question = request.question

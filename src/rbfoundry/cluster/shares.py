@@ -14,8 +14,9 @@ from msgspec import Struct
 
 GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
 """The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
-BURST_SEARCHES, BURST_SECONDS = 3, 2.0
-"""So many searches with less use than this are a burst."""
+BURST_WORKERS, SPARE_WORKERS = 16, 16
+"""In a burst, requests queue at the coordinator and the ledger, which may share their cores with workers.
+So up to the second number of workers stay idle, as long as the first number search."""
 FIRST_WORKERS, WORKERS_A_SECOND = 8, 8
 """A search starts on a few workers, and may have more for each worker-second that it has had. Hundreds would
 all find an easy answer at once, and their proofs would queue in front of the reply."""
@@ -47,7 +48,7 @@ class Claim(Struct, frozen=True):
 
 
 def divide(
-    claims: Sequence[Claim], workers: int, recent: Mapping[str, float]
+    claims: Sequence[Claim], workers: int, recent: Mapping[str, float], burst: bool = False
 ) -> tuple[Counter[int], Counter[str]]:
     """Workers for each search, and the engineers they are charged to.
 
@@ -75,7 +76,8 @@ def divide(
     # Two workers do not halve a short search's time, so the young are served side by side.
     most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
     most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
-    if sum(claim.used < BURST_SECONDS for claim in claims) >= BURST_SEARCHES:
+    if burst and young:
+        workers = max(min(workers, BURST_WORKERS), workers - SPARE_WORKERS)
         # Several workers on an easy search would all find, check and prove the same protocol.
         most |= {claim.search: 1 for claim in young if claim.used < TURN_SECONDS and not claim.tried}
     most |= {claim.search: 1 for claim in claims if claim.suspect}
@@ -87,7 +89,7 @@ def divide(
     ]
     heapq.heapify(turns)
     free = workers - given.total()
-    while free and turns:
+    while free > 0 and turns:
         turn, engineer = heapq.heappop(turns)
         if hungry := [claim for claim in owned[engineer] if given[claim.search] < most[claim.search]]:
             given[min(hungry, key=need).search] += 1

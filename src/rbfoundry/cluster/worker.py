@@ -114,7 +114,7 @@ class _Shift:
         await asyncio.sleep(rehearsal.IDLE_SECONDS)
         try:
             if is_idle():
-                await self._prover.apart.on_thread(lambda: rehearsal.rehearse(is_idle))
+                await self._prover.apart.on_thread(lambda: rehearsal.rehearse(self.policy.weights, is_idle))
         except Exception:
             _log.exception("the rehearsal failed")
 
