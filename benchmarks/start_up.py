@@ -1,13 +1,13 @@
 """Where the wait goes when `rbfoundry search --first` starts its own cluster, read from the roles' logs.
 
-It also times the same command when a running cluster's ledger holds the answer. It uses the command line
-alone, so the same file can time any commit. `benchmarks/waits.py` is the one that proves each answer again.
+It also times the same command when a running cluster's ledger holds the answer. It runs the current
+folder's `scripts/rbfoundry`, so it can time any commit. `benchmarks/waits.py` proves each answer again.
 """
 
 import json
+import math
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -33,7 +33,7 @@ MILESTONES = {
 
 def run(*words: object) -> tuple[float, str]:
     started = time.time()
-    line = [sys.executable, "-m", "rbfoundry", *map(str, words)]
+    line = ["scripts/rbfoundry", *map(str, words)]
     output = subprocess.run(line, capture_output=True, text=True, check=True).stdout
     return time.time() - started, output
 
@@ -56,14 +56,15 @@ def time_line(n: int) -> dict[str, float]:
 
 
 def report(name: str, seconds: list[float]) -> None:
-    click.echo(
-        f"{name:24} median {1000 * statistics.median(seconds):4.0f}  worst {1000 * max(seconds):4.0f} ms"
-    )
+    ordered = sorted(1000 * taken for taken in seconds)
+    median, p99 = statistics.median(ordered), ordered[math.ceil(0.99 * len(ordered)) - 1]
+    click.echo(f"{name:24} median {median:4.0f}  p99 {p99:4.0f}  worst {ordered[-1]:4.0f} ms")
 
 
 @click.command(help=__doc__)
 @click.option("--samples", default=20, show_default=True)
-def main(samples: int) -> None:
+@click.option("--hits", default=100, show_default=True)
+def main(samples: int, hits: int) -> None:
     reached = defaultdict(list)
     for sample in range(samples):
         for name, seconds in time_line(7 + sample % 10).items():
@@ -76,7 +77,7 @@ def main(samples: int) -> None:
             address = json.loads(run("up", "--data", data, "--port", 0, "--json")[1])["address"]
             search(9, "--cluster", address)
             for option, value in (("--cluster", address), ("--data", data)):
-                report(f"ledger hit by {option}", [search(9, option, value) for _ in range(2 * samples)])
+                report(f"ledger hit by {option}", [search(9, option, value) for _ in range(hits)])
         finally:
             run("down", "--data", data)
 

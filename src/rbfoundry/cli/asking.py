@@ -78,8 +78,6 @@ def wait_for(client: "Client", first_call: Callable[[], "Request"]) -> "Request"
         request = first_call()
 
         # Loaded only now, while the workers are already searching.
-        import json  # noqa: F401
-
         from rbfoundry.explain.answers import progress_in_words
 
         while not request.closed:

@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import click
 
@@ -15,9 +15,12 @@ def printable(text: str) -> str:
 
 def print_json(value: object) -> None:
     """One line, in ASCII."""
-    import json
-
     import msgspec
+
+    with suppress(UnicodeError):
+        click.echo(msgspec.json.format(msgspec.json.encode(value), indent=0).decode("ascii"))
+        return
+    import json  # It is slower to load, but it can escape.
 
     click.echo(json.dumps(msgspec.to_builtins(value)))
 

@@ -9,14 +9,15 @@ import datetime
 import enum
 import ipaddress
 import os
-import ssl
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from rbfoundry.cluster.layout import certificate_file
 from rbfoundry.core.errors import InputError
+
+if TYPE_CHECKING:
+    import ssl
 
 AUTHORITY_FILE = "authority.pem"
 CURVE = "prime256v1"
@@ -24,7 +25,7 @@ CURVE = "prime256v1"
 VALID_FOR = datetime.timedelta(days=3650)
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
 
-_loaded: dict[tuple[Path, int], ssl.SSLContext] = {}
+_loaded: dict[tuple[Path, bool], "ssl.SSLContext"] = {}
 
 
 class Role(enum.StrEnum):
@@ -42,26 +43,28 @@ class Credentials:
         self.folder = folder
         self.role = role
         self.authority_file = folder / AUTHORITY_FILE
-        self.certificate_file = certificate_file(folder, role)
+        self.certificate_file = folder / f"{role}.pem"
 
     @cached_property
-    def client_context(self) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+    def client_context(self) -> "ssl.SSLContext":
+        return self._context(serves=False)
 
     @cached_property
-    def server_context(self) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_SERVER)
+    def server_context(self) -> "ssl.SSLContext":
+        return self._context(serves=True)
 
     def load(self) -> None:
         """Read the files once for all the processes that this one will fork."""
-        for side in (ssl.PROTOCOL_TLS_CLIENT, ssl.PROTOCOL_TLS_SERVER):
-            _loaded[self.certificate_file, side] = self._context(side)
+        for serves in (False, True):
+            _loaded[self.certificate_file, serves] = self._context(serves)
 
-    def _context(self, side: int) -> ssl.SSLContext:
-        if context := _loaded.get((self.certificate_file, side)):
+    def _context(self, serves: bool) -> "ssl.SSLContext":
+        import ssl  # A command that only makes the files does without it.
+
+        if context := _loaded.get((self.certificate_file, serves)):
             return context
-        context = ssl.SSLContext(side)
-        if side == ssl.PROTOCOL_TLS_SERVER:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if serves else ssl.PROTOCOL_TLS_CLIENT)
+        if serves:
             context.num_tickets = 0
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.set_ecdh_curve(CURVE)
@@ -159,4 +162,4 @@ def _issue(hosts: Sequence[str]) -> Iterator[tuple[str, bytes]]:
             extensions.append(x509.SubjectAlternativeName([host_name(host) for host in names]))
         key = ec.generate_private_key(ec.SECP256R1())
         secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-        yield certificate_file(Path(), role).name, secret + sign(role.value, key, *extensions)
+        yield f"{role}.pem", secret + sign(role.value, key, *extensions)

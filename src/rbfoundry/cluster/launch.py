@@ -9,6 +9,7 @@ import msgspec
 
 from rbfoundry.access import is_loopback
 from rbfoundry.cluster import nursery
+from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.cluster.layout import Address
 from rbfoundry.cluster.plan import Lasting, Plan, Running, make_plan
 from rbfoundry.cluster.processes import usable_cores
@@ -37,8 +38,6 @@ def launch(
 
 def _provide_credentials(plan: Plan) -> None:
     """A role with a damaged certificate would die at every start, out of the user's sight."""
-    from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
-
     folder = plan.layout.credentials
     if not ensure_credentials(folder, [plan.advertise, *filter(str.isascii, [socket.gethostname()])]):
         for role in Role:
@@ -47,8 +46,6 @@ def _provide_credentials(plan: Plan) -> None:
 
 def _describe(plan: Plan, pid: int, secure: bool) -> Running:
     """Write `cluster.json`."""
-    from rbfoundry.cluster.credentials import AUTHORITY_FILE
-
     running = Running(
         pid,
         plan.lasting,

@@ -36,10 +36,6 @@ class Layout(Struct, frozen=True):
     coordinators: tuple[Address, ...]
 
 
-def certificate_file(credentials: Path, role: str) -> Path:
-    return credentials / f"{role}.pem"
-
-
 def listen(address: Address) -> socket.socket:
     """Bind now and serve later, perhaps in a child process. Callers queue meanwhile. Port 0 picks a port."""
     family = socket.AF_INET6 if ":" in address.host else socket.AF_INET

@@ -23,7 +23,13 @@ from rbfoundry.core.errors import InputError
 if TYPE_CHECKING:
     from rbfoundry.cluster.roles import WebLoader
 
-_SHARED = "cluster.supervisor", "catalog.commands", "core.verdict", "language.canonical", "language.parse"
+_SHARED = (
+    "rbfoundry.cluster.supervisor",
+    "rbfoundry.core.verdict",
+    "rbfoundry.language.canonical",
+    "rbfoundry.language.parse",
+    "encodings.idna",
+)
 """What replicas and workers both need, and would otherwise load twice."""
 _MOST_BYTES, _MOST_FILES = 1 << 16, 64
 
@@ -77,7 +83,7 @@ def _await_plan(line: socket.socket, load_web: "WebLoader") -> None:
             os.dup2(nothing.fileno(), descriptor)
     with contextlib.suppress(Exception):  # It is raised again later, when there is a log to tell.
         for module in _SHARED:
-            import_module(f"rbfoundry.{module}")
+            import_module(module)
     message, files, _, _ = socket.recv_fds(line, _MOST_BYTES, _MOST_FILES)
     if not message:
         return

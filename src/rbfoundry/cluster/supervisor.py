@@ -16,7 +16,8 @@ from functools import partial
 import msgspec
 import uvloop
 
-from rbfoundry.cluster import roles
+from rbfoundry.catalog import commands
+from rbfoundry.cluster import ledger_wire, roles
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.family import Family
 from rbfoundry.cluster.layout import Address, listen
@@ -136,11 +137,18 @@ def _role(
     return Child(name, logged, keep, needed=name != "learner", delay=delay)
 
 
+def _compile(*messages: object) -> None:
+    """msgspec studies a type when it first reads one. A parent does that once for all its roles."""
+    for message in messages:
+        msgspec.msgpack.Decoder(message)
+
+
 def _replicas(cluster: _Cluster) -> Iterable[Child]:
     from rbfoundry.catalog.application import Catalog
     from rbfoundry.cluster.replica import run_replica
     from rbfoundry.ledger.storage.folder import replica_folders
 
+    _compile(ledger_wire.Request, commands.WorkerCommand | commands.CoordinatorCommand)
     layout = cluster.plan.layout
     credentials = Credentials(layout.credentials, Role.REPLICA)
     for number, folder in enumerate(replica_folders(cluster.plan.data), 1):
@@ -152,7 +160,9 @@ def _replicas(cluster: _Cluster) -> Iterable[Child]:
 
 def _coordinators(cluster: _Cluster) -> Iterable[Child]:
     import rbfoundry.cluster.service  # noqa: F401
+    from rbfoundry.cluster.messages import ToCoordinator
 
+    _compile(ToCoordinator, commands.Changes)
     layout, web = cluster.plan.layout, cluster.load_web()
     for number in range(1, len(layout.coordinators) + 1):
         listener, site = cluster.listeners[f"coordinator-{number}"], cluster.listeners[f"site-{number}"]

@@ -11,7 +11,7 @@ from collections.abc import Container
 from pathlib import Path
 
 from rbfoundry.api import Engineer, Unauthorized, require_name
-from rbfoundry.cluster.layout import certificate_file
+from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.core.errors import InputError
 
 _FORMAT = "rbf1"
@@ -24,7 +24,7 @@ REVOCATION_SECONDS = 1.0
 
 class Tokens:
     def __init__(self, credentials: Path) -> None:
-        file = certificate_file(credentials, "coordinator")
+        file = Credentials(credentials, Role.COORDINATOR).certificate_file
         try:
             self._key = hmac.digest(file.read_bytes(), b"engineers' tokens", "sha256")
         except OSError as error:
