@@ -147,12 +147,16 @@ class Searcher:
             self._move_to_whole_group(descent)
         elif len(leader):
             self._planner.shelf.add(leader, *rows.cost(leader))
-            if self._referee.nearer(*rows.cost(leader)):
-                self._referee.hand_over(polish(self._shop, leader))
+            nearer = self._referee.nearer(*rows.cost(leader))
+            if nearer and self._referee.hand_over(polish(self._shop, leader)) is Ruling.FAILED:
+                self._planner.shelf.remove(leader)
         if self._descent is None and (revisit := self._planner.revisit(self._referee.front)):
             earlier, course = revisit
-            if len(self._shop.survivors(earlier, 2)):  # its spare rules and roles would dilute the edits
-                self._begin_descent(polish(self._shop, earlier), course)
+            if len(passed := self._shop.survivors(earlier.copy(), 2)):
+                # Spare rules and roles would dilute the edits.
+                self._begin_descent(polish(self._shop, passed), course)
+            else:
+                self._planner.shelf.remove(earlier)
 
     def _move_to_whole_group(self, descent: Descent) -> None:
         """Grow a smaller group's best, and descend from there. Ways within the limit on steps come first."""

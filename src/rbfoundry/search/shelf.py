@@ -34,11 +34,16 @@ class Shelf:
 
     def add(self, leader: Entries, messages: int, steps: int) -> None:
         """Leaders with the same steps and traffic are one place. The newest stands for it."""
-        key = rows.absent(leader), rows.cost(leader)[1], int(leader["traffic"][0])
+        key = _key(leader)
         if key not in self._places and len(self._places) >= _ROOM:
             del self._places[list(self._places)[self._odds(whole_front=True).argmin()]]
-        visits = self._places[key].visits if key in self._places else 0
-        self._places[key] = Place(leader.copy(), messages, steps, visits + 1)
+        old = self._places.get(key, Place(leader, messages, steps, 0))
+        if old.messages <= messages and old.steps <= max(steps, self._shop.goal.max_steps or old.steps):
+            messages, steps = old.messages, old.steps  # growth is partly luck
+        self._places[key] = Place(leader.copy(), messages, steps, old.visits + 1)
+
+    def remove(self, leader: Entries) -> None:
+        self._places.pop(_key(leader), None)
 
     def pick(self, *, whole_front: bool) -> Place:
         """With `whole_front`, a place has to compete only with those that take no more steps."""
@@ -54,3 +59,7 @@ class Shelf:
         excess = np.maximum(prices / np.where(rivals, prices, np.inf).min(axis=-1) - 1, 0)
         odds: Floats = np.exp(-excess / settings.tolerance) / visits**settings.boredom
         return odds
+
+
+def _key(leader: Entries) -> tuple[int, int, int]:
+    return rows.absent(leader), rows.cost(leader)[1], int(leader["traffic"][0])
