@@ -21,8 +21,8 @@ class Climb:
         """`attempt` counts the climbs since one last arrived. Later ones may take longer."""
         self.attempt = attempt
         self._shop, self.course = shop, course
-        self._chains = rows.blank(shop.settings.batch)
-        self._idle = np.zeros(shop.settings.batch, int)
+        self._chains = rows.blank(shop.batch)
+        self._idle = np.zeros(shop.batch, int)
         self._ceiling = min(max(shop.goal.budget, shop.goal.n), _NO_CEILING) * course.n / shop.goal.n
         self._highest = self._stalled = 0
         shop.sampler.refit()
@@ -78,7 +78,7 @@ class Climb:
         return levels
 
     def _duel(self) -> None:
-        chains, duels = self._chains, self._shop.settings.duels
+        chains, duels = self._chains, round(self._shop.settings.duels * len(self._chains))
         one, other = self._shop.dice.below(2 * duels, len(chains)).reshape(2, duels)
         won = chains["level"][one] > chains["level"][other]
         rows.put(chains, other[won], rows.take(chains, one[won]))

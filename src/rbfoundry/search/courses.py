@@ -62,9 +62,7 @@ class Planner:
         elif front:
             step_limit = min(place.steps, step_limit or place.steps)
         n, stall = self._goal.n - rows.absent(place.leader), settings.revisit_stall * luby(place.visits)
-        return place.leader, Course(
-            n, step_limit, stall, settings.revisit_greed, settings.revisit_passes
-        )
+        return place.leader, Course(n, step_limit, stall, settings.revisit_greed, settings.revisit_passes)
 
     def _spare_nodes(self) -> int:
         """How many nodes more than the fewest. Each size gets its turns evenly, and a smaller one more."""

@@ -68,7 +68,7 @@ class Descent:
     def stray_from(self, audited: Entries) -> None:
         """Breed a few children from a long candidate, so that audits wander off where no other worker is."""
         if audited["bulk"] < _LONGEST_STRAY:
-            self._strays = rows.take(audited, np.zeros(self._shop.settings.batch // 16, np.intp))
+            self._strays = rows.take(audited, np.zeros(self._shop.batch // 16, np.intp))
 
     def expel(self, failed: Entries) -> None:
         """Drop a candidate that the checker failed, and any other that its counterexample now fails too."""
@@ -83,8 +83,8 @@ class Descent:
     def _breed(self) -> tuple[Entries, Ints, Ints]:
         """Costed children, with their parents' levels and digests."""
         shop, misses = self._shop, self._near_misses
-        repairs = int(shop.settings.batch * shop.settings.repair_share) if len(misses) else 0
-        direct = shop.settings.batch - repairs
+        repairs = int(shop.batch * shop.settings.repair_share) if len(misses) else 0
+        direct = shop.batch - repairs
         parents = rows.join(self._niches.pick(direct - len(self._strays), self.course.greed), self._strays)
         # A child that is slower than its parent and the limit then fails at once, and can be repaired.
         limit = self.course.step_limit
@@ -139,7 +139,6 @@ class Descent:
         missed = tried[cheaper & (levels < top) & ((levels_before == top) | (levels >= levels_before))]
         # The less that a near miss saves, the likelier it is to be mended.
         savings = np.maximum(children["bar"][missed] - children["messages"][missed], 1)
-        kept = missed[
-            (savings * shop.dice.generator.random(len(missed))).argsort()[: shop.settings.near_misses]
-        ]
+        lots = savings * shop.dice.generator.random(len(missed))
+        kept = missed[lots.argsort()[: round(shop.settings.near_misses * shop.batch)]]
         self._near_misses = rows.take(children, kept)

@@ -86,7 +86,7 @@ class Searcher:
         deadline = now + seconds
         while True:
             self._advance()
-            harvest.screened += self._settings.batch
+            harvest.screened += self._shop.batch
             if harvest.found:
                 return harvest
             self._audit(audits * (time.perf_counter() - now))
@@ -143,6 +143,7 @@ class Searcher:
     def _end_descent(self, descent: Descent) -> None:
         self._descent = self._climb = None
         self._audits.offer(rows.blank(0))
+        self._shop.batch = min(self._shop.batch + self._settings.batch_growth, self._settings.largest_batch)
         if len(leader := descent.leader) and rows.absent(leader):
             self._move_to_whole_group(descent)
         elif len(leader):

@@ -4,21 +4,25 @@ from msgspec import Struct
 
 
 class Settings(Struct, frozen=True):
-    batch: int = 512  # candidates proposed in a generation
+    batch: int = 384  # candidates proposed in a generation at first; few answer an easy request sooner
+    batch_growth: int = 64  # with each descent, since each of many costs less
+    largest_batch: int = 1280
 
     # The climb to a first correct candidate.
     patience: float = 0.5  # generations that a chain may go without progress; it doubles with each level
-    duels: int = 160  # in a generation; the higher of two chains replaces the other
+    duels: float = 0.3  # for each chain in a generation; the higher of two chains replaces the other
     ceiling_growth: float = 1.1  # the most that a candidate may cost starts at the budget and grows so
 
     # The descent through correct ones.
     passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
     greed: float = 4.0  # how much a niche's odds fall with its price
     slack: float = 1.25  # the most that a child may cost to open a niche, as a multiple of the best
-    near_misses: int = 48  # cheaper children that failed, kept for a generation to be repaired
+    near_misses: float = (
+        0.125  # of a batch: cheaper children that failed, kept for a generation to be repaired
+    )
     repair_share: float = 0.3
     bulk_price: float = 0.15  # messages that a rule, test or role is worth
-    stall: int = 4  # generations without progress that end it
+    stall: int = 3  # generations without progress that end it
     leader_effort: int = 10
     haste: float = 0.05  # the share of descents that put the fewest steps before the fewest messages
 
@@ -29,7 +33,7 @@ class Settings(Struct, frozen=True):
     lateness: float = 0.1  # the share that each step over the limit adds to a place's cost
     boredom: float = 0.7  # a place's odds fall with its visits to this power
     free_revisits: float = 0.4  # the share that ignore the limit on steps
-    revisit_stall: int = 12
+    revisit_stall: int = 10
     revisit_greed: float = 25.0
     revisit_passes: int = 8
 

@@ -28,6 +28,7 @@ def ring_placements(models: tuple[Model, ...]) -> int:
 class Workshop:
     def __init__(self, goal: Goal, seed: int, settings: Settings) -> None:
         self.goal, self.settings = goal, settings
+        self.batch = settings.batch
         self.family = family_of(goal.models)
         self.dice = Dice(seed)
         self.faults = max(model.f for model in goal.models)
