@@ -191,13 +191,17 @@ class LedgerClient:
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
         try:
-            attempt = 0
+            attempt, lost = 0, None
             while True:
                 index = self._target
                 answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
                     self._answers, self.leader = self._answers + 1, index
                     return answer
+                if answer is not None and lost is not None and answer.leader == lost:
+                    # It has yet to notice. A dead replica's port may still take connections, and hold them.
+                    answer = await locate(self.channels[index], LOCATE_SECONDS, lost)
+                lost = index if answer is None else None
                 await self._follow(index, answer, attempt)
                 attempt += 1
         finally:
