@@ -44,7 +44,8 @@ With memtables always waiting to be merged, their number no longer says that a f
 | Small memtables | 69,000 to 84,000 | 98% busy |
 | And looking up once | 77,000 to 86,000 | 60 to 66% |
 
-Filing is now 15% of the leader's loop, and the rest of applying 16%.
+At saturation a batch queues for a second or two, so it is tested against 150,000 recent keys. In sets of 8,192 that was 12% of the leader's loop. Sets of 32,768 cut it from 1.1 µs a key to 0.55, and
+freeing one stops the loop for 3.5 ms. Twice that size gave 0.45 µs and 6 ms. Filing remains the largest item, at 15 to 18%.
 
 ## What I had not expected
 

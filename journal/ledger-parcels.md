@@ -40,10 +40,16 @@ such, and who made it. Only disputes come later. Testing each key against them w
 positions, and one seek tells whether a page has any. A row that may be amiss is opened and judged by the old rules, and the rest go out unopened.
 
 The learner itself took 16 µs a verdict on a busy machine, and 12 after two changes (5.6 on a quiet core). It gathers counts for as long as they cannot fill a table, so the table is halved at the same
-verdict and the weights are the same bytes. And it decodes a trace by its types. What is left is flat, so more would need several processes. It used 37% of a
-core at 37,000 verdicts a second on separate machines.
+verdict and the weights are the same bytes. And it decodes a trace by its types. What is left is flat, so more would need several processes. On separate machines it used 80% of a
+core at 88,000 verdicts a second, so it is the next limit after the leader.
 
 ## What it gave
 
 With vetting spread over the replicas, 500 worker machines saved 2.1 to 2.7 million verdicts a minute, where 462 had saved 1.1 to 1.3. The index was then a third of the
 leader's loop: see [ledger-index.md](ledger-index.md). Fifty million verdicts take 15 GB, where they took 28.
+
+| `benchmarks.ledger_load`, quiet machine, alternating runs, with those changes and the index's | 0.2.0 | After |
+|---|---|---|
+| Flat out from eight writers | 26,000, 37,800, 36,600 | 62,600, 69,400, 59,500 |
+| p99 at 20,000 a second | 138, 64, 66 ms | 34, 38, 53 ms |
+| CPU for the whole run | 265, 222, 226 s | 128, 121, 131 s |

@@ -13,8 +13,9 @@ from itertools import compress
 from rbfoundry.catalog.parcels import Parcel, Sighting
 from rbfoundry.catalog.tables import Tables
 
-SPAN_KEYS = 8192
-SPANS = 32
+SPAN_KEYS = 1 << 15
+"""A batch that has queued long is tested against each span since, and freeing one stops the loop."""
+SPANS = 9
 
 
 def names_of(tables: Tables, parcel: Parcel) -> list[bytes]:
