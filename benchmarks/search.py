@@ -1,6 +1,6 @@
 """Weighs the search on its own, in CPU time on one core, with no cluster. Every answer is proved again.
 
-python -m benchmarks.search waits | verdicts | records
+python -m benchmarks.search waits | verdicts | records | deep
 """
 
 import math
@@ -53,6 +53,25 @@ RECORDS = [
     *(goal_for(n, "crash:3", budget, 1) for n, budget in ((7, 24), (9, 32), (16, 60))),
     *(goal_for(n, "crash:3,uniform", budget, 4) for n, budget in ((7, 38), (9, 46), (16, 72))),
 ]
+# Nothing was tuned on these. Each budget is the least that 0.1.0 or 0.2.0 found in three runs of 40 s.
+DEEP = [
+    goal_for(12, "byzantine:2", 83, 2),
+    goal_for(12, "byzantine:2", 75, 3),
+    goal_for(11, "byzantine:2", 60),
+    goal_for(11, "byzantine:3", 145, 3),
+    goal_for(12, "byzantine:3", 141),
+    goal_for(9, "crash:3 byzantine:2", 97),
+    goal_for(14, "crash:3 byzantine:2", 118, 3),
+    goal_for(16, "crash:3 byzantine:2", 126),
+    goal_for(12, "crash:3,uniform", 59, 3),
+    goal_for(14, "crash:3,uniform", 65),
+    goal_for(14, "crash:2,uniform", 45, 3),
+    goal_for(11, "crash:4,uniform", 74),
+    goal_for(12, "byzantine:1,crash:1", 60, 3),
+    goal_for(14, "byzantine:1,crash:1,uniform", 64),
+    goal_for(12, "byzantine:2,crash:1", 115),
+    goal_for(11, "byzantine:1,crash:2", 88, 3),
+]
 
 
 def confirm(goal: Goal, found: Found) -> None:
@@ -102,6 +121,20 @@ def waits(seeds: int, cap: float) -> None:
             f"{workers} workers, {len(least)} requests: median {statistics.median(least):.3f} s, "
             f"p99 {least[math.ceil(0.99 * len(least)) - 1]:.3f} s, worst {least[-1]:.3f} s"
         )
+
+
+@main.command()
+@click.option("--seeds", default=8)
+@click.option("--cap", default=10.0, help="CPU seconds for one run.")
+def deep(seeds: int, cap: float) -> None:
+    """Budgets as low as a record's, on other shapes. Stopped runs count toward the time, not the answers."""
+    first = time.time_ns()
+    jobs = [(Searcher, goal, first + seed, cap) for seed in range(seeds) for goal in DEEP]
+    seconds = in_parallel(first_answer, jobs)
+    rows = [(label(goal), seconds[index :: len(DEEP)]) for index, goal in enumerate(DEEP)]
+    for title, some in [*rows, ("all", seconds)]:
+        answers, spent = len(some) - some.count(math.inf), sum(min(one, cap) for one in some)
+        click.echo(f"{title}: {answers} of {len(some)} answered in {spent:.1f} s")
 
 
 def keys_checked(goal: Goal, seed: int, seconds: float, use_keys: bool) -> list[str]:
