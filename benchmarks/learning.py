@@ -1,6 +1,6 @@
 """Weighs what the search learns, in CPU seconds of one worker to a first answer. Each answer is proved again.
 
-python -m benchmarks.learning policies | ablations | memory [--hard]
+python -m benchmarks.learning policies | ablations | memory | together [--hard | --deep]
 """
 
 import math
@@ -8,13 +8,14 @@ import os
 import statistics
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NamedTuple
 
 import click
 
 from benchmarks.alternatives import search_policies as others
-from benchmarks.search import FAULTS, HELD_OUT, SLICE, first_answer, goal_for, in_parallel, label, tight
-from rbfoundry.search.goal import Checked, Goal
+from benchmarks.search import DEEP, FAULTS, HELD_OUT, SLICE, first_answer, goal_for, in_parallel, label, tight
+from rbfoundry.search.goal import Checked, Goal, Harvest
 from rbfoundry.search.learner import Learner
 from rbfoundry.search.screens import trials_for
 from rbfoundry.search.searcher import Searcher
@@ -61,6 +62,39 @@ ABLATIONS: dict[str, Maker] = {
     "no growth": varied(growth=False),
     "no probes": lambda goal, seed: others.with_checker_for_screens(goal, seed, trials_for(goal.models)),
     "no screens": lambda goal, seed: others.with_checker_for_screens(goal, seed, []),
+}
+
+
+class Team:
+    """Workers that take turns on one core, while a learner reads their verdicts and gives them weights."""
+
+    WORKERS, SLICES = 4, 25  # between weights
+
+    def __init__(self, goal: Goal, seed: int, *, learner: bool = True, **changes: object) -> None:
+        seeds = range(seed * self.WORKERS, (seed + 1) * self.WORKERS)
+        self._workers = [varied(**changes)(goal, own) for own in seeds]
+        self._learner, self._slices = Learner() if learner else None, 0
+        self._saved: set[str] = set()
+
+    def run(self, seconds: float) -> Harvest:
+        self._slices += 1
+        harvest = self._workers[self._slices % self.WORKERS].run(seconds)
+        if self._learner:
+            for one in harvest.checked:
+                if one.key not in self._saved:
+                    self._saved.add(one.key)
+                    self._learner.learn(one.note, one.verdict.trace is None, one.verdict.trace)
+            if not self._slices % self.SLICES:
+                weights = self._learner.weights()
+                for worker in self._workers:
+                    worker.set_weights(weights)
+        return harvest
+
+
+TEAMS: dict[str, Maker] = {
+    "no learning": partial(Team, learner=False, learn_edits=False),
+    "each learns alone": partial(Team, learner=False),
+    "with a learner": Team,
 }
 
 
@@ -164,19 +198,21 @@ def compare(makers: dict[str, Maker], goals: list[Goal], seeds: range, cap: floa
 
 
 @click.command(help=__doc__)
-@click.argument("table", type=click.Choice(["policies", "ablations", "memory"]))
+@click.argument("table", type=click.Choice(["policies", "ablations", "memory", "together"]))
 @click.option("--hard", is_flag=True, help="Use hard fault models and close budgets, not the tight requests.")
+@click.option("--deep", is_flag=True, help="Use budgets as low as a record's.")
 @click.option("--seeds", default=20)
 @click.option("--first-seed", default=1000)
 @click.option("--cap", default=8.0, help="CPU seconds for one run.")
 @click.option("--skip", multiple=True, help="A column to leave out.")
 @click.option("--jobs", default=os.cpu_count(), help="Processes.")
 def main(
-    table: str, hard: bool, seeds: int, first_seed: int, cap: float, skip: tuple[str], jobs: int
+    table: str, hard: bool, deep: bool, seeds: int, first_seed: int, cap: float, skip: tuple[str], jobs: int
 ) -> None:
     click.get_current_context().obj = jobs
-    goals = HARD if hard else HELD_OUT
-    makers = remembering(goals) if table == "memory" else POLICIES if table == "policies" else ABLATIONS
+    goals = DEEP if deep else HARD if hard else HELD_OUT
+    tables = {"policies": POLICIES, "ablations": ABLATIONS, "together": TEAMS}
+    makers = tables.get(table) or remembering(goals)
     kept = {name: maker for name, maker in makers.items() if name not in skip}
     compare(kept, goals, range(first_seed, first_seed + seeds), cap)
 

@@ -4,8 +4,8 @@ from msgspec import Struct
 
 
 class Settings(Struct, frozen=True):
-    batch: int = 384  # candidates proposed in a generation at first; few answer an easy request sooner
-    batch_growth: int = 64  # with each descent, since each of many costs less
+    batch: int = 384  # candidates in a generation at first: an easy request needs few
+    batch_growth: int = 64  # more after each descent, since a large batch costs less for each
     largest_batch: int = 1280
 
     # The climb to a first correct candidate.
@@ -17,9 +17,7 @@ class Settings(Struct, frozen=True):
     passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
     greed: float = 4.0  # how much a niche's odds fall with its price
     slack: float = 1.25  # the most that a child may cost to open a niche, as a multiple of the best
-    near_misses: float = (
-        0.125  # of a batch: cheaper children that failed, kept for a generation to be repaired
-    )
+    near_misses: float = 0.125  # of a batch: cheaper children that failed, and are kept to be repaired
     repair_share: float = 0.3
     bulk_price: float = 0.15  # messages that a rule, test or role is worth
     stall: int = 3  # generations without progress that end it
