@@ -20,7 +20,7 @@ class World(Bench):
     def __init__(self, workers):
         super().__init__()
         self.now, self.silent, self.quorum, self.unsaved, self.proving = 0.0, set(), True, None, False
-        self.stalled, self.setbacks, self.tries = set(), {}, []
+        self.stalled, self.setbacks, self.tries, self.speed = set(), {}, [], 1.0
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Supervise(self.epoch, {}, (), (self.stamp,)))
         self.stamp = self.stamps.get("w0")
@@ -56,7 +56,7 @@ class World(Bench):
             self.tries.append((name, orders))
         poll = Poll(self.stamps[name], ("build",), f"m{int(name[1:]) // 2}:1", 0, work=work, job=job)
         ended = {"setback": None if setback in orders.final else setback, "handed": orders.handed}
-        return replace(poll, proving=proving, stalled=stalled, **ended)
+        return replace(poll, proving=proving, stalled=stalled, speed=self.speed, **ended)
 
     def budgets(self):
         return Counter(orders.search.shape.budget for orders in self.orders.values() if orders.search)
@@ -155,6 +155,15 @@ def test_a_burst_leaves_some_of_many_workers_idle_but_not_for_long(workers, sear
     assert min(shares.BURST_WORKERS, workers) <= world.budgets().total() <= searching
     world.run(1.25)
     assert world.budgets().total() == workers
+
+
+@pytest.mark.parametrize(("speed", "begun"), [(1.0, 4), (0.05, 1)])
+def test_a_turn_lasts_longer_on_a_worker_that_seldom_has_a_core(speed, begun):
+    world = World(1)
+    world.speed = speed
+    for budget in range(20, 24):
+        world.submit(f"r{budget}", f"engineer{budget}", budget=budget, seconds=999)
+    assert len(world.run(1)) == begun
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])

@@ -63,7 +63,8 @@ class Poll(Message, frozen=True):
     `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
     `job` is the id of its job, and `policy` the digest of its weights. It is `stalled` while the ledger keeps
     it from searching. `keys` are those that it has checked since its last poll, by family of fault models.
-    `setback` says why it gave up the try of its job that its orders called `handed`.
+    `setback` says why it gave up the try of its job that its orders called `handed`. `speed` is the part
+    of a core that its searches have lately had.
     """
 
     stamp: Stamp
@@ -82,6 +83,7 @@ class Poll(Message, frozen=True):
     keys: dict[str, bytes] = {}
     setback: Setback | None = None
     handed: int = 0
+    speed: float = 1.0
 
 
 class Policy(Struct, array_like=True, frozen=True):

@@ -35,6 +35,7 @@ STALL_SECONDS = 1.0
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
 KEYS_A_POLL = 4096
+LEAST_SPEED = 0.02
 _SERIAL_BITS = 32
 
 
@@ -47,6 +48,7 @@ class Seat:
     answered: float = math.inf
     present: bool = False
     stalled: bool = False
+    speed: float = 1.0
     builds: tuple[str, ...] = ()
     shard_address: str = ""
     has_shard: bool = False
@@ -80,7 +82,7 @@ class Scheduler:
         self._retries = Retries()
         self._gossip = Gossip()
         self._now = now
-        self._unspent = 0.0
+        self._unspent, self._speed = 0.0, 1.0
         self._unsaved_since: float | None = None
         self._withdrawn: frozenset[str] = frozenset()
         self._fenced: dict[str, int] = {}
@@ -113,7 +115,7 @@ class Scheduler:
         arrived, was_ready = not seat.present, self._is_ready(seat)
         won = self.searches.open.keys() & set(poll.proving).difference(seat.proving)
         truces = [self.searches.open[search_id].call_truce(now) for search_id in won]
-        seat.answered, seat.stalled = math.inf, poll.stalled
+        seat.answered, seat.stalled, seat.speed = math.inf, poll.stalled, poll.speed
         seat.heard, seat.present, seat.holding, seat.proving = now, True, poll.holding, poll.proving
         seat.builds, seat.shard_address, seat.has_shard = poll.builds, poll.shard_address, poll.has_shard
         tried = False
@@ -205,7 +207,7 @@ class Scheduler:
     @property
     def has_young(self) -> bool:
         """Whether shares change so fast that plans should be frequent."""
-        return any(search.used < YOUNG_SECONDS and search.workers for search in self.searches.open.values())
+        return any(search.served < YOUNG_SECONDS and search.workers for search in self.searches.open.values())
 
     def news(self, now: float) -> Supervise | None:
         """What the ledger should hear now, if anything. It is repeated until `saved` is called with it."""
@@ -283,8 +285,8 @@ class Scheduler:
         seconds, self._unspent = self._unspent, 0.0
         # While the ledger takes no writes, a winner could not be saved, so requests' clocks stand still.
         if self._charged and (self._unsaved_since is None or now - self._unsaved_since < STALL_SECONDS):
-            self.searches.spend(seconds)
-        kept = math.exp(-seconds / MEMORY_SECONDS)
+            self.searches.spend(seconds, self._speed)
+        kept = math.exp(-seconds * self._speed / MEMORY_SECONDS)
         recent = {name: share * kept for name, share in self._recent.items() if share * kept > 1e-3}
         for name, workers in self._charged.items():
             recent[name] = recent.get(name, 0.0) + workers * (1 - kept)
@@ -343,6 +345,7 @@ class Scheduler:
         """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
         usable = sorted(usable, key=lambda seat: (bool(seat.job or seat.lent_to), seat.since))
         size = max(sum(not (seat.job or seat.lent_to) for seat in usable), math.ceil(len(usable) / 2))
+        self._speed = max(sum(seat.speed for seat in usable) / max(len(usable), 1), LEAST_SPEED)
         searches = self.searches.open
         claims = [search.claim() for search in searches.values() if search.truce_until <= self._now]
         wanted, self._charged = divide(claims, size, self._recent, self.searches.in_burst(self._now))

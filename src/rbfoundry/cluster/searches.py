@@ -35,7 +35,11 @@ def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
 
 
 class Search(Struct):
-    """`used` is the worker-seconds that it has been given, and `streams` how many workers have started it."""
+    """`used` is the worker-seconds that it has been given, and `streams` how many workers have started it.
+
+    `served` is the same as `used`, but for the time that its workers spent waiting for a core. Turns are
+    measured in that, or on an overloaded machine each would end before the search had begun.
+    """
 
     id: int
     shape: Shape
@@ -43,6 +47,7 @@ class Search(Struct):
     requests: dict[str, Request] = field(default_factory=dict)
     effort: Effort = field(default_factory=Effort)
     used: float = 0.0
+    served: float = 0.0
     workers: int = 0
     streams: int = 0
     losses: int = 0
@@ -65,6 +70,7 @@ class Search(Struct):
     def lose_worker(self) -> None:
         """A suspect search pays for the restart, or it would stay young and go first for ever."""
         self.used += SURVIVAL_SECONDS * self.suspect
+        self.served += SURVIVAL_SECONDS * self.suspect
         self.losses += 1
 
     def call_truce(self, now: float) -> bool:
@@ -77,7 +83,7 @@ class Search(Struct):
     def claim(self) -> Claim:
         engineers = frozenset(request.engineer for request in self.requests.values())
         tried = self.effort.proposed > 0
-        return Claim(self.id, engineers, self.used, self.satisfied, self.workers, self.suspect, tried)
+        return Claim(self.id, engineers, self.served, self.satisfied, self.workers, self.suspect, tried)
 
 
 class Searches:
@@ -120,7 +126,9 @@ class Searches:
         if joined is None or joined[0].id != search_id:
             self._leave(request.id)
             so_far = self.ended.pop(request.id, request.effort)
-            fresh = Search(search_id, shape, scope_of(shape.models), used=so_far.cpu_seconds)
+            fresh = Search(
+                search_id, shape, scope_of(shape.models), used=so_far.cpu_seconds, served=so_far.cpu_seconds
+            )
             search = self.open.setdefault(search_id, fresh)
             joined = self._joined[request.id] = search, added(so_far, search.effort, -1)
         joined[0].requests[request.id] = request
@@ -134,10 +142,11 @@ class Searches:
             if not search.requests:
                 del self.open[search.id]
 
-    def spend(self, seconds: float) -> None:
+    def spend(self, seconds: float, speed: float) -> None:
         """Let time pass. It does not count for a search that has yet to have a worker."""
         for search in self.open.values():
             search.used += seconds * search.workers
+            search.served += seconds * search.workers * speed
             if search.streams or search.satisfied:
                 search.effort = added(search.effort, Effort(seconds, seconds * search.workers))
 

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import secrets
 import socket
+import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -33,6 +34,7 @@ from rbfoundry.cluster.transport import Unreachable
 
 POLL_SECONDS = 5.0
 MAX_PAUSED_SEARCHES = 12
+SPEED_SECONDS = 0.5
 
 BUILDS = check.build_id(), recheck.build_id()
 _log = logging.getLogger(__name__)
@@ -93,6 +95,7 @@ class _Shift:
         self._prover = Prover(session.stamp.worker, host, coordinator, apart)
         self._tasks = asyncio.TaskGroup()
         self._orders, self._number = Orders(), 0
+        self._speed, self._clocks = 1.0, (time.monotonic(), time.process_time())
         self._replica: int | None = None
         self._searches: dict[int, Search] = {}
         self._job: tuple[AnyJob, int, asyncio.Task[Setback | None]] | None = None
@@ -144,6 +147,8 @@ class _Shift:
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
                 self._session.catalog.ledger.aim(polled.replica)
+            if self._orders.search is None:
+                self._measure_speed()  # So that the time without a search is left out.
             self._orders, self._number = polled.orders or self._orders, polled.number
             self._direct_searches(polled.keys)
             self._direct_job()
@@ -170,7 +175,15 @@ class _Shift:
             keys=keys,
             setback=task.result() if task and done else None,
             handed=handed,
+            speed=self._measure_speed(),
         )
+
+    def _measure_speed(self) -> float:
+        (then, used), self._clocks = self._clocks, (time.monotonic(), time.process_time())
+        if self._orders.search and (seconds := self._clocks[0] - then) > 0:
+            latest = min((self._clocks[1] - used) / seconds, 1.0)
+            self._speed += (latest - self._speed) * min(seconds / SPEED_SECONDS, 1.0)
+        return self._speed
 
     def _direct_searches(self, keys: bytes) -> None:
         order = self._orders.search
