@@ -4,6 +4,7 @@ import atexit
 import gc
 import os
 import sys
+from itertools import pairwise
 
 
 def main() -> None:
@@ -13,11 +14,7 @@ def main() -> None:
     gc.set_threshold(100_000, 50, 100)
     # Each worker has one core, and a thread pool in each would only fight over it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if _may_start_cluster(sys.argv[1:]):
-        from rbfoundry.cli.web import load_web
-        from rbfoundry.cluster.nursery import expect
-
-        expect(load_web)
+    _anticipate(sys.argv[1:])
 
     from rbfoundry.cli.main import cli
 
@@ -28,10 +25,14 @@ def main() -> None:
         raise
 
 
-def _may_start_cluster(words: list[str]) -> bool:
-    """A guess, which costs only time if it is wrong."""
-    options = {word.partition("=")[0] for word in words}
-    return words[:1] == ["search"] and options.isdisjoint(("--cluster", "--help", "-h"))
+def _anticipate(arguments: list[str]) -> None:
+    """Let a cluster load while the command does, if one seems to be needed. A wrong guess costs only time."""
+    words = [word for argument in arguments for word in argument.split("=", 1)]
+    if words[:1] == ["search"] and {"--cluster", "--help", "-h"}.isdisjoint(words):
+        from rbfoundry.cli.web import load_web
+        from rbfoundry.cluster.local import anticipate
+
+        anticipate(dict(pairwise(words)).get("--data"), load_web)
 
 
 def _leave(status: list[object]) -> None:

@@ -10,7 +10,6 @@ File locks carry all the coordination, because the kernel releases them however 
 
 import contextlib
 import fcntl
-import getpass
 import os
 import re
 import signal
@@ -43,6 +42,13 @@ class Access(msgspec.Struct, frozen=True):
 def data_folder(data: Path | None) -> Path:
     default = Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local" / "share") / "rbfoundry"
     return (data or default).resolve()
+
+
+def anticipate(data: str | None, load_web: "WebLoader") -> None:
+    """Fork a supervisor now, unless a cluster runs in `data`. What goes wrong is left for the real start."""
+    with contextlib.suppress(Exception):
+        if not find(Path(data) if data else None):
+            nursery.expect(load_web)
 
 
 @contextlib.contextmanager
@@ -208,6 +214,8 @@ def _access(data: Path, running: Running, shared: bool) -> Access:
 
 
 def _user_name() -> str:
+    import getpass
+
     with contextlib.suppress(KeyError, OSError):
         if name := re.sub(r"[^A-Za-z0-9]+", "-", getpass.getuser()).strip("-")[:64]:
             return name
