@@ -1,7 +1,9 @@
 """The files against their naive twins, and what happens when they are damaged."""
 
 import os
+import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -16,7 +18,7 @@ from rbfoundry.ledger.state import MemoryTable, Transaction
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import segments
 from rbfoundry.ledger.storage.segments import SegmentLog
-from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.ledger.storage.table import MEMTABLE_BYTES, RocksTable
 from rbfoundry.ledger.storage.volume import Volume
 
 keys = st.lists(st.sampled_from(b"\x00ab\xff"), max_size=3).map(bytes)
@@ -155,3 +157,21 @@ def test_a_folder_serves_one_process(tmp_path):
     with pytest.raises(InputError, match="another process"):
         layout.lock(tmp_path)
     os.close(held)
+
+
+def test_a_flush_ends_while_writes_go_on_and_has_then_saved_what_came_before(tmp_path):
+    table, filler = RocksTable(tmp_path / "table"), os.urandom(MEMTABLE_BYTES // 2)
+    for number in range(8):
+        table.write({b"before%d" % number: filler})
+    table.flush(wait=False)
+    for number in range(4):
+        table.write({b"after%d" % number: filler})
+    deadline = time.monotonic() + 120
+    while table.flushing:
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+    shutil.copytree(tmp_path / "table", tmp_path / "crashed", ignore=shutil.ignore_patterns("*.log"))
+    table.close()
+    crashed = RocksTable(tmp_path / "crashed")
+    assert [value for _, value in crashed.scan(b"before")] == [filler] * 8
+    crashed.close()
