@@ -47,6 +47,9 @@ def test_a_beacon_is_not_held_to_have_stopped_because_the_standby_stood_still():
     assert not standby.is_due(0.4)
     standby.greeted(0.41)
     assert not standby.is_due(0.49)
+    standby.saw(Leader(1, 1, 8), 0.5, 0.6)
+    standby.missed(0.7)
+    assert seconds_to_lead(standby, 0.6, lambda now: Leader(1, 1, 8)) >= succession.TAKEOVER_SECONDS - 0.01
 
 
 def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():

@@ -17,6 +17,8 @@ BEACON_SECONDS, MISSED_SECONDS, CONFIRMED_SECONDS = 0.05, 0.15, 0.05
 """Its beacon is missed after three periods. A fourth must pass, in case both coordinators stood still."""
 QUICK_TAKEOVER_SECONDS, QUICK_FOR_SECONDS = 0.25, 1.0
 """When the beacon has just stopped, less silence in the ledger will do. If writes go on, it is only a cut."""
+MISLED_SECONDS = 10.0
+"""A beacon that was missed and came back shows an overloaded machine, and is not judged by for this long."""
 WARY_TAKEOVER_SECONDS, WARY_SECONDS = 2.0, 30.0
 """One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
 STRANDED_SECONDS = 10.0
@@ -27,7 +29,7 @@ class Succession:
     def __init__(self, number: int, now: float) -> None:
         self.leader = Leader()
         self._number, self._quiet_since = number, now
-        self._deposed_at = self._polled_at = self._greeted_at = -math.inf
+        self._deposed_at = self._misled_at = self._polled_at = self._greeted_at = -math.inf
         self._stranded_since = self._missed_at = math.inf
 
     def saw(self, leader: Leader, asked: float, now: float) -> None:
@@ -41,6 +43,8 @@ class Succession:
         self.leader = leader
 
     def greeted(self, now: float) -> None:
+        if 0 <= now - self._missed_at < QUICK_FOR_SECONDS:
+            self._misled_at = now
         self._greeted_at, self._missed_at = now, math.inf
 
     def missed(self, now: float) -> None:
@@ -67,7 +71,9 @@ class Succession:
         """The first coordinator leads a new ledger, and one that has restarted resumes its own lead."""
         wary = now - self._deposed_at < WARY_SECONDS or not self.leader.pulse
         stopped = CONFIRMED_SECONDS <= now - self._missed_at < QUICK_FOR_SECONDS
-        usual = QUICK_TAKEOVER_SECONDS if stopped else TAKEOVER_SECONDS
+        usual = (
+            QUICK_TAKEOVER_SECONDS if stopped and now - self._misled_at > MISLED_SECONDS else TAKEOVER_SECONDS
+        )
         return (
             (self.leader.number or 1) == self._number
             or now - self._quiet_since > (WARY_TAKEOVER_SECONDS if wary else usual)
