@@ -31,7 +31,8 @@ SLICE_SECONDS = GLANCE_SECONDS
 MAX_CANDIDATES = 16
 MAX_ADVICE = 1024
 NEAREST_SECONDS = 1.0
-"""When a search's first worker, with nothing found, first proves its best miss. The others wait longer."""
+"""From then on the first worker, with nothing found, proves each miss that is nearer than any known, which
+gives it to the others as a seed. They join in one by one, within twice as long."""
 SEEDS_SECONDS = 0.1
 """Seeds lead every worker to the same protocols, so the first has them to itself for this long."""
 
@@ -67,7 +68,7 @@ class Search:
         self._started = time.monotonic()
         rank = order.stream % 1024
         self._scouting = rank == 0  # Others may be waiting for the result of its first slice.
-        self._nearest_after = NEAREST_SECONDS * (1 + rank)
+        self._nearest_after = NEAREST_SECONDS * (1 + rank / (rank + 8))
         self._seeds, self._seeds_at = Known().seeds, self._started + (SEEDS_SECONDS if rank else 0.0)
         self._running = self._ended = False
         self._stirred = asyncio.Event()
@@ -175,7 +176,6 @@ class Search:
             self._on_news()
         self._nearest = harvest.nearest or self._nearest
         if self._nearest and time.monotonic() - self._started > self._nearest_after:
-            self._nearest_after = 2 * (time.monotonic() - self._started)
             if not any(self._goal.admits(*point) for point in self._known.front):
                 self._others.append(self._nearest)
             self._nearest = None
