@@ -92,3 +92,16 @@ def test_a_search_with_no_answer_still_tells_the_learner_how_it_got_nearest():
     total = gather(Searcher(goal_for(7, "byzantine:1", 7), 6), lambda total: total.nearest)
     assert not total.found
     assert any(story.trail for one in total.checked if (story := read_note(one.note).story))
+
+
+def test_hasty_climbs_ask_for_what_no_theorem_forbids_and_grow_rare_if_none_arrives():
+    hasty = {}
+    for arrives in (True, False):
+        planner, hasty[arrives] = Planner(shop_for(7, "byzantine:2")), []
+        for _ in range(1000):
+            course = planner.fresh([])
+            hasty[arrives] += [course.step_limit] * course.hasty
+            if arrives:
+                assert planner.after(course, []).step_limit is None
+    assert set(hasty[True]) == {2}
+    assert len(hasty[True]) > 5 * len(hasty[False]) > 0

@@ -40,6 +40,8 @@ class Climb:
         children = rows.take(chains, edited)
         shop.edit(children, shop.climbing)
         children = rows.join(children, shop.sampler.candidates(len(renewed), shop.goal.n - self.course.n))
+        if self.course.hasty:
+            rows.set_deadline(children, self.course.step_limit or 0)
         levels = self._screen(children)
 
         owners = np.concatenate([edited, renewed])

@@ -1,7 +1,10 @@
 """Decides what to try next: in how large a group, within how many steps, for how long, and from where."""
 
+from collections import Counter
+
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.search import rows
@@ -18,6 +21,7 @@ class Course(Struct, frozen=True):
     stall: int  # generations without progress that end the descent
     greed: float
     passes: int
+    hasty: bool = False  # the climb cannot end over the limit
 
     def price(self, entries: Entries) -> Ints:
         """Messages, and for each step over the limit as many again as a round of all to all."""
@@ -35,17 +39,29 @@ class Planner:
         while self._least > shop.faults + 2 and not self._ruled_out(self._least - 1):
             self._least -= 1
         self._turn = int(self._random.integers(2))
+        self._climbs = 0
+        self._in_vain: Counter[tuple[int, int]] = Counter()  # hasty climbs in a row, by size and steps
         self._tried = np.zeros(2 * shop.faults + 1)  # climbs in each size, from the smallest up
 
     def fresh(self, front: list[tuple[int, int]]) -> Course:
         """By turns in the whole group and in a small one."""
-        settings, n, step_limit = self._shop.settings, self._goal.n, self._goal.max_steps
-        self._turn += 1
-        if self._turn % 2 and settings.growth:
+        settings, n = self._shop.settings, self._goal.n
+        self._climbs += 1
+        if (self._climbs + self._turn) % 2 and settings.growth:
             n = min(self._least + self._spare_nodes(), n)
-        if self._random.random() < settings.haste:  # go for speed, or for a gap in the front
-            step_limit = int(self._random.integers(1, max(min(front)[1] if front else 0, 2)))
-        return self.course(n, step_limit)
+        fewest = 2 if impossible_together(self._goal.models, max_steps=1) else 1
+        steps = int(self._random.integers(fewest, max(min(front)[1] if front else 0, fewest + 1)))
+        # So few steps may be impossible, so each such climb that got nowhere makes the next less likely.
+        if self._climbs > 2 and self._random.random() * (1 + self._in_vain[n, steps]) < settings.haste:
+            self._in_vain[n, steps] += 1
+            return replace(self.course(n, steps), hasty=True)
+        return self.course(n, self._goal.max_steps)
+
+    def after(self, climbed: Course, front: list[tuple[int, int]]) -> Course:
+        """The terms of a climb's descent. A hasty one keeps its limit only to fill a gap in the front."""
+        if climbed.hasty and climbed.step_limit:
+            self._in_vain[climbed.n, climbed.step_limit] = 0
+        return climbed if front else self.course(climbed.n, self._goal.max_steps)
 
     def course(self, n: int, step_limit: int | None) -> Course:
         settings = self._shop.settings

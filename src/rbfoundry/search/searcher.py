@@ -118,7 +118,8 @@ class Searcher:
         else:
             sound = self._referee.audit(cheapest) is not Ruling.FAILED
         if sound:
-            self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)), climb.course)
+            course = self._planner.after(climb.course, self._referee.front)
+            self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)), course)
         else:
             climb.expel(cheapest)
 

@@ -12,6 +12,7 @@ class Settings(Struct, frozen=True):
     patience: float = 0.5  # generations that a chain may go without progress; it doubles with each level
     duels: float = 0.3  # for each chain in a generation; the higher of two chains replaces the other
     ceiling_growth: float = 1.1  # the most that a candidate may cost starts at the budget and grows so
+    haste: float = 0.25  # the share of later climbs that must end in few steps, which leads to other families
 
     # The descent through correct ones.
     passes: int = 3  # after this many new children have passed, the rest of a generation goes unscreened
@@ -22,7 +23,6 @@ class Settings(Struct, frozen=True):
     bulk_price: float = 0.15  # messages that a rule, test or role is worth
     stall: int = 3  # generations without progress that end it
     leader_effort: int = 10
-    haste: float = 0.05  # the share of descents that put the fewest steps before the fewest messages
 
     # Returns to the places where descents ended.
     first_descents: int = 8  # that end before any return
