@@ -56,3 +56,14 @@ The truce was worth 3 to 13 ms of the median in all three rounds, and 2 to 6 ms 
 With the search at a median of 30 ms, 180 requests at once spend their time in the coordinator and the leader: about 0.6 CPU-seconds each,
 and about a quarter of that in `send`. A submit that waits now follows the request from before it is saved, so it needs no read afterwards.
 Spreading clients over both coordinators would halve the first. It was not done, because the standby's progress is half a second old.
+
+## The first request's page faults
+
+A worker's first search and re-check took about 3,400 page faults, and 66 ms where the same work took 41 ms the second time. Rehearsing in the parent
+before it forks did not help, since the child still copies each page that it writes. Each worker now rehearses for itself if it is idle after joining, and the C library
+keeps its heap. On a quiet machine the median of five requests was 54 to 63 ms against 67 to 82 (`no-rehearsal`), and the worst 69 to 100 ms against 93 to 114.
+
+What remains, in medians: 5 ms to save the request, 8 to give it out and set it up, 12 to 15 to search (20 to 47 at worst), 8 to re-check and 10 to save the proof.
+Sixteen or all 32 workers at first were no better than eight.
+
+`rbfoundry audit` took 11 s for 4,008 verdicts on four workers. Nine tenths of its 8 ms a verdict is the re-checker, so the cluster has nothing to save there.

@@ -106,3 +106,28 @@ searches kept the top weight, and another's one request, once past 0.25 s, got n
 By accident, I ran one version's Python on another's C module. The one request crashed all 32 workers, took each again as it restarted,
 and so would have stopped every other request for good. Any bug in the search's C code could do that. A search that loses eight workers
 in a row now gets one, and pays a worker-second for each further loss. It is not closed, since nothing has been searched.
+
+## A quarter of a second to take over
+
+Under faults, two timers of 0.5 s were still half of the wait. Neither could simply be shortened, since a coordinator in a burst is silent for 0.2 s too.
+
+- **The standby.** The active coordinator sends a beacon from a thread of its own, which a busy loop does not delay. When that stops, 0.25 s without a
+  write is enough. A beacon that was late and came back shows an overloaded machine, and is ignored for 10 s. In 20 s on four cores with 50 clients, neither the
+  old rule nor the new took over beside 12 busy loops, and each did once beside 40. That was before late beacons were ignored.
+- **The client** used to hang up on a late coordinator. Doing that sooner would cost 3 s whenever the other one is the frozen one. It now keeps listening,
+  and asks the other as well. The price is that a request which takes over 0.25 s in a slow burst is often submitted twice.
+- **Workers** hear from the coordinator which replica leads. Each used to find a frozen leader for itself, with a winner in hand, which took 0.24 s.
+
+| Quiet machine, 32 workers, three runs | p50, s | p99, s |
+|---|---|---|
+| `faults` | 0.57, 0.59, 0.61 | 0.75, 0.83, 0.87 |
+| The standby judges by the ledger alone (`no-beacon`) | 0.76, 0.78, 0.83 | 0.91, 0.88, 0.93 |
+| `pauses` | 0.75, 0.79, 0.76 | 0.89, 0.96, 0.88 |
+| The client waits 0.5 s (`patient-client`) | 0.80, 0.79, 0.77 | 0.97, 0.93, 0.92 |
+
+In `pauses` the ledger takes about 0.5 s to replace its frozen leader, and nothing can be saved or taken over before that.
+
+## An idle cluster
+
+It uses 17 to 26% of a core, nearly all in about 700 wake-ups a second. A pulse every second instead of every 0.15 s, with fewer looks at the ledger, took
+that from 17 to 13%. The rest is mostly the replicas' own ticks. That is too little for a second set of takeover rules, so it was not done.
