@@ -65,7 +65,7 @@ Workers run at a niceness of 10, which I had thought kept them out of the way. I
 | 8 workers stay idle | 6 | 0.16 to 0.42 | 0.29 to 0.65 |
 | **16 workers stay idle** | 6 | 0.13 to 0.23 | 0.24 to 0.39 |
 
-`SCHED_IDLE` is as good, but beside any other program's load such a worker gets 0.3% of a core, and would miss its heartbeats. Idle workers need nothing from the
+The rows of four runs are from another sitting, in which the first row was 0.43 to 0.59 s. `SCHED_IDLE` is as good as idle workers, but beside any other program's load such a worker gets 0.3% of a core, and would miss its heartbeats. Idle workers need nothing from the
 kernel. They are idle only while searches arrive at 16 a second and some are young, so a long queue of hard requests still has them all.
 
 ## Why a burst saves under 100,000 verdicts a minute
