@@ -78,4 +78,4 @@ try, and the images are now mounted in a namespace of their own.
 
 ## What remains untested
 
-No drive has lied about a sync or torn a block. No machine was replaced, and no real build withdrawn, while the clients ran. The judge shares both checkers with the product.
+No drive has lied about a sync or torn a block. The judge shares both checkers with the product. [Judging the bulk path](chaos-bulk.md) covers batches, access, upgrades and withdrawals.
