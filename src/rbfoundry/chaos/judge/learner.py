@@ -64,7 +64,11 @@ def _each_is_new_once(facts: Facts, finding: Finding) -> None:
     for again in resent:
         for key in again.unknown:
             finding.breaches.append(f"{again.ledger} held {key[:16]}, and did not know it for a repeat")
-    finding.rests_on(sum(again.verdicts for again in resent), "verdicts read and sent back", 100)
+    finding.rests_on(
+        sum(again.verdicts for again in resent),
+        "verdicts read and sent back",
+        0 if facts.in_format_1 else 100,
+    )
 
 
 def _states(facts: Facts) -> list[tuple[int, int, str]]:
