@@ -256,6 +256,13 @@ def test_a_run_that_does_not_finish_is_not_confirmed(tmp_path, monkeypatch, code
     assert set(psutil.Process().children(recursive=True)) <= before
 
 
+def test_a_node_whose_folder_is_gone_ends_without_a_word(tmp_path, monkeypatch, capfd):
+    code = f"import os, shutil; os.register_at_fork(before=lambda: shutil.rmtree('{tmp_path}/nodes'))\n"
+    monkeypatch.setattr(LocalHost, "forker_code", code + LocalHost.forker_code)
+    assert run_live(source("eager"), Model.parse(1, "crash:0"), folder=tmp_path).outcome == "unfinished"
+    assert capfd.readouterr().err == ""
+
+
 async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):
     key, model = bytes(32), Model.parse(7, "byzantine:1,crash:1")
     locals_ = [LocalHost(tmp_path / f"host-{number}") for number in range(3)]

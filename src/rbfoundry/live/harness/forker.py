@@ -56,7 +56,10 @@ def serve(descriptor: int) -> None:
 
 def _be_node(folder: Path, control: int, listening: int) -> None:
     try:
-        errors = os.open(folder / ERRORS, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        try:
+            errors = os.open(folder / ERRORS, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        except FileNotFoundError:
+            return  # its run was cancelled while it was being started
         os.dup2(errors, 1)
         os.dup2(errors, 2)
         gc.set_threshold(50_000)
