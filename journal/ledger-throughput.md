@@ -1,5 +1,7 @@
 # Where a verdict's time goes in the ledger
 
+This is the work up to release 0.2.0. [ledger-bulk.md](ledger-bulk.md) goes on from there, and meets the latency target.
+
 ## The problem
 
 The target is 20,000 saved verdicts a second with a p99 under 50 ms. The log alone, with a trivial application, saved 59,500 records of 230 bytes
@@ -61,15 +63,15 @@ At 16,700 a second offered it saved 10,700 to 14,900. Batches under 8 KB were ve
 | p99 | 214, 193, 186 ms | 81, 156, 87 ms |
 | 500 workers with 40,000 a second offered (not alternated) | 15,700, 16,100, 17,700 | 21,200, 24,400, 20,100 |
 
-## The latency target is still missed
+## The latency target was missed
 
 The wrong guess was that small benchmarks would predict the gain. Applying a verdict takes 8.5 µs in a loop, and 15 inside a replica. Vetting takes 85 to 130 µs in a loop,
 and 220 to 275 in an assistant. Cold caches and shared cores are the likely cause, but these machines have no hardware counters to show it. Pinning the leader to a core and
 huge pages for its heap changed nothing.
 
-The leader's loop now spends about 32 µs on a verdict, so at 20,000 a second it is two thirds busy, and batches of 256 queue. The profile is flat: 7 µs in RocksDB's index,
+The leader's loop then spent about 32 µs on a verdict, so at 20,000 a second it was two thirds busy, and batches of 256 queued. The profile was flat: 7 µs in RocksDB's index,
 8 in the rest of applying, and 17 in TLS, sockets and copies. Two designs were reasoned about and not built. Applying in a second process would leave about 20 µs on the busier one, at the
-price of a hop in every query and five more processes in every start. Having the assistants prepare compressed rows would save perhaps 6 µs, and needs a second way to apply a batch with repeats.
+price of a hop in every query and five more processes in every start. Having the assistants prepare compressed rows would save perhaps 6 µs, and needs a second way to apply a batch with repeats. That guess was too low: see [ledger-parcels.md](ledger-parcels.md).
 
 ## At 50 million
 
