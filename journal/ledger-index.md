@@ -50,3 +50,17 @@ freeing one stops the loop for 3.5 ms. Twice that size gave 0.45 µs and 6 ms. F
 ## What I had not expected
 
 At first I changed only the filter, since no other option gained 1.5 µs more on this machine. The worker machines' cores were half as fast, and there the same work decided the result.
+
+The slowest saves at 20,000 a second are not the index's. In four runs on a busy machine, with a p99 of 28 to 36 ms, most of those over 33 ms came while the five replicas compacted on their one disk, and the rest with a burst or at the start.
+Limiting compaction's rate was not tried: at full load it could stall writes instead.
+
+## At 50 million
+
+| `benchmarks.ledger_load --verdicts 400000 --seconds 10 --rate 20000`, 14 cores of a busy machine, alternating | Empty | `--preloaded 50000000` |
+|---|---|---|
+| Flat out | 60,700, 61,600, 57,300 | 51,100, 52,100, 51,600 |
+| p99 of a save at 20,000 a second | 37, 60, 88 ms | 34, 35, 31 ms |
+| p99 of a look-up by the whole key | 2.5, 1.2, 2.1 ms | 2.7, 1.8, 1.6 ms |
+| By 16 digits | 3.0, 1.2, 2.6 ms | 3.4, 4.0, 2.3 ms |
+
+Filling the table through the catalog took 462 s, or 108,000 verdicts a second with every key looked up, and RocksDB never slowed its writer. With one large memtable it had taken 560 s, on a busier machine.
