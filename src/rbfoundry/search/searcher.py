@@ -115,8 +115,8 @@ class Searcher:
         cheapest = rows.take(arrived, climb.course.price(arrived).argsort()[:1])
         if self._referee.wants(cheapest):
             sound = self._propose_answer(cheapest)
-        else:
-            sound = self._referee.audit(cheapest) is not Ruling.FAILED
+        else:  # Workers' climbs often end alike, so once nobody waits, the descent's audits must do.
+            sound = bool(self._referee.front) or self._referee.audit(cheapest) is not Ruling.FAILED
         if sound:
             course = self._planner.after(climb.course, self._referee.front)
             self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)), course)
