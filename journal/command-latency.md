@@ -29,14 +29,14 @@ out chunked replies, the only hard part. Tests feed it cut-off and malformed rep
 | As it was | 137 ms | |
 | `gc.freeze()` at exit, so that Python does not walk every object before dying | 101 ms | Yes. We had not suspected the exit at all |
 | The collector off for the whole run too | 107 ms | No: no gain, and a local cluster's processes would inherit it |
-| `os._exit` | 87 ms | No: it skips flushing and other libraries' clean-up |
+| `os._exit` | 87 ms | Not then: it skips flushing and other libraries' clean-up. [Later](import-chains.md), yes, as the last exit handler |
 
 `search` now submits first and loads the explanations while the workers search. Without `--cluster`, it forks the cluster first
 and loads the client while that starts. The server loads its templates on the first page view. A stray `structlog` import in the
 server, for one error message, was on every local cluster's start until it was found.
 
 Loading aiohttp costs a coordinator about 200 ms, of which 50 are in its client's connector, which we never use. We left it: in the
-logs of two cold starts, the coordinators were up about 90 ms before the ledger had a leader.
+logs of two cold starts, the coordinators were up about 90 ms before the ledger had a leader. [It went later](http-server.md).
 
 ## The slowest inputs
 

@@ -70,6 +70,8 @@ The first guess was wrong because the replicas are one of three chains, and the 
 must load in turn in a worker, and the same with aiohttp in a coordinator. Forking earlier moves the cut in a chain and leaves its length alone.
 Only a process that is already warm avoids that, which is what `up` is for.
 
+[A third look](import-chains.md) shortened the chains themselves, and forks the supervisor before the command line loads.
+
 ## Not done
 
 Workers could be given the question when they are forked, and search while they connect. That would save perhaps 80 ms, at the price of

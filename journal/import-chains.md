@@ -1,0 +1,65 @@
+# Shortening the import chains
+
+## The problem
+
+At 0.2.0, `search --first` on an empty folder took about 0.5 s, and the search about 0.03 s of it. An answer from the ledger took over 100 ms by
+command line, and 5 ms by API. The aim was half of the first, and a p99 well under 100 ms for the second. **Neither was reached.**
+
+[The last look](start-up.md) found that moving a fork does not shorten a chain. So this time I listed every module on the longest one, a
+worker's. It was 229 ms at best, in 435 modules, and none took more than 6 ms. By kind: reading bytecode 54, shared libraries 23, creating
+29 dataclasses 23, finding files 19, regular expressions 8, named tuples 7. A start also takes 42,000 page faults, at 2.5 to 4 µs each on this
+virtual machine.
+
+## The result
+
+RESULT
+
+## What was kept
+
+Gains are best times on a busy machine, where medians are about 1.4 times as long.
+
+| Change | Gain | For |
+|---|---|---|
+| [llhttp in place of aiohttp](http-server.md) | 65 ms of processor time | Small machines |
+| `search` forks the supervisor before it loads click, and sends it the plan later | 30 ms: medians of 470 against 499, in 40 alternating runs on 3 cores | Every chain |
+| numpy without its help texts and its algebra, which loads if it is ever called | 15 ms | Workers |
+| The search no longer calls `np.unique`, which imported `numpy.ma` in the first slice | About 10 ms | Workers |
+| msgspec's structs for dataclasses, outside the trusted core. One takes 0.03 ms to create, against 0.7 | About 12 ms | Workers |
+| Jobs and the shards' director load on first use, unless the cluster is a lasting one | 7 ms | Workers |
+| The supervisor formats the ledger while the roles load | 10 ms | Replicas |
+| A parent loads the certificates and studies the message types once for its roles | About 10 ms of processor time a replica | Small machines |
+| On an empty folder, the standby and the learner start half a second late | Two processes fewer; not timed alone | Small machines |
+| `scripts/setup` tests its stamp with one program, under `sh` | 17 ms became 5 | Every command from a checkout |
+| `os._exit`, as the last exit handler and after flushing | About 8 ms | Every command |
+
+The early fork is a guess from the command's words, and the real parser still decides everything. It pays because the command's own modules,
+about 25 ms, leave the chain. A supervisor that gets no plan has touched no file, and the command kills it and waits. A first version also forked when the
+folder's cluster was running. A ledger hit by `--data` then took 9 to 30 ms longer than by `--cluster`, so the guess now tests the folder's lock.
+
+## What was not
+
+| Idea | Measured | Why not |
+|---|---|---|
+| All bytecode in one file, with no finding or opening (`benchmarks/alternatives/start_imports.py`) | A worker: best 133 against 143 ms, median 193 against 193. A command: 57 against 59 | I had expected 15%. A cache that can go stale, for nothing in the median |
+| A warm process in a lasting cluster runs the command (`benchmarks/alternatives/start_warm.py`) | A ledger hit: median 36 against 102 ms, worst 95 against 169, in 100 runs on a busy machine | See below |
+| Debian's Python 3.11.2 in place of a 3.11.7 built without optimisation | The cold command: medians of 348 against 399 ms | Which Python to use is the user's choice, and `asyncio.timeout` differs between the two |
+| A lighter parser than click | What click alone needs is 11 ms. msgspec, asyncio and numpy need the rest of its 30 | 35 commands and their help, for 3% |
+| Leaving the authority's certificate out of each handshake | 1.4 to 1.6 ms a handshake against 2.2 to 2.4, and a start makes about 30 | Python cannot ask OpenSSL for that. Pinning each role's certificate would, but changes the credentials' files |
+| Killing each parent's process group, once more | 413 against 399 ms | No gain, as before. The time is the kernel freeing pages |
+| 5 or 14 workers at once, for 8 | 381, 393 and 396 ms | Within the noise |
+| Not waiting for the killed roles to be gone | At most 17 to 25 ms | A command that has returned should have left no process |
+
+The warm process is the only design here that meets the target for a ledger hit. But it helps only the user who ran `up`, on that machine, and not an
+engineer who calls from elsewhere. The command would also run under the cluster's limits, namespaces and version instead of its caller's, and
+signals and job control would have to be forwarded. A program that needs a quick answer should use the API.
+
+Two of my measurements were wrong at first. `subprocess.run` with a timeout polls, in steps of up to 50 ms. And "4 at once" seemed 86 ms worse,
+because the same limit held back the fifth replica.
+
+## What is left
+
+Both remaining chains end at about the same moment, so shortening one gains nothing alone. A worker needs Python, msgspec, asyncio with TLS, numpy and the
+checkers in turn. The ledger needs about 65 ms after its replicas start: 20 to create five RocksDB folders, about 25 for 20 TLS connections, and the election.
+Halving the wait would take a searcher in a process of its own, so that numpy and asyncio load side by side, and a ledger that connects while it opens its table.
+
+The default `search` takes 11.5 s: 0.3 to start, its 10 s of search, and then the winner's live run. `check` on a small file and `--help` are the same flat list of imports.
