@@ -22,7 +22,6 @@ Gains are best times on a busy machine, where medians are about 1.4 times as lon
 |---|---|---|
 | [llhttp in place of aiohttp](http-server.md) | 65 ms of processor time | Small machines |
 | `search` forks the supervisor before it loads click, and sends it the plan later | 30 ms: medians of 470 against 499, in 40 alternating runs on 3 cores | Every chain |
-| numpy without its help texts and its algebra, which loads if it is ever called | 15 ms | Workers |
 | The search no longer calls `np.unique`, which imported `numpy.ma` in the first slice | About 10 ms | Workers |
 | msgspec's structs for dataclasses, outside the trusted core. One takes 0.03 ms to create, against 0.7 | About 12 ms | Workers |
 | Jobs and the shards' director load on first use, unless the cluster is a lasting one | 7 ms | Workers |
@@ -41,6 +40,7 @@ folder's cluster was running. A ledger hit by `--data` then took 9 to 30 ms long
 | Idea | Measured | Why not |
 |---|---|---|
 | All bytecode in one file, with no finding or opening (`benchmarks/alternatives/start_imports.py`) | A worker: best 133 against 143 ms, median 193 against 193. A command: 57 against 59 | I had expected 15%. A cache that can go stale, for nothing in the median |
+| numpy without its help texts and its algebra (`benchmarks/alternatives/start_numpy.py`) | A worker: best 143 against 158 ms | It stands in for private modules of a library whose version is not pinned |
 | A warm process in a lasting cluster runs the command (`benchmarks/alternatives/start_warm.py`) | A ledger hit: median 36 against 102 ms, worst 95 against 169, in 100 runs on a busy machine | See below |
 | Debian's Python 3.11.2 in place of a 3.11.7 built without optimisation | The cold command: medians of 348 against 399 ms | Which Python to use is the user's choice, and `asyncio.timeout` differs between the two |
 | A lighter parser than click | What click alone needs is 11 ms. msgspec, asyncio and numpy need the rest of its 30 | 35 commands and their help, for 3% |

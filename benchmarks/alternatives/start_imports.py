@@ -50,7 +50,7 @@ DESIGNS = {
     "a command, from a bundle": UNPACK + COMMAND,
     "a worker": WORKER,
     "a worker, from a bundle": UNPACK + WORKER,
-    "a worker, with all of numpy": f"import numpy.typing; {WORKER}",
+    "a worker, with less of numpy": Path(__file__).with_name("start_numpy.py").read_text() + WORKER,
     "a coordinator": f"{COORDINATOR}, rbfoundry.web.server",
 }
 for server, modules in {"uvicorn": "uvicorn.protocols.http.httptools_impl", "aiohttp": "aiohttp.web"}.items():

@@ -8,6 +8,7 @@ from itertools import pairwise
 
 
 def main() -> None:
+    _open_closed_streams()
     status: list[object] = []
     atexit.register(_leave, status)
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.
@@ -23,6 +24,13 @@ def main() -> None:
     except SystemExit as end:
         status.append(end.code)
         raise
+
+
+def _open_closed_streams() -> None:
+    """Otherwise a socket or a lock would take the number of one, and be written to."""
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:
+            setattr(sys, name, open(os.devnull, mode))  # noqa: SIM115
 
 
 def _anticipate(arguments: list[str]) -> None:
@@ -41,8 +49,8 @@ def _leave(status: list[object]) -> None:
         try:
             sys.stdout.flush()
             sys.stderr.flush()
-        except (AttributeError, OSError, ValueError):
-            return  # Python's own exit deals with a stream that is missing, full or closed.
+        except (OSError, ValueError):
+            return  # Python's own exit deals with a stream that is full or closed.
         os._exit(status[0])
 
 

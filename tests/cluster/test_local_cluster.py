@@ -343,3 +343,11 @@ def test_a_commands_own_cluster_gets_its_standby_and_learner_too(site):
         command.send_signal(signal.SIGINT)
         command.communicate()
     assert site.processes() == []
+
+
+@pytest.mark.parametrize("closed", ["2>&-", ">&-", "<&- >&- 2>&-"])
+def test_a_command_needs_none_of_its_standard_streams(site, closed):
+    words = "search", *EASY, "--first", "--data", site.data, "--workers", 1, "--out", site.root / "found.rbp"
+    line = ["sh", "-c", f'exec "$@" {closed}', "sh", sys.executable, "-m", "rbfoundry", *map(str, words)]
+    assert subprocess.run(line, env=site.environment, capture_output=True).returncode == 0
+    assert prove((site.root / "found.rbp").read_text(), Model(5, crashes=1)).outcome == "verified"

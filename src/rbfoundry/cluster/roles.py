@@ -29,7 +29,7 @@ LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
-_FOR_SEARCH = "rbfoundry.arrays", "rbfoundry.cluster.worker", "numpy.random", "encodings.idna"
+_FOR_SEARCH = "rbfoundry.cluster.worker", "numpy.random", "encodings.idna"
 _FOR_JOBS = "rbfoundry.cluster.chores", "rbfoundry.shard.director", "rbfoundry.shard.job"
 
 Web = Callable[["Service", socket.socket, ssl.SSLContext | None], AbstractAsyncContextManager[None]]

@@ -9,8 +9,8 @@ import zlib
 from enum import IntEnum
 
 import numpy as np
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.search import edits, repairs
 from rbfoundry.search.rows import ACTION, DELIVER, FATES, OFF, TESTED, Dice, Entries, Ints, Kind
 from rbfoundry.search.settings import Settings

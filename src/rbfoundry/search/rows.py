@@ -8,8 +8,8 @@ from enum import IntEnum
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.search._native import lib
 
 ROLES: int = lib.ROLES

@@ -5,8 +5,8 @@ import zlib
 
 import numpy as np
 from msgspec import Struct, field
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.core.errors import InputError
 from rbfoundry.search.features import FAMILIES, RULE_VALUES, has_liars
 from rbfoundry.search.policy import CHOICES, VOCABULARY, Stage

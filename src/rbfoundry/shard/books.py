@@ -9,8 +9,8 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.core.accounts import Accounts, RangeAccount, Reduction, Tally, range_bounds
 from rbfoundry.shard.plan import Plan, name_ranges
 

@@ -14,8 +14,8 @@ from contextlib import contextmanager
 
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.check._native import ffi
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room, Store

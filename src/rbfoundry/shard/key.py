@@ -9,8 +9,8 @@ from __future__ import annotations
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room, Sink, Store

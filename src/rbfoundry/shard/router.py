@@ -10,8 +10,8 @@ from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from rbfoundry.arrays import NDArray
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.store import Sink, Store, drain
 from rbfoundry.shard.plan import Plan

@@ -1,7 +1,4 @@
-"""Loads numpy without the parts that a worker never uses, which are two fifths of its import.
-
-A first request waits for that import. All of numpy still works afterwards, but `help()` has less to say.
-"""
+"""Loads numpy without its help texts and its algebra. Not taken; `start_imports.py` times it."""
 
 import sys
 from collections.abc import Callable
@@ -32,6 +29,5 @@ if "numpy" not in sys.modules:
 
 import numpy as np  # noqa: E402
 
-_Scalar = TypeVar("_Scalar", bound=np.generic)
-NDArray = np.ndarray[tuple[Any, ...], np.dtype[_Scalar]]
-"""The same as `numpy.typing.NDArray`, whose module is one of those parts."""
+sys.modules["numpy.typing"] = _typing = ModuleType("numpy.typing")
+_typing.NDArray = np.ndarray[Any, np.dtype[TypeVar("Scalar")]]
