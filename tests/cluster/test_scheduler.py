@@ -137,12 +137,12 @@ def test_in_a_burst_a_search_gets_more_workers_only_once_it_has_not_ended_at_onc
     def claims(*used):
         return [shares.Claim(n, frozenset([f"e{n}"]), s, workers=1, tried=s > 0) for n, s in enumerate(used)]
 
-    assert shares.divide(claims(0, 0), 16, {}, burst=False)[0] == {0: 8, 1: 8}
-    assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {}, burst=True)[0] == {
+    assert shares.divide(claims(0, 0), 16, {}, arrivals=2)[0] == {0: 8, 1: 8}
+    assert shares.divide(claims(0, 0, shares.GLANCE_SECONDS, 1.0), 12, {}, arrivals=16)[0] == {
         0: 1,
         1: 1,
         2: 4,
-        3: 6,
+        3: 4,
     }
 
 
@@ -164,6 +164,16 @@ def test_a_turn_lasts_longer_on_a_worker_that_seldom_has_a_core(speed, begun):
     for budget in range(20, 24):
         world.submit(f"r{budget}", f"engineer{budget}", budget=budget, seconds=999)
     assert len(world.run(1)) == begun
+
+
+def test_searches_stay_small_while_more_arrive_and_then_get_every_worker():
+    world = World(200)
+    for budget in range(20, 26):
+        world.submit(f"r{budget}", f"engineer{budget}", budget=budget, seconds=999)
+    world.run(0.75)
+    assert set(world.budgets().values()) == {shares.HELD_WORKERS}
+    world.run(1)
+    assert world.budgets().total() == 200
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])

@@ -28,7 +28,7 @@ from rbfoundry.cluster.succession import MISSED_SECONDS, Succession
 from rbfoundry.cluster.tokens import REVOCATION_SECONDS
 from rbfoundry.cluster.transport import Channel, Peer, Refused, Server, Unreachable
 
-HOLD_SECONDS, SHORTEST_HOLD_SECONDS = 0.5, 0.05
+HOLD_SECONDS, SHORTEST_HOLD_SECONDS, IDLE_HOLD_SECONDS = 0.5, 0.05, 0.8
 TICK_SECONDS = 0.05
 PLAN_SECONDS, YOUNG_PLAN_SECONDS = 0.1, 0.02
 PLANNING_SHARE = 0.2
@@ -221,8 +221,8 @@ class Coordinator:
                 self._plan_soon(YOUNG_PLAN_SECONDS if scheduler.has_young else PLAN_SECONDS)
 
     def _release(self, worker: str) -> None:
-        if (held := self._polls.pop(worker, None)) and not held.done():
-            held.set_result(None)
+        if held := self._polls.pop(worker, None):
+            _end(held)
 
     async def _handle(self, message: m.ToCoordinator, peer: Peer) -> object:
         if isinstance(message, m.Hello):
@@ -268,8 +268,12 @@ class Coordinator:
             self._plan_soon()
         if not _has_news(seat, poll):
             busy = min(HOLD_SECONDS, max(SHORTEST_HOLD_SECONDS, len(scheduler.seats) / POLLS_A_SECOND))
-            held = self._polls[worker] = asyncio.get_running_loop().create_future()
-            await asyncio.wait([held], timeout=HOLD_SECONDS if seat.search is None else busy)
+            idle = HOLD_SECONDS if seat.job else IDLE_HOLD_SECONDS
+            loop = asyncio.get_running_loop()
+            held = self._polls[worker] = loop.create_future()
+            timer = loop.call_later(idle if seat.search is None else busy, _end, held)
+            await held
+            timer.cancel()
             self._active()
             if self._polls.get(worker, held) is not held:
                 return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
@@ -295,6 +299,11 @@ class Coordinator:
                 _log.info("lost a worker", extra={"worker": worker})
                 self.scheduler.lose(worker)
                 self._plan_soon()
+
+
+def _end(held: "asyncio.Future[None]") -> None:
+    if not held.done():
+        held.set_result(None)
 
 
 def _has_news(seat: Seat, poll: m.Poll) -> bool:

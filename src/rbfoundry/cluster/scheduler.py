@@ -7,6 +7,8 @@ so losing it costs time and nothing else.
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import chain
+from operator import attrgetter
 from typing import Any
 
 from msgspec.structs import replace
@@ -67,6 +69,7 @@ class Seat:
     checked: int = 0
     orders: Orders = field(default_factory=Orders)
     number: int = 0
+    idle: bool = False
 
     @property
     def machine(self) -> str:
@@ -196,7 +199,7 @@ class Scheduler:
             if now - seat.heard > LEASE_SECONDS:
                 self._fenced[seat.stamp.worker] = seat.stamp.epoch
                 self._expired.append(self.seats.pop(seat.stamp.worker).stamp)
-            elif not self._withdrawn.isdisjoint(seat.builds):
+            elif self._withdrawn and not self._withdrawn.isdisjoint(seat.builds):
                 seat.search = None
                 self._take_job(seat)
         usable = self._usable()
@@ -293,9 +296,8 @@ class Scheduler:
         self._recent = recent
 
     def _usable(self) -> list[Seat]:
-        return [
-            seat for seat in self.seats.values() if seat.present and self._withdrawn.isdisjoint(seat.builds)
-        ]
+        present = [seat for seat in self.seats.values() if seat.present]
+        return [s for s in present if self._withdrawn.isdisjoint(s.builds)] if self._withdrawn else present
 
     def _is_ready(self, seat: Seat) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""
@@ -311,7 +313,7 @@ class Scheduler:
 
     def _place_jobs(self, usable: list[Seat]) -> None:
         searching = bool(self.searches.open)
-        for seat in usable:
+        for seat in [seat for seat in usable if seat.job]:
             yields = is_background(seat.job) and (searching or self.backlog.jobs or seat.lent_to)
             if seat.job and not self.backlog.is_open(seat.job):  # It is done, or its next try is queued.
                 self._retries.note(seat.job.id, seat.stamp.worker, seat.machine, None, self._now)
@@ -322,16 +324,20 @@ class Scheduler:
         running = [seat.job for seat in usable if seat.job]
         winners = [request.front[0] for request in self.searches.confirming.values() if request.front]
         awaited = {proof.key for winner in winners for proof in winner.proofs}
-        free = [seat for seat in usable if seat.job is None and self._is_ready(seat)]
-        free.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
         if self._now < self._began + SILENT_SECONDS and not all(seat.present for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.
             running += [job for job in self._inherited if job not in running and self.backlog.is_open(job)]
         startable = self.backlog.startable(running, awaited, len(usable), searching, self._now)
+        if (first := next(startable, None)) is None:
+            return
+        free = [seat for seat in usable if seat.job is None and self._is_ready(seat)]
+        free.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
         machines, passed = {seat.stamp.worker: seat.machine for seat in free}, []
-        while machines and (job := next(startable, None)):
-            if (worker := self._retries.choose(job.id, machines, self._now)) is None:
+        for job in chain([first], startable):
+            if not machines or (worker := self._retries.choose(job.id, machines, self._now)) is None:
                 passed.append(job)
+                if not machines:
+                    break
                 continue
             del machines[worker]
             self._number += 1
@@ -343,12 +349,14 @@ class Scheduler:
 
     def _place_searches(self, usable: list[Seat]) -> None:
         """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
-        usable = sorted(usable, key=lambda seat: (bool(seat.job or seat.lent_to), seat.since))
-        size = max(sum(not (seat.job or seat.lent_to) for seat in usable), math.ceil(len(usable) / 2))
+        usable.sort(key=attrgetter("since"))
+        unoccupied = [seat for seat in usable if not (seat.job or seat.lent_to)]
+        usable = unoccupied + [seat for seat in usable if seat.job or seat.lent_to]
+        size = max(len(unoccupied), math.ceil(len(usable) / 2))
         self._speed = max(sum(seat.speed for seat in usable) / max(len(usable), 1), LEAST_SPEED)
         searches = self.searches.open
         claims = [search.claim() for search in searches.values() if search.truce_until <= self._now]
-        wanted, self._charged = divide(claims, size, self._recent, self.searches.in_burst(self._now))
+        wanted, self._charged = divide(claims, size, self._recent, self.searches.arrivals(self._now))
         for search in searches.values():
             search.workers = wanted[search.id]
         free = []
@@ -357,9 +365,12 @@ class Scheduler:
                 wanted[seat.search] -= 1
             else:
                 seat.search = None
-                free += [seat] if index < size else []
+                if index < size:
+                    free.append(seat)
+        if not wanted.total():
+            return
         for seat in free:
-            if resumed := next((held for held in seat.holding if wanted[held] > 0), None):
+            if seat.holding and (resumed := next((held for held in seat.holding if wanted[held] > 0), None)):
                 wanted[resumed] -= 1
                 self._assign(seat, searches[resumed])
         free = sorted((seat for seat in free if seat.search is None), key=lambda seat: len(seat.holding))
@@ -372,6 +383,8 @@ class Scheduler:
         search.streams += 1
 
     def _reorder(self, seat: Seat) -> bool:
+        if seat.search is None and not (seat.job or seat.holding) and seat.number and seat.idle:
+            return False
         searches, order = self.searches.open, None
         if seat.search is not None:
             search = searches[seat.search]
@@ -380,6 +393,7 @@ class Scheduler:
         last = [seat.orders.search.id] if seat.orders.search else []
         keep = tuple(sorted({held for held in (*seat.holding, *last) if held in searches} - {seat.search}))
         orders = Orders(order, seat.job, keep, seat.handed, seat.final)
+        seat.idle = not (order or seat.job or keep)
         if orders == seat.orders and seat.number:
             return False
         urgent = not seat.number or replace(orders, keep=seat.orders.keep) != seat.orders

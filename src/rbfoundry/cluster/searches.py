@@ -13,7 +13,7 @@ from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Request
 from rbfoundry.catalog.commands import Changes, Known
 from rbfoundry.catalog.records import encode, scope_of
 from rbfoundry.cluster.messages import Progress, Shape
-from rbfoundry.cluster.shares import Claim
+from rbfoundry.cluster.shares import BURST_SEARCHES, Claim
 
 LEAST_CPU_SECONDS = 30.0
 """However long it has queued, a request without a time is not given up before it has had this much."""
@@ -26,8 +26,8 @@ TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
 SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
 """A search that has lost this many workers, with none lasting this long between, may be what kills them."""
 FAILURES_SHOWN = 5
-BURST_SEARCHES, BURST_SECONDS = 16, 1.0
-"""So many new searches in so short a time are a burst."""
+ARRIVAL_SECONDS = 1.0
+"""How far back new searches are counted."""
 
 
 def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
@@ -113,8 +113,9 @@ class Searches:
         known = self.known | changes.known
         self.known = {search.scope: known[search.scope] for search in self.open.values()}
 
-    def in_burst(self, now: float) -> bool:
-        return len(self._opened) == BURST_SEARCHES and now - self._opened[0] < BURST_SECONDS
+    def arrivals(self, now: float) -> int:
+        """How many searches have just opened, counting no more than make a burst."""
+        return sum(now - opened < ARRIVAL_SECONDS for opened in self._opened)
 
     def _join(self, request: Request, generation: int) -> None:
         question = request.question

@@ -14,6 +14,10 @@ from msgspec import Struct
 
 GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
 """The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
+SEVERAL_SEARCHES, BURST_SEARCHES = 3, 16
+HELD_WORKERS, HELD_SECONDS = 4, 32.0
+"""While several searches arrive, one with less use than this grows no further. Handing out hundreds of
+workers, and taking them back for the next arrivals, would fill the coordinator."""
 BURST_WORKERS, SPARE_WORKERS = 16, 16
 """In a burst, requests queue at the coordinator and the ledger, which may share their cores with workers.
 So up to the second number of workers stay idle, as long as the first number search."""
@@ -48,12 +52,12 @@ class Claim(Struct, frozen=True):
 
 
 def divide(
-    claims: Sequence[Claim], workers: int, recent: Mapping[str, float], burst: bool = False
+    claims: Sequence[Claim], workers: int, recent: Mapping[str, float], arrivals: int = 0
 ) -> tuple[Counter[int], Counter[str]]:
     """Workers for each search, and the engineers they are charged to.
 
     `recent` is how many workers each engineer has had lately, on average. It makes engineers take turns when
-    they outnumber the workers.
+    they outnumber the workers. `arrivals` is how many searches have just opened.
     """
     owned: dict[str, list[Claim]] = {}
     for claim in claims:
@@ -76,7 +80,11 @@ def divide(
     # Two workers do not halve a short search's time, so the young are served side by side.
     most = {claim.search: FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND) for claim in claims}
     most |= {claim.search: min(FIRST_WORKERS, math.ceil(workers / len(young))) for claim in young}
-    if burst and young:
+    if arrivals >= SEVERAL_SEARCHES:
+        for claim in claims:
+            if claim.used < HELD_SECONDS:
+                most[claim.search] = min(most[claim.search], max(claim.workers, HELD_WORKERS))
+    if arrivals >= BURST_SEARCHES and young:
         workers = max(min(workers, BURST_WORKERS), workers - SPARE_WORKERS)
         # Several workers on an easy search would all find, check and prove the same protocol.
         most |= {claim.search: 1 for claim in young if claim.used < TURN_SECONDS and not claim.tried}
