@@ -104,7 +104,7 @@ def summary(seconds: list[float]) -> str:
 
 
 @click.command(help=__doc__)
-@click.option("--sizes", default="10,13,15,22,28", help="The default ones were kept out of tuning.")
+@click.option("--sizes", default="10,13,15,22,28")
 @click.option(
     "--seeds", default=4, help="Workers search apart, so the least of these is the wait with as many."
 )

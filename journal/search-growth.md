@@ -81,7 +81,7 @@ The slowest shapes of the first row were tuned on this time, so the grid is the 
 found the cheaper protocol for 46 of 56 shapes, and the dearer for one.
 
 Growth is not free. Switched off, rings came up to 1.7 times sooner for one worker. But then four requests at n=12 and 16 (`crash:3,uniform`, `crash:4,uniform` and
-two of `byzantine:1,crash:1`) went unanswered at 3 s in 58 of 80 runs, against 3. The n=7 record of 56@3 is also slower than it was, 21 s against 1.5 s, and I do not know why.
+two of `byzantine:1,crash:1`) went unanswered at 3 s in 58 of 80 runs, against 3. The n=7 record of 56@3 is also slower than it was, 21 s against 1.5 s. [The cause](search-long-runs.md#the-cause) was found later.
 
 ## The last record
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The wait for a tight request starts from an untrained policy, and the whole search is a few thousand candidates. Whatever learns has to pay for
-itself within a few generations of 512. [search-learning.md](search-learning.md) has the experiments behind the default; this compares it with the others.
+itself within a few generations of 512. [search-learning.md](search-learning.md) has the experiments behind the default; this compares it with the others, as of version 0.2.0.
 
 ## What I took from the field
 
