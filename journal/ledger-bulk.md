@@ -70,7 +70,7 @@ A trace on a moderately busy machine:
 | The whole call | 12.8 ms | 31 ms |
 
 The tail is the sync, on a disk that five replicas flush their tables to. Syncing into files that were written beforehand would avoid the file system's journal, and was not tried.
-Parts of 20 verdicts had a p50 about 3 ms lower, and compress worse.
+Parts of 20 verdicts compress worse. Their p50 was about 3 ms lower, in runs that differed in other ways too.
 
 A first version started a task for each call so as to watch it. That delayed the send by a turn of the worker's loop, behind the making of its next batch. One watchdog for each replica replaced it.
 
