@@ -59,7 +59,7 @@ The last is the least code, and forgets a failover with the next save. Its price
 
 ## The p99
 
-At 20,000 a second on a quiet machine it is 40, 42 and 45 ms, against 59, 63 and 84 for 0.2.0. Three earlier runs gave 34, 38 and 53, so the margin is thin.
+At 20,000 a second on a quiet machine it is 40, 42 and 45 ms, against 59, 63 and 84 for 0.2.0. Six other runs gave 34, 38, 41, 43, 53 and 65, so **the target is not met reliably**.
 A trace on a moderately busy machine:
 
 | Stage | p50 | p99 |
@@ -69,7 +69,13 @@ A trace on a moderately busy machine:
 | - one sync | 0.9 ms | 8.2 ms |
 | The whole call | 12.8 ms | 31 ms |
 
-The tail is the sync, on a disk that five replicas flush their tables to. Syncing into files that were written beforehand would avoid the file system's journal, and was not tried.
+The tail is the sync. In another trace, the slow saves came when the syncs of all five replicas stalled together for 20 to 34 ms, mostly 0.4 s apart, which is the pace at which
+they take turns to flush their tables to the one disk. A writer's first batches, which open a connection, were the slowest of all.
+
+Limiting RocksDB to 150 MiB a second, synced every 256 KiB, changed nothing: 43, 90 and 41 ms against 41, 43 and 65, in alternating runs. A lower limit would not carry 500 workers.
+Syncing into files that were written beforehand might avoid the file system's journal, and was not tried. With a disk for each replica, and 40,000 a second from 500 workers, three
+stretches of 4 s had a p99 of 43, 45 and 59 ms.
+
 Parts of 20 verdicts compress worse. Their p50 was about 3 ms lower, in runs that differed in other ways too.
 
 A first version started a task for each call so as to watch it. That delayed the send by a turn of the worker's loop, behind the making of its next batch. One watchdog for each replica replaced it.

@@ -1,6 +1,6 @@
 # Where a verdict's time goes in the ledger
 
-This is the work up to release 0.2.0. [ledger-bulk.md](ledger-bulk.md) goes on from there, and meets the latency target.
+This is the work up to release 0.2.0. [ledger-bulk.md](ledger-bulk.md) goes on from there.
 
 ## The problem
 
