@@ -99,7 +99,7 @@ workers at n=16 had all stopped at 96 after 15 s. Now two reached 85 and 86 in 3
 n=9 and 83 at n=16.
 
 One point is not back. At three steps the baseline finds 91 in one of eight runs of 30 s, and today's search 94 or 95. There the origin's first message is also
-a vote, which needs a larger first layer at the same time.
+a vote, which needs a larger first layer at the same time. [It came back later](search-long-runs.md#what-it-came-to).
 
 ## Audits
 
