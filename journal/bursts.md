@@ -74,3 +74,26 @@ An easy request is answered after two or three checks, so the solvable requests 
 came from the hopeless searches' optional checks, about 70 for each CPU-second. All 32 cores on hopeless requests would just reach the target, and those
 are the cores that the waits need. The benchmark also stops counting at the last answer, when up to 0.2 s of verdicts are still in workers' batches, and that is
 half of the burst. More optional checks or smaller batches would raise the figure and the waits together, so neither was done.
+
+## Hundreds of workers
+
+On 500 machines, short turns made the burst slower than the release's: a p99 of 2.2 to 2.4 s. The first hopeless searches grew to take every worker, lost them
+to the next arrivals, and filled the coordinator with plans and polls. Now no search grows past four workers while others keep arriving, and a plan skips idle
+workers. With 500 stand-ins and 70 searches arriving, the coordinator went from 67 to 73% of a core to 52 to 54%, and the slowest submit from 36 to 73 ms to 12 to 18.
+
+## Against the release
+
+`c3cf6a9` and `8771857`, alternately on a quiet machine, with seed 4471, which no tuning had used. The second is from before the change for hundreds of workers.
+The release was faster that day than in its own figures.
+
+| | Release, p50 | p99 | Now, p50 | p99 |
+|---|---|---|---|---|
+| `idle`, ms | 56, 52, 52 | 118, 77, 68 | 62, 60, 67 | 83, 98, 97 |
+| `load`, s | 0.35, 0.24, 0.26 | 0.47, 0.38, 0.46 | 0.18, 0.15, 0.17 | 0.30, 0.28, 0.30 |
+| `faults`, s | 0.81, 0.67, 0.86 | 1.02, 0.87, 0.99 | 0.55, 0.54, 0.50 | 0.72, 0.68, 0.68 |
+| `pauses`, s | 1.04, 0.68, 0.71 | 1.27, 0.96, 1.01 | 0.70, 0.72, 0.61 | 0.83, 0.88, 0.75 |
+| `load` on 4 cores, s | 0.38, 0.38, 0.29 | 2.02, 1.65, 1.30 | 0.53, 0.54, 0.54 | 1.07, 1.84, 1.28 |
+| `crowded` on 4 cores, s | 0.23, 0.31, 0.26 | 0.46, 0.99, 0.69 | 0.05, 0.08, 0.10 | 0.69, 1.92, 0.28 |
+
+Repeats in `load` went from 8.4, 9.3 and 8.6% to 3.3, 5.4 and 3.2%, and its verdicts from 51,000 to 53,000 a minute to 45,000 to 54,000.
+No p99 was halved. The medians of `idle` and of the burst on four cores are worse, the second in part because of [the client's quicker failover](scheduling.md#a-quarter-of-a-second-to-take-over).

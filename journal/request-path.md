@@ -64,6 +64,9 @@ before it forks did not help, since the child still copies each page that it wri
 keeps its heap. On a quiet machine the median of five requests was 54 to 63 ms against 67 to 82 (`no-rehearsal`), and the worst 69 to 100 ms against 93 to 114.
 
 What remains, in medians: 5 ms to save the request, 8 to give it out and set it up, 12 to 15 to search (20 to 47 at worst), 8 to re-check and 10 to save the proof.
-Sixteen or all 32 workers at first were no better than eight.
+Four, sixteen or all 32 workers at first were no better than eight. Up to eight proofs of one answer reach the leader together, and the first then takes
+13 to 17 ms. Holding the later ones back for 20 ms changed nothing in 22 pairs (means of 58 and 57 ms), and was not kept.
+
+**Against the release the idle wait did not improve**: [see the figures](bursts.md#against-the-release). I did not find what took back the rehearsal's gain.
 
 `rbfoundry audit` took 11 s for 4,008 verdicts on four workers. Nine tenths of its 8 ms a verdict is the re-checker, so the cluster has nothing to save there.
