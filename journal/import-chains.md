@@ -39,8 +39,8 @@ folder's cluster was running. A ledger hit by `--data` then took 9 to 30 ms long
 
 | Idea | Measured | Why not |
 |---|---|---|
-| All bytecode in one file, with no finding or opening (`benchmarks/alternatives/start_imports.py`) | A worker: best 133 against 143 ms, median 193 against 193. A command: 57 against 59 | I had expected 15%. A cache that can go stale, for nothing in the median |
-| numpy without its help texts and its algebra (`benchmarks/alternatives/start_numpy.py`) | A worker: best 143 against 158 ms | It stands in for private modules of a library whose version is not pinned |
+| All bytecode in one file, with no finding or opening (`benchmarks/alternatives/start_imports.py`) | Medians of two trials. A worker: 193 against 193 ms, and 221 against 238. A command: 88 against 84, and 82 against 82 | I had expected 15%. A cache that can go stale, for 0 to 7% |
+| numpy without its help texts and its algebra (`benchmarks/alternatives/start_numpy.py`) | A worker: best 143 against 158 ms, and 168 against 190 | It stands in for private modules of a library whose version is not pinned |
 | A warm process in a lasting cluster runs the command (`benchmarks/alternatives/start_warm.py`) | A ledger hit: median 36 against 102 ms, worst 95 against 169, in 100 runs on a busy machine | See below |
 | Debian's Python 3.11.2 in place of a 3.11.7 built without optimisation | The cold command: medians of 348 against 399 ms | Which Python to use is the user's choice, and `asyncio.timeout` differs between the two |
 | A lighter parser than click | What click alone needs is 11 ms. msgspec, asyncio and numpy need the rest of its 30 | 35 commands and their help, for 3% |
