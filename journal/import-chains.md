@@ -12,21 +12,36 @@ virtual machine.
 
 ## The result
 
-RESULT
+Three alternating runs of each commit on an otherwise idle 32-core virtual machine, whose host was shared. The cold commands are
+`benchmarks/waits.py cold --seed 9203`, 20 a run on 32 cores and 10 on fewer, and every answer was proved again. The hits are
+`benchmarks/start_up.py --hits 30`, through `scripts/rbfoundry`. The search and the scheduler also changed between these commits.
+
+| Milliseconds | 0.2.0, median | Worst | `cc95584`, median | Worst |
+|---|---|---|---|---|
+| Empty folder, 32 cores | 461, 463, 464 | 628, 531, 530 | 394, 351, 384 | 445, 453, 420 |
+| 4 cores | 426, 468, 532 | 471, 571, 571 | 406, 416, 392 | 499, 468, 462 |
+| 2 cores | 565, 568, 668 | 671, 609, 773 | 460, 528, 499 | 521, 594, 608 |
+| A hit by `--cluster` | 151, 136, 133 | 210, 182, 166 | 121, 96, 97 | 156, 130, 122 |
+| A hit by `--data` | 174, 164, 159 | 225, 209, 198 | 120, 98, 108 | 161, 125, 140 |
+
+That is about a sixth off the cold command and 30% off a hit. On 4 and 2 cores the worst times overlap. Commit `fea8109`, which still trimmed
+numpy's import (below), had medians of 331 to 349 ms and worsts of 381 to 417 on 32 cores, against 437 to 495 and 475 to 615. The trimming does not
+explain all of that difference, and I did not separate it from the noise and from later commits.
 
 ## What was kept
 
 Gains are best times on a busy machine, where medians are about 1.4 times as long.
+They do not add up, since they are on different chains.
 
 | Change | Gain | For |
 |---|---|---|
 | [llhttp in place of aiohttp](http-server.md) | 65 ms of processor time | Small machines |
 | `search` forks the supervisor before it loads click, and sends it the plan later | 30 ms: medians of 470 against 499, in 40 alternating runs on 3 cores | Every chain |
-| The search no longer calls `np.unique`, which imported `numpy.ma` in the first slice | About 10 ms | Workers |
+| The search no longer calls `np.unique`, which imported `numpy.ma` in the first slice | Not timed alone | Workers |
 | msgspec's structs for dataclasses, outside the trusted core. One takes 0.03 ms to create, against 0.7 | About 12 ms | Workers |
 | Jobs and the shards' director load on first use, unless the cluster is a lasting one | 7 ms | Workers |
-| The supervisor formats the ledger while the roles load | 10 ms | Replicas |
-| A parent loads the certificates and studies the message types once for its roles | About 10 ms of processor time a replica | Small machines |
+| The supervisor formats the ledger while the roles load | The 10 ms that it takes | Replicas |
+| A parent loads the certificates and studies the message types once for its roles | About 10 ms of processor time a replica, by a profile | Small machines |
 | On an empty folder, the standby and the learner start half a second late | Two processes fewer; not timed alone | Small machines |
 | `scripts/setup` tests its stamp with one program, under `sh` | 17 ms became 5 | Every command from a checkout |
 | `os._exit`, as the last exit handler and after flushing | About 8 ms | Every command |
