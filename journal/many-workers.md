@@ -36,7 +36,7 @@ those checks are optional audits. So a worker now audits a fifth less after each
 
 The first ratio is above 462/50 because time that went to audits now goes to candidates. **If work means saved verdicts, the target of seven is missed.**
 The leader's loop was full, with about two fifths of it applying commands and a fifth sending, while its followers used a third of a core.
-More would need the verdicts split over several logs. They are facts about keys, so that is possible, but the learner's one order and the disputes would have to follow.
+We guessed that more would need the verdicts split over several logs ([it did not](five-hundred-machines.md)). They are facts about keys, so that is possible, but the learner's one order and the disputes would have to follow.
 
 The first run at 462 gave 938,000 and 49.0 million. It was 20 s long, like those at 50, and like them it began with workers that still held
 the last run's leases, so each lost its first batch and started its search again. The later ones began after a 1.2 s search under another fault model.
