@@ -19,7 +19,7 @@ from benchmarks import live_load
 from rbfoundry.live import runtime, wire
 from rbfoundry.live.engine import Engine
 from rbfoundry.live.redo import Redo
-from rbfoundry.live.syncer import Syncer
+from rbfoundry.syncer import Syncer
 
 
 def saved_locks():
