@@ -97,3 +97,17 @@ The release was faster that day than in its own figures.
 
 Repeats in `load` went from 8.4, 9.3 and 8.6% to 3.3, 5.4 and 3.2%, and its verdicts from 51,000 to 53,000 a minute to 45,000 to 54,000.
 No p99 was halved. The medians of `idle` and of the burst on four cores are worse, the second in part because of [the client's quicker failover](scheduling.md#a-quarter-of-a-second-to-take-over).
+
+The same again for `e2b1bc9`, with seed 6029. The host's other tenants took much time from the first pair.
+
+| | Release, p50 | p99 | Now, p50 | p99 |
+|---|---|---|---|---|
+| `idle`, ms | 68, 63, 58 | 97, 88, 67 | 59, 50, 53 | 76, 94, 86 |
+| `load`, s | 0.30, 0.41, 0.28 | 0.52, 0.71, 0.43 | 0.24, 0.19, 0.20 | 0.64, 0.32, 0.37 |
+| `faults`, s | 0.86, 0.93, 0.82 | 1.11, 1.12, 1.00 | 0.75, 0.58, 0.50 | 0.97, 0.73, 0.64 |
+| `pauses`, s | 0.84, 0.79, 0.92 | 1.06, 1.16, 1.14 | 1.09, 0.61, 0.84 | 1.26, 0.84, 1.03 |
+| `load` on 4 cores, s | 0.50, 0.56, 0.99 | 1.41, 1.74, 2.52 | 0.64, 0.57, 1.11 | 2.45, 1.18, 1.54 |
+| `crowded` on 4 cores, s | 0.32, 0.05, 0.09 | 0.59, 1.27, 0.39 | 0.09, 0.19, 0.08 | 0.47, 0.56, 0.73 |
+
+Repeats in `load` were 8.0 to 8.2% against 2.3 to 3.5%. This time the idle median was better, so over both it has not moved. The threefold gain that short turns
+first showed on four cores did not hold: over the six pairs the middle p99 went from 1.7 to 1.4 s.

@@ -67,6 +67,6 @@ What remains, in medians: 5 ms to save the request, 8 to give it out and set it 
 Four, sixteen or all 32 workers at first were no better than eight. Up to eight proofs of one answer reach the leader together, and the first then takes
 13 to 17 ms. Holding the later ones back for 20 ms changed nothing in 22 pairs (means of 58 and 57 ms), and was not kept.
 
-**Against the release the idle wait did not improve**: [see the figures](bursts.md#against-the-release). I did not find what took back the rehearsal's gain.
+**Against the release the idle wait did not improve**: [see the figures](bursts.md#against-the-release). The rehearsal's gain does not show there, and I did not find why.
 
 `rbfoundry audit` took 11 s for 4,008 verdicts on four workers. Nine tenths of its 8 ms a verdict is the re-checker, so the cluster has nothing to save there.
