@@ -53,9 +53,9 @@ def saved_locks():
 
 
 def inline_sync():
-    def start(self):
-        self._history.sync()
-        self._loop.call_soon(self._done, None)
+    def start(self, sync, done):
+        sync()
+        self._loop.call_soon(done, None)
 
     Syncer.start = start
 
