@@ -54,6 +54,12 @@ def test_a_body_may_come_in_chunks(line):
     assert receive(line)[1]["question"]["budget"] == 12
 
 
+def test_the_framing_of_many_small_chunks_is_not_taken_for_headers(line):
+    chunks = b"1\r\n \r\n" * wire.MAX_HEAD_BYTES + b"%x\r\n%s\r\n0\r\n\r\n" % (len(BODY), BODY)
+    send(line, head("PUT", "/api/v1/requests/a", "Transfer-Encoding: chunked") + chunks)
+    assert receive(line)[0] == 200
+
+
 def test_a_client_that_asks_before_sending_its_body_is_told_to(line):
     send(line, head("PUT", "/api/v1/requests/a", LENGTH, "Expect: 100-continue"))
     assert receive(line, has_body=False)[0] == 100

@@ -90,7 +90,7 @@ class _Reader:
 
     def on_body(self, part: bytes) -> None:
         """The rest of a body that is too large is read and dropped, so that its sender hears the refusal."""
-        self._head_bytes -= len(part)
+        self._head_bytes = 0
         if len(self._body) <= MAX_BODY_BYTES:
             self._body += part
 
