@@ -42,7 +42,7 @@ protocols of that kind were compared too, with no disagreement, and the tests ke
 
 ## A third opinion
 
-The Promela model accepts a faulty message only when a rule needs it. With received sets in the state, the design notes
+The Promela model accepts a faulty message only when a rule needs it. With received sets in the state, a prototype
 measured over 1.3 billion states for Bracha at n=4; this model has 9,381. Counting nodes by local state would be smaller
 still, but it does not cover `next`, and it is harder for an outsider to compare with the rules.
 

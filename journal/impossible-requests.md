@@ -11,13 +11,13 @@ n <= 3B.
 | Option | Budgets refused at n=16, `crash:3` | Verdict |
 |---|---|---|
 | The two starting theorems | below 15 | Safe, but 45 hopeless budgets (15 to 59) would each search for the full time. |
-| The published crash bound in the design notes | below 54 | Proved for another model, and we had not read the proof. |
+| The published crash bound (Tzeng and Siu) | below 54 | Proved for another model, and we had not read the proof. |
 | Prove a bound in our own model | below 60 | Chosen. |
 
 The proof is short because the language is monotone: with one value, no node ever sends a message that it does not send in the
 fault-free run. So a node to which only f others write in that run can be cut off by failing exactly those f. Every
-node but the origin therefore needs f+1 writers, which is (f+1)(n-1) messages: exactly the ring. The design notes list the ring
-as a record that might be beaten. It cannot be, so no search time should go to the three `crash:3` records.
+node but the origin therefore needs f+1 writers, which is (f+1)(n-1) messages: exactly the ring. The ring was first taken
+for a record that might be beaten. It cannot be, so no search time should go to the three `crash:3` records.
 
 ## Wrong guesses
 
@@ -29,6 +29,8 @@ as a record that might be beaten. It cannot be, so no search time should go to t
 - Testing each of a request's models alone is not enough. `crash:3` with `byzantine:2` at n = 7 passed both tests and then searched in vain, which a
   benchmark showed. The two steps of the partition argument may use different models, so n <= B + 2f rules out groups of 7 and 8. The search finds
   protocols at 9, so the bound is tight there.
+- The same holds for the uniform bound. `crash:3,uniform` with `crash:5` at n = 8 searched in vain, as did 13 of 600 random shapes. They are
+  ruled out by n <= u + f.
 
 ## Left out
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Every protocol is re-checked before it is handed over, and a search may take only a few hundred milliseconds. The
-design notes' SAT prototype, which unrolled rounds, took 0.6 s on Bracha at n=16. Unrolling also needs a bound on
+first SAT prototype, which unrolled rounds, took 0.6 s on Bracha at n=16. Unrolling also needs a bound on
 rounds, and a bound that is too low is a false pass: a chain made with `next` takes 33 rounds at n=32.
 
 All times are from one core of a shared 32-core machine. Repeats of one variant differed by up to a factor of 2

@@ -67,6 +67,9 @@ def test_theorems(n, fault, budget, steps, reason):
         (6, ("crash:3", "byzantine:2"), "3B"),
         (4, ("crash:1", "byzantine:1"), None),
         (4, ("crash:1", "crash:3"), None),
+        (8, ("crash:3,uniform", "crash:5"), "at least 9 nodes"),
+        (9, ("crash:3,uniform", "crash:5"), None),
+        (4, ("byzantine:1,uniform", "crash:1"), None),
     ],
 )
 def test_theorems_for_several_models(n, faults, reason):

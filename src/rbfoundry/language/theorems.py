@@ -60,4 +60,11 @@ def impossible_together(
             f"without hearing from the other, and under {lying.fault} the liars can lead them to different "
             f"values. One protocol for both needs at least {bound + 1} nodes"
         )
+    for uniform in models:
+        if uniform.uniform and uniform.crashes and 2 <= uniform.n <= (bound := uniform.f + silent.f):
+            return (
+                f"n = {uniform.n} <= {uniform.f} + {silent.f}: {silent.fault} makes one part of the group "
+                f"deliver without hearing from the rest, and under {uniform.fault} it can then fail before "
+                f"the rest hears anything. One protocol for both needs at least {bound + 1} nodes"
+            )
     return None
