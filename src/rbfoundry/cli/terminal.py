@@ -10,6 +10,8 @@ _WIDEST = 110
 
 
 def printable(text: str) -> str:
+    if text.isprintable():
+        return text
     return "".join(c if c.isprintable() or c == "\u200d" else " " for c in text)
 
 
@@ -78,16 +80,21 @@ def bullets(title: str, items: Iterable[str]) -> None:
 
 def table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Aligned columns, with numbers to the right. No cell is ever cut or wrapped."""
+    columns = [_aligned(column) for column in zip(titles, *rows, strict=True)]
+    head, *lines = ("  ".join(cells).rstrip() for cells in zip(*columns, strict=True))
+    click.secho(head, bold=True)
+    if lines:
+        click.echo("\n".join(lines))
+
+
+def _aligned(column: Sequence[object]) -> list[str]:
+    texts = ["-" if cell is None else printable(str(cell)) for cell in column]
+    lengths = [len(text) if text.isascii() else _cell_len(text) for text in texts]
+    width, pad = max(lengths), str.rjust if any(isinstance(cell, int) for cell in column) else str.ljust
+    return [pad(text, width + len(text) - length) for text, length in zip(texts, lengths, strict=True)]
+
+
+def _cell_len(text: str) -> int:
     from rich.cells import cell_len
 
-    body = list(rows)
-    texts = [list(titles)] + [["-" if cell is None else printable(str(cell)) for cell in row] for row in body]
-    widths = [max(cell_len(row[i]) for row in texts) for i in range(len(titles))]
-    numeric = [any(isinstance(row[i], int) for row in body) for i in range(len(titles))]
-    for number, row in enumerate(texts):
-        padding = [" " * (width - cell_len(cell)) for cell, width in zip(row, widths, strict=True)]
-        cells = [
-            pad + cell if right else cell + pad
-            for cell, pad, right in zip(row, padding, numeric, strict=True)
-        ]
-        click.secho("  ".join(cells).rstrip(), bold=number == 0)
+    return cell_len(text)

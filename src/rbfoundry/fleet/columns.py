@@ -91,7 +91,9 @@ class Layout:
     def _titles(self) -> set[str]:
         return {fold(cell) for cell in self.header.cells if cell}
 
+    @cached_property
     def chosen(self) -> dict[str, str]:
+        """The title of each role's column."""
         return {role: self.header.cell(self.column(role)) for role in ROLES if role in self.candidates}
 
     @property

@@ -85,7 +85,7 @@ def _reused_names(listings: list[Listing], notes: list[str]) -> None:
         blocks = [list(block) for _, block in groupby(rows, lambda entry: fold(entry["region"]))]
         if len(blocks) < 2 or "region" in rows[0].layout.overrides:
             continue
-        column = rows[0].layout.chosen()["region"]
+        column = rows[0].layout.chosen["region"]
         advice = f'pass --column region="{column}" if these are two groups, or --column region=none if one'
         # A group often spans substations, and seldom regions.
         if _are_separate_groups(blocks, must_stand_apart=not re.match(REGION, fold(column))):

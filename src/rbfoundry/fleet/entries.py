@@ -90,7 +90,7 @@ def _fill_from_above(entries: list[Entry]) -> None:
 
 def _data_entries(entries: list[Entry], notes: list[str]) -> list[Entry]:
     kept = []
-    last_full = max((i for i, entry in enumerate(entries) if _filled(entry) > 1), default=-1)
+    last_full = next((i for i in reversed(range(len(entries))) if _filled(entries[i]) > 1), -1)
     for index, entry in enumerate(entries):
         # A short name right under the table is a group whose values are missing, not a remark.
         adjoins = (

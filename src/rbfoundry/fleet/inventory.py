@@ -5,6 +5,7 @@ A value that the file does not settle is None, with a problem that names the row
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
+from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,7 +20,8 @@ from rbfoundry.fleet.sheets import fold, read_sheets
 
 T = TypeVar("T")
 
-_VALUE_ROLES = [role for role in ROLES if role not in ("group", "region")]
+_VALUE_CELLS = itemgetter(*(role for role in ROLES if role not in ("group", "region")))
+_FAULT_CELLS = itemgetter("kind", "count", "liars", "crashes", "uniform")
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     reader = _GroupReader(options, notes)
     groups = [reader.read(listing) for listing in listings]
     notes += members.shared_controllers(listings)
-    columns = {role: name for layout in layouts for role, name in layout.chosen().items()}
+    columns = {role: name for layout in layouts for role, name in layout.chosen.items()}
     return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
 
 
@@ -114,11 +116,12 @@ class _GroupReader:
         self._both = options.both
         self._meanings = {fold(words): meaning for words, meaning in options.meanings.items()}
         self._notes = notes
+        self._settled_faults: dict[object, tuple[str, ...]] = {}
 
     def read(self, listing: Listing) -> Group:
         problems = listing.shifted[:1]
         # A row that holds only the group's name is a heading.
-        entries = [e for e in listing.entries if any(e[role] for role in _VALUE_ROLES)] or listing.entries
+        entries = [e for e in listing.entries if any(_VALUE_CELLS(e))] or listing.entries
 
         def settled(find: Callable[[], T]) -> T | None:
             try:
@@ -159,8 +162,8 @@ class _GroupReader:
 
     def _count_is_size(self, entry: Entry) -> bool:
         """A column called just "Count" is the size when nothing else is, and the kind has its own number."""
-        name = entry.layout.chosen().get("count", "")
-        if fold(name) != "count" or entry.has_column("size") or entry.has_column("controller"):
+        name = entry.layout.chosen.get("count", "")
+        if entry.has_column("controller") or entry.has_column("size") or fold(name) != "count":
             return False
         try:
             kind = self._kind(entry["kind"])
@@ -176,6 +179,13 @@ class _GroupReader:
             raise Unreadable(f'{error}; say what it means with --meaning "{cell}=MODEL"') from error
 
     def _faults(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
+        """Most groups say the same. A problem is not remembered, since it names its own row."""
+        said = n, frozenset([(id(entry.layout), _FAULT_CELLS(entry)) for entry in entries])
+        if said not in self._settled_faults:
+            self._settled_faults[said] = self._read_faults(entries, n)
+        return self._settled_faults[said]
+
+    def _read_faults(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
         if self._both == "separately":  # rows that name different kinds are then each a requirement
             by_kind = {fold(entry["kind"]): entry for entry in entries if entry["kind"]}
             if len(by_kind) > 1:

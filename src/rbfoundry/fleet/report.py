@@ -8,10 +8,8 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
 
-import openpyxl
 from msgspec.structs import replace
-from openpyxl.styles import Font
-from openpyxl.utils import get_column_letter
+from xlsxwriter import Workbook
 
 from rbfoundry.api import MAX_BUDGET, Found, Question
 from rbfoundry.explain.answers import live_result
@@ -69,8 +67,10 @@ def _cheapest_published(question: Question) -> Textbook | None:
     return next(iter(textbook(question.models())), None)
 
 
-def write_report(folder: Path, source: str, inventory: Inventory, results: Sequence[Result]) -> None:
-    """Replaces the files of an earlier report in `folder`, each in one step."""
+def write_report(
+    folder: Path, source: str, inventory: Inventory, results: Sequence[Result]
+) -> list[dict[str, Cell]]:
+    """Replaces the files of an earlier report in `folder`, each in one step. Returns the table's rows."""
     rows = [row(result) for result in results]
     deployments = _deployments(results)
     (folder / "protocols").mkdir(parents=True, exist_ok=True)
@@ -93,6 +93,7 @@ def write_report(folder: Path, source: str, inventory: Inventory, results: Seque
         )
     )
     _save(folder / "report.html", html.encode(errors="replace"))
+    return rows
 
 
 def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
@@ -121,21 +122,21 @@ def _csv(rows: list[dict[str, Cell]]) -> bytes:
 
 
 def _xlsx(rows: list[dict[str, Cell]]) -> bytes:
-    workbook = openpyxl.Workbook()
-    sheet = workbook.worksheets[0]
-    sheet.title = "Answers"
-    for column, title in enumerate(rows[0], 1):
-        sheet.cell(1, column, title).font = Font(bold=True)
-        for number, cells in enumerate(rows, 2):
-            cell = sheet.cell(number, column, cells[title])
-            if isinstance(cells[title], str):
-                cell.data_type = "s"  # never a formula
-        widest = max(len(title) + 2, *(len(str(cells[title] or "")) for cells in rows))
-        sheet.column_dimensions[get_column_letter(column)].width = min(widest + 2, _WIDEST_COLUMN)
-    sheet.freeze_panes = "B2"
-    sheet.auto_filter.ref = sheet.dimensions
     data = io.BytesIO()
-    workbook.save(data)
+    with Workbook(data, {"in_memory": True}) as workbook:
+        sheet, bold = workbook.add_worksheet("Answers"), workbook.add_format({"bold": True})
+        for column, title in enumerate(rows[0]):
+            cells = [line[title] for line in rows]
+            sheet.write_string(0, column, title, bold)
+            for number, cell in enumerate(cells, 1):
+                if isinstance(cell, str):
+                    sheet.write_string(number, column, cell)  # never a formula
+                elif cell is not None:
+                    sheet.write_number(number, column, cell)
+            widest = max(len(title) + 2, *(len(str(cell or "")) for cell in set(cells)))
+            sheet.set_column(column, column, min(widest + 2, _WIDEST_COLUMN))
+        sheet.freeze_panes(1, 1)
+        sheet.autofilter(0, 0, len(rows), len(rows[0]) - 1)
     return data.getvalue()
 
 

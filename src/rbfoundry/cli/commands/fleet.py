@@ -17,6 +17,7 @@ from rbfoundry.core.errors import InputError
 if TYPE_CHECKING:
     from rbfoundry.fleet.cells import Both
     from rbfoundry.fleet.inventory import Inventory
+    from rbfoundry.fleet.report import Cell
     from rbfoundry.fleet.solve import Result
 
 _NOTES_SHOWN = 12
@@ -116,7 +117,7 @@ def command(
             lambda waiting: show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer"),
         )
     try:
-        write_report(folder, printable(file.name), inventory, results)
+        answers = write_report(folder, printable(file.name), inventory, results)
     except OSError as error:
         raise InputError(
             f"cannot write {error.filename}: {error.strerror}. The answers are saved in the ledger"
@@ -130,7 +131,7 @@ def command(
             }
         )
     else:
-        _print_results(results, folder)
+        _print_results(results, answers, folder)
     sys.exit(EXIT_CODES["found" if all(result.winner for result in results) else "none-found"])
 
 
@@ -171,10 +172,7 @@ def _to_json(result: "Result") -> dict[str, object]:
     }
 
 
-def _print_results(results: list["Result"], folder: Path) -> None:
-    from rbfoundry.fleet.report import row
-
-    rows = [row(result) for result in results]
+def _print_results(results: list["Result"], rows: list[dict[str, "Cell"]], folder: Path) -> None:
     titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
     table(titles, ([cells[title] for title in titles] for cells in rows))
     click.echo()
