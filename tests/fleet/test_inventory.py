@@ -387,3 +387,10 @@ def test_dry_run_of_the_example():
     assert result.exit_code == 0
     assert sum(group["n"] for group in groups) == 4200
     assert all(group["fault"] and group["budget"] and not group["problem"] for group in groups)
+
+
+def test_groups_that_say_the_same_are_each_read_for_their_own_size_and_row(read):
+    rows = "".join(f"{name},{n},2 crashes,5,90\n" for name, n in (("A", 5), ("B", 7), ("C", 7), ("D", 5)))
+    groups = read(f"Group,Size,Failure kind,Count,Budget\n{rows}").groups
+    assert [group.fault for group in groups] == ["crash:2", None, None, "crash:2"]
+    assert [group.problem[:5] for group in groups[1:3]] == ["row 3", "row 4"]
