@@ -63,6 +63,8 @@ def starting(plan: Plan, files: Sequence[int], load_web: "WebLoader") -> Iterato
         except OSError as error:
             raise InputError(f"the cluster's supervisor could not be started: {error.strerror}") from error
         yield pid
+        with contextlib.suppress(OSError):  # One that has failed already says why in its log.
+            line.send(b"!")
     except BaseException:
         _end(pid, line)
         raise

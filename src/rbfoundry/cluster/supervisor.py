@@ -76,7 +76,8 @@ def supervise(
 
         cluster.let_go()
         prepare_ledger(plan.data)
-        await_command()
+        if not await_command():
+            return  # It died before it wrote `cluster.json`, so nobody could find this cluster or stop it.
         os.close(gate_keeper)
         if not plan.lasting:
             threading.Thread(target=_stop_when_unused, args=(plan,), daemon=True).start()

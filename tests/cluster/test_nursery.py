@@ -1,0 +1,34 @@
+"""A supervisor runs its cluster only for a command that has finished starting it."""
+
+import fcntl
+import json
+import os
+import signal
+import subprocess
+import sys
+
+DIES_WHILE_STARTING = """
+import os, signal
+from rbfoundry.__main__ import main
+from rbfoundry.cluster import launch
+
+launch._describe = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
+main()
+"""
+
+
+def test_a_command_that_is_killed_before_it_has_described_its_cluster_leaves_none(tmp_path):
+    """No other command could find that cluster or stop it, and each would wait for its lock for ever."""
+    up = ["up", "--data", tmp_path, "--workers", "1", "--port", "0"]
+    assert subprocess.run([sys.executable, "-c", DIES_WHILE_STARTING, *up]).returncode == -signal.SIGKILL
+    search = ["search", "--n", "4", "--fault", "crash:1", "--budget", "6", "--first", "--workers", "1"]
+    try:
+        subprocess.run(
+            [sys.executable, "-m", "rbfoundry", *search, "--data", tmp_path], timeout=60, check=True
+        )
+    except subprocess.TimeoutExpired:
+        started = json.loads((tmp_path / "logs" / "supervisor.log").read_text().splitlines()[0])
+        os.kill(started["pid"], signal.SIGTERM)
+        raise
+    with (tmp_path / "run" / "cluster.lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
