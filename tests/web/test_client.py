@@ -118,6 +118,14 @@ def test_a_late_reply_is_still_taken_when_the_other_coordinator_is_paused(
     assert calls == ["r", "r"]
 
 
+def test_a_submit_that_does_not_wait_is_sent_to_the_other_coordinator_before_the_first_is_given_up(
+    address, paused_coordinator, monkeypatch
+):
+    monkeypatch.setattr("rbfoundry.client.session._FIRST_GRACE_SECONDS", 3600)
+    with Client([paused_coordinator, address], TOKEN) as client:
+        assert client.submit(QUESTION).question == QUESTION
+
+
 def test_following_survives_the_coordinator_that_it_began_on(service, address):
     with serving(service) as first:
         client = Client([first, address], TOKEN)

@@ -15,9 +15,8 @@ from rbfoundry.core.errors import InputError
 
 # How long a reply may take beyond the wait that was asked for. It doubles after each round of silence.
 _FIRST_GRACE_SECONDS = 3.0
-# A call that waits has little else to do, so its silence says more. The others are then asked as well.
-# That is soonest for a short wait, such as a request's first.
-_FIRST_LATE_SECONDS, _LATE_SECONDS = 0.05, 0.3
+# A call that submits or waits has little to do, so its silence says more. The others are then asked as well.
+_LATE_SECONDS = 0.2
 _LONGEST_GRACE_SECONDS = 30.0
 # An address that has never answered and refuses connections is more likely a slip than a restart.
 _STRANGER_PATIENCE_SECONDS = 1.0
@@ -128,8 +127,8 @@ class Session:
         """Each coordinator's reply to one round. If the first is late, all are asked side by side."""
         order = [*range(self._preferred, len(self.endpoints)), *range(self._preferred)]
         sent = None
-        if wait and len(order) > 1:
-            late = wait + (_FIRST_LATE_SECONDS if wait < _LATE_SECONDS else _LATE_SECONDS)
+        if (wait or call.body) and len(order) > 1:
+            late = wait + _LATE_SECONDS
             try:
                 sent = self._begin(order[0], call, late)
                 is_late = not sent.answers_within(late)
