@@ -9,7 +9,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob
 from rbfoundry.cluster import gossip, retries, shares
-from rbfoundry.cluster.messages import Orders, Poll, Work
+from rbfoundry.cluster.messages import JobReport, Orders, Poll, Work
 from rbfoundry.cluster.scheduler import LEASE_SECONDS, SILENT_SECONDS, Scheduler
 from tests.catalog.bench import Bench, evidence
 
@@ -49,20 +49,23 @@ class World(Bench):
     def poll(self, name):
         orders = self.orders.get(name, Orders())
         work = {orders.search.id: Work(api.Effort(proposed=1))} if orders.search else {}
-        job, proving = orders.job and orders.job.id, tuple(work) if self.proving else ()
-        stalled = name in self.stalled
-        setback = self.setbacks.get(name) if job else None
-        if setback and (name, orders) not in self.tries:
-            self.tries.append((name, orders))
-        poll = Poll(self.stamps[name], ("build",), f"m{int(name[1:]) // 2}:1", 0, work=work, job=job)
-        ended = {"setback": None if setback in orders.final else setback, "handed": orders.handed}
-        return replace(poll, proving=proving, stalled=stalled, speed=self.speed, **ended)
+        setback, jobs = self.setbacks.get(name), {}
+        for order in orders.jobs:
+            if setback and (name, order) not in self.tries:
+                self.tries.append((name, order))
+            jobs[order.job.id] = JobReport(order.handed, setback=None if setback in order.final else setback)
+        poll = Poll(self.stamps[name], ("build",), f"m{int(name[1:]) // 2}:1", 0, work=work, jobs=jobs)
+        proving = tuple(work) if self.proving else ()
+        return replace(poll, proving=proving, stalled=name in self.stalled, speed=self.speed)
 
     def budgets(self):
         return Counter(orders.search.shape.budget for orders in self.orders.values() if orders.search)
 
     def holders(self, kind):
-        return [name for name, orders in self.orders.items() if isinstance(orders.job, kind)]
+        return [name for name in self.orders if self.job(name, kind)]
+
+    def job(self, name, kind):
+        return next((order.job for order in self.orders[name].jobs if isinstance(order.job, kind)), None)
 
     def fail_over(self):
         self.epoch = self.do(c.TakeLead(2, self.ask(c.GetChanges(None)).leader)).epoch
@@ -124,13 +127,37 @@ def test_a_search_starts_on_a_few_workers_and_soon_has_them_all():
     assert world.budgets().total() == 64
 
 
-def test_young_searches_are_served_side_by_side_and_not_displaced():
+def test_young_searches_are_served_side_by_side_and_the_most_wanted_first():
     popular = shares.Claim(1, frozenset(f"fan{number}" for number in range(20)), 0.0)
-    lone = [shares.Claim(number, frozenset([f"lone{number}"]), 0.0) for number in (2, 3, 4)]
-    assert shares.divide([popular, *lone], 4, {})[0] == {1: 1, 2: 1, 3: 1, 4: 1}
-    for used, winner in ((shares.TURN_SECONDS / 2, 5), (shares.TURN_SECONDS, 2)):
-        running = shares.Claim(5, frozenset(["ada"]), used, workers=1)
-        assert shares.divide([running, lone[0]], 1, {"ada": 1.0})[0] == {winner: 1}
+    lone = [shares.Claim(number, frozenset([f"e{number}"]), 0.0) for number in (2, 3, 4)]
+    assert shares.divide([*lone, popular], 4, {})[0] == {1: 1, 2: 1, 3: 1, 4: 1}
+    assert shares.divide([*lone, popular], 1, {})[0] == {1: 1}
+
+
+@pytest.mark.parametrize(("tried", "winner"), [(False, 1), (True, 2)])
+def test_a_search_makes_way_for_an_unstarted_one_after_its_first_glance(tried, winner):
+    running = shares.Claim(1, frozenset(["ada"]), shares.GLANCE_SECONDS, workers=1, tried=tried)
+    fresh = [shares.Claim(number, frozenset(["bob"]), 0.0) for number in (2, 3, 4)]
+    assert shares.divide([running, *fresh], 1, {"bob": 1.0})[0] == {winner: 1}
+
+
+def test_a_flood_of_unstarted_searches_does_not_go_before_anothers_old_one():
+    flood = [shares.Claim(number, frozenset(["ada"]), 0.0) for number in range(1, 100)]
+    old = shares.Claim(0, frozenset(["bob"]), 1.0, workers=4, tried=True)
+    assert shares.divide([*flood, old], 8, {})[0][0] == 4
+
+
+def test_an_answer_seeds_the_new_searches_of_its_fault_model_alone():
+    world = World(2)
+    world.submit("answered", first=True)
+    for budget, fault in ((50, "byzantine:1"), (51, "crash:1")):
+        world.do(c.Submit(f"r{budget}", "bob", api.Question(8, (fault,), budget), None))
+    world.run(0)
+    world.offer(evidence("bracha"))
+    world.run(0)
+    seeds = {orders.search.shape.budget: orders.search.known.seeds for orders in world.orders.values()}
+    assert seeds == {50: ((world.request("answered").front[0].source, 7),), 51: ()}
+    assert [orders.search.rank for orders in world.orders.values()] == [0, 0]
 
 
 def test_in_a_burst_a_search_gets_more_workers_only_once_it_has_not_ended_at_once():
@@ -157,13 +184,14 @@ def test_a_burst_leaves_some_of_many_workers_idle_but_not_for_long(workers, sear
     assert world.budgets().total() == workers
 
 
-@pytest.mark.parametrize(("speed", "begun"), [(1.0, 4), (0.05, 1)])
-def test_a_turn_lasts_longer_on_a_worker_that_seldom_has_a_core(speed, begun):
-    world = World(1)
+@pytest.mark.parametrize(("speed", "searching"), [(1.0, 64), (0.05, shares.FIRST_WORKERS)])
+def test_a_search_stays_young_longer_on_workers_that_seldom_have_a_core(speed, searching):
+    world = World(64)
     world.speed = speed
-    for budget in range(20, 24):
-        world.submit(f"r{budget}", f"engineer{budget}", budget=budget, seconds=999)
-    assert len(world.run(1)) == begun
+    world.run(0)
+    world.submit("r", seconds=99)
+    world.run(0.5)
+    assert world.budgets().total() == searching
 
 
 def test_searches_stay_small_while_more_arrive_and_then_get_every_worker():
@@ -291,7 +319,7 @@ def test_each_try_of_a_live_run_is_on_another_machine():
     for attempt in (1, 2, 3):
         (holder,) = world.holders(LiveJob)
         machines.add(world.scheduler.seats[holder].machine)
-        world.live(world.orders[holder].job.key, "inconclusive", attempt)
+        world.live(world.job(holder, LiveJob).key, "inconclusive", attempt)
         world.run(TICK)
     assert len(machines) == 3
 
@@ -332,6 +360,21 @@ def test_a_new_coordinator_keeps_searches_effort_and_running_checks():
     assert world.request("r").closed
 
 
+@pytest.mark.parametrize("after", ["a takeover", "a lost connection"])
+def test_a_worker_that_arrives_with_a_check_is_not_first_told_to_drop_it(after):
+    world = World(1)
+    world.check("k")
+    world.run(0)
+    poll, orders = world.poll("w0"), world.orders["w0"]
+    world.silent = {"w0"}
+    world.fail_over() if after == "a takeover" else world.scheduler.lose("w0")
+    world.run(0)
+    world.scheduler.plan(world.now)
+    seat, replan = world.scheduler.heard(poll, world.now)
+    assert (seat.number, replan) == (0, True)
+    assert [seat.orders for seat in world.scheduler.plan(world.now)] == [orders]
+
+
 def test_checks_are_shared_between_engineers_and_leave_most_workers_searching():
     world = World(8)
     world.submit("r", seconds=99)
@@ -339,8 +382,41 @@ def test_checks_are_shared_between_engineers_and_leave_most_workers_searching():
         world.check(f"ada-{number}")
     world.check("bob-0", "bob")
     world.run(1)
-    assert sorted(world.orders[name].job.engineer for name in world.holders(CheckJob)) == ["ada", "bob"]
+    assert sorted(world.job(w, CheckJob).engineer for w in world.holders(CheckJob)) == ["ada", "bob"]
     assert world.budgets().total() == 6
+
+
+@pytest.mark.parametrize("workers", [1, 2, 8])
+def test_long_checks_on_every_worker_neither_hold_up_a_winners_live_run_nor_are_displaced(workers):
+    world = World(workers)
+    for number in range(workers):
+        world.check(f"hours-{number}")
+    world.run(1)
+    checks = {name: orders.jobs for name, orders in world.orders.items()}
+    queue_a_live_run(world)
+    assert len(world.holders(LiveJob)) == 1
+    world.fail_over()
+    world.run(1)
+    (holder,) = world.holders(LiveJob)
+    world.live(world.job(holder, LiveJob).key, "confirmed")
+    world.run(TICK)
+    assert world.request("r").closed
+    assert {name: orders.jobs for name, orders in world.orders.items()} == checks
+
+
+def test_the_winner_is_run_before_the_time_is_up_so_that_the_answer_need_not_wait():
+    world = World(2)
+    world.offer(evidence("bracha"))
+    world.submit("r", seconds=10)
+    world.run(7.5)
+    assert not world.holders(LiveJob)
+    world.run(1)
+    (holder,) = world.holders(LiveJob)
+    world.live(world.job(holder, LiveJob).key, "confirmed")
+    world.run(1)
+    assert world.request("r").state == "searching"
+    world.run(0.75)
+    assert world.request("r").answer.protocols[0].proofs[0].live.outcome == "confirmed"
 
 
 def test_a_sharded_check_never_stops_more_than_half_from_searching():
@@ -359,12 +435,12 @@ def test_idle_workers_audit_and_stop_when_a_request_comes():
     world.save(evidence("bracha").verdict)
     world.run(3)
     (auditor,) = world.holders(AuditJob)
-    job = world.orders[auditor].job
+    job = world.job(auditor, AuditJob)
     world.submit("r", seconds=1)
     world.run(0)
     assert world.holders(AuditJob) == []
     world.run(5)
-    assert [world.orders[name].job for name in world.holders(AuditJob)] == [job]
+    assert [world.job(name, AuditJob) for name in world.holders(AuditJob)] == [job]
 
 
 def test_gossip_tells_each_key_once_and_popular_ones_first():

@@ -221,6 +221,8 @@ def _supervise(tables: Tables, command: c.Supervise) -> None:
         requests.note_effort(request_id, effort)
     for request_id in command.time_up:
         requests.end_search(request_id)
+    for request_id in command.near_end:
+        requests.run_winner_early(request_id)
     for stamp in command.expired:
         leases.expire(tables, stamp)
 

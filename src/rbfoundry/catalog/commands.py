@@ -128,12 +128,16 @@ class TakeLead(Command[Leader], frozen=True):
 
 
 class Supervise(Command[None], frozen=True):
-    """The active coordinator's news: effort so far, requests whose time is up, and silent workers."""
+    """The active coordinator's news: effort so far, requests whose time is up, and silent workers.
+
+    The requests `near_end` are nearly up, so the live runs of their winners can begin.
+    """
 
     epoch: int
     efforts: dict[str, api.Effort]
     time_up: tuple[str, ...]
     expired: tuple[Stamp, ...]
+    near_end: tuple[str, ...] = ()
 
 
 class Submit(Command[api.Request], frozen=True):

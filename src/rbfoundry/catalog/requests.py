@@ -64,6 +64,11 @@ class Requests:
         record = self.load(request_id)
         self._tables.requests.put(request_id, replace(record, effort=effort))
 
+    def run_winner_early(self, request_id: str) -> None:
+        record = self.load(request_id)
+        if record.state == "searching" and (chosen := self._admitted(record.question)):
+            jobs.order_live_runs(self._tables, chosen[0][1], record.question.models())
+
     def end_search(self, request_id: str) -> None:
         record = self.load(request_id)
         if record.state == "searching":

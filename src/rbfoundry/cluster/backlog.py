@@ -36,6 +36,10 @@ def is_background(job: AnyJob | None) -> bool:
     return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
 
 
+def is_awaited(job: AnyJob, winners: Collection[str]) -> bool:
+    return isinstance(job, LiveJob) and job.key in winners
+
+
 class Backlog:
     def __init__(self) -> None:
         self.jobs: dict[str, AnyJob] = {}
@@ -81,13 +85,11 @@ class Backlog:
 
         # A live run is a group of processes on one machine, so few run at once.
         live = [job for job in waiting if isinstance(job, LiveJob)]
-        live_running = sum(isinstance(job, LiveJob) for job in running)
-        for job in sorted(live, key=lambda job: job.key not in awaited):
-            urgent = job.key in awaited
-            room = max(1, workers // (4 if urgent or not searching else 16))
-            if live_running < room and (urgent or now >= self._since[job.id] + CALM_SECONDS):
-                live_running += 1
-                yield job
+        room = max(1, workers // 4) - sum(is_awaited(job, awaited) for job in running)
+        yield from (urgent := [job for job in live if job.key in awaited][: max(0, room)])
+        calm = [job for job in live if job.key not in awaited and now >= self._since[job.id] + CALM_SECONDS]
+        room = max(1, workers // (16 if searching else 4)) - sum(isinstance(job, LiveJob) for job in running)
+        yield from calm[: max(0, room - len(urgent))]
 
         others = [job for job in running if not isinstance(job, LiveJob) and not is_background(job)]
         room = (max(1, workers // 4) if searching else workers) - len(others)

@@ -268,7 +268,7 @@ class Coordinator:
             self._plan_soon()
         if not _has_news(seat, poll):
             busy = min(HOLD_SECONDS, max(SHORTEST_HOLD_SECONDS, len(scheduler.seats) / POLLS_A_SECOND))
-            idle = HOLD_SECONDS if seat.job else IDLE_HOLD_SECONDS
+            idle = HOLD_SECONDS if seat.jobs else IDLE_HOLD_SECONDS
             loop = asyncio.get_running_loop()
             held = self._polls[worker] = loop.create_future()
             timer = loop.call_later(idle if seat.search is None else busy, _end, held)

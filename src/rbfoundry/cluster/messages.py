@@ -29,25 +29,40 @@ class Shape(Struct, array_like=True, frozen=True):
 
 
 class SearchOrder(Struct, array_like=True, frozen=True):
-    """`stream` differs for each worker of a search, so that no two draw the same candidates."""
+    """`stream` differs for each worker of a search, so that no two draw the same candidates.
+
+    `rank` is how many other workers the search had when this one was given it.
+    """
 
     id: int
     shape: Shape
     stream: int
     known: Known
+    rank: int = 0
+
+
+class JobOrder(Struct, array_like=True, frozen=True):
+    """`handed` tells one try of the job from the next. A setback in `final` is saved as the job's result."""
+
+    job: AnyJob
+    handed: int
+    final: tuple[Setback, ...] = ()
+
+
+class JobReport(Struct, array_like=True, frozen=True):
+    """How the try that was called `handed` stands. `setback` says why the worker gave it up."""
+
+    handed: int
+    done: bool = False
+    setback: Setback | None = None
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing. It forgets any search that is not in `keep`.
-
-    `handed` tells one try of the job from the next. A setback in `final` is saved as the job's result.
-    """
+    """All that a worker should be doing. It forgets any search that is not in `keep`."""
 
     search: SearchOrder | None = None
-    job: AnyJob | None = None
+    jobs: tuple[JobOrder, ...] = ()
     keep: tuple[int, ...] = ()
-    handed: int = 0
-    final: tuple[Setback, ...] = ()
 
 
 class Work(Struct, array_like=True, frozen=True):
@@ -61,10 +76,9 @@ class Poll(Message, frozen=True):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
-    `job` is the id of its job, and `policy` the digest of its weights. It is `stalled` while the ledger keeps
-    it from searching. `keys` are those that it has checked since its last poll, by family of fault models.
-    `setback` says why it gave up the try of its job that its orders called `handed`. `speed` is the part
-    of a core that its searches have lately had.
+    `jobs` are by id, and `policy` is the digest of its weights. It is `stalled` while the ledger keeps it
+    from searching. `keys` are those that it has checked since its last poll, by family of fault models.
+    `speed` is the part of a core that its searches have lately had.
     """
 
     stamp: Stamp
@@ -74,15 +88,12 @@ class Poll(Message, frozen=True):
     policy: str = ""
     holding: tuple[int, ...] = ()
     work: dict[int, Work] = {}
-    job: str | None = None
-    job_done: bool = False
+    jobs: dict[str, JobReport] = {}
     has_shard: bool = False
     proving: tuple[int, ...] = ()
     progress: dict[str, Any] = {}
     stalled: bool = False
     keys: dict[str, bytes] = {}
-    setback: Setback | None = None
-    handed: int = 0
     speed: float = 1.0
 
 

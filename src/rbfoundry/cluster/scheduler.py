@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Supervise
-from rbfoundry.catalog.records import AnyJob, CheckJob, Stamp
-from rbfoundry.cluster.backlog import Backlog, is_background
+from rbfoundry.catalog.records import AnyJob, CheckJob, LiveJob, Stamp
+from rbfoundry.cluster.backlog import Backlog, is_awaited, is_background
 from rbfoundry.cluster.gossip import Cursor, Gossip
-from rbfoundry.cluster.messages import Orders, Overview, Poll, SearchOrder, Setback
+from rbfoundry.cluster.messages import JobOrder, JobReport, Orders, Overview, Poll, SearchOrder
 from rbfoundry.cluster.retries import Retries
 from rbfoundry.cluster.searches import SURVIVAL_SECONDS, Search, Searches, added
 from rbfoundry.cluster.shares import YOUNG_SECONDS, divide
@@ -43,7 +43,10 @@ _SERIAL_BITS = 32
 
 @dataclass(slots=True)
 class Seat:
-    """One life of one worker. `lent_to` is the worker for whose sharded check it is a host."""
+    """One life of one worker. `lent_to` is the worker for whose sharded check it is a host.
+
+    It has one job at most, but for a live run that somebody waits for, which may go beside another.
+    """
 
     stamp: Stamp
     heard: float
@@ -58,11 +61,10 @@ class Seat:
     proving: tuple[int, ...] = ()
     search: int | None = None
     stream: int = 0
+    rank: int = 0
     since: float = 0.0
     cursor: Cursor = field(default_factory=Cursor)
-    job: AnyJob | None = None
-    handed: int = 0
-    final: tuple[Setback, ...] = ()
+    jobs: dict[str, JobOrder] = field(default_factory=dict)
     progress: dict[str, Any] = field(default_factory=dict)
     lent_to: str | None = None
     lent_at: float = 0.0
@@ -116,6 +118,8 @@ class Scheduler:
             self.lose(stamp.worker)
             seat = self.seats[stamp.worker] = Seat(stamp, now)
         arrived, was_ready = not seat.present, self._is_ready(seat)
+        if arrived:
+            seat.number = 0  # It keeps what it is doing until a plan has taken that into account.
         won = self.searches.open.keys() & set(poll.proving).difference(seat.proving)
         truces = [self.searches.open[search_id].call_truce(now) for search_id in won]
         seat.answered, seat.stalled, seat.speed = math.inf, poll.stalled, poll.speed
@@ -132,22 +136,24 @@ class Scheduler:
                     search.losses = 0
         for family, keys in poll.keys.items():
             self._gossip.hear(family, keys)
-        if (
-            arrived
-            and poll.job
-            and not any(other.job and other.job.id == poll.job for other in self.seats.values())
-        ):
-            seat.job, seat.handed = self.backlog.jobs.get(poll.job), poll.handed
-        finished = False
-        if seat.job is not None and (seat.job.id, seat.handed) == (poll.job, poll.handed):
-            seat.progress = poll.progress
-            if poll.setback:
-                self._retries.note(seat.job.id, stamp.worker, seat.machine, poll.setback, now)
-                self._take_job(seat)
-            elif poll.job_done and poll.job not in self.backlog.jobs:  # Others end when the ledger says so.
-                seat.job = None
-            finished = seat.job is None
-        return seat, finished or tried or any(truces) or was_ready != self._is_ready(seat)
+        for job_id, report in poll.jobs.items() if arrived else ():
+            job = self.backlog.jobs.get(job_id)
+            if job and not any(job_id in other.jobs for other in self.seats.values()):
+                seat.jobs[job_id] = JobOrder(job, report.handed)
+        seat.progress = poll.progress
+        finished = [self._hear_of_job(seat, job_id, report) for job_id, report in poll.jobs.items()]
+        return seat, any(finished) or tried or any(truces) or was_ready != self._is_ready(seat)
+
+    def _hear_of_job(self, seat: Seat, job_id: str, report: JobReport) -> bool:
+        """Returns whether this has freed the seat of it."""
+        if job_id not in seat.jobs or seat.jobs[job_id].handed != report.handed:
+            return False
+        if report.setback:
+            self._retries.note(job_id, seat.stamp.worker, seat.machine, report.setback, self._now)
+            self._take_job(seat, job_id)
+        elif report.done and job_id not in self.backlog.jobs:  # Others end when the ledger says so.
+            del seat.jobs[job_id]
+        return job_id not in seat.jobs
 
     def keys_for(self, seat: Seat) -> bytes:
         """The keys to send with a worker's orders."""
@@ -162,7 +168,7 @@ class Scheduler:
             if search := self.searches.open.get(seat.search or 0):
                 search.lose_worker()
             seat.present, seat.search, seat.lent_to = False, None, None
-            self._take_job(seat)
+            self._take_jobs(seat)
 
     def lend(self, borrower: str, most: int, now: float) -> list[str]:
         """Reserve hosts for a sharded check, and return their addresses. Those that it has, it keeps."""
@@ -173,7 +179,7 @@ class Scheduler:
             key=lambda seat: (
                 not seat.has_shard,
                 seat.stamp.worker != borrower,
-                seat.job is not None,
+                bool(seat.jobs),
                 seat.stamp.worker,
             )
         )
@@ -201,11 +207,11 @@ class Scheduler:
                 self._expired.append(self.seats.pop(seat.stamp.worker).stamp)
             elif self._withdrawn and not self._withdrawn.isdisjoint(seat.builds):
                 seat.search = None
-                self._take_job(seat)
+                self._take_jobs(seat)
         usable = self._usable()
         self._place_jobs(usable)
         self._place_searches([seat for seat in usable if self._is_ready(seat)])
-        return [seat for seat in self.seats.values() if self._reorder(seat)]
+        return [seat for seat in self.seats.values() if seat.present and self._reorder(seat)]
 
     @property
     def has_young(self) -> bool:
@@ -223,7 +229,8 @@ class Scheduler:
             self._checkpointed = now
             efforts |= self.searches.efforts()
         self._pulsed = self._unsaved_since = now
-        return Supervise(self.epoch, efforts | self.searches.ended, tuple(time_up), tuple(self._expired))
+        efforts |= self.searches.ended
+        return Supervise(self.epoch, efforts, tuple(time_up), tuple(self._expired), self.searches.near_end())
 
     def saved(self, news: Supervise) -> None:
         self._unsaved_since = None
@@ -248,7 +255,11 @@ class Scheduler:
             requests={
                 request_id: progress for request_id in ids if (progress := self.searches.progress(request_id))
             },
-            running={seat.job.id: seat.progress for seat in present if seat.job},
+            running={
+                job_id: {} if isinstance(order.job, LiveJob) else seat.progress
+                for seat in present
+                for job_id, order in seat.jobs.items()
+            },
             workers=tuple(
                 WorkerStatus(
                     seat.stamp.worker,
@@ -269,7 +280,7 @@ class Scheduler:
     def _doing(self, seat: Seat) -> str:
         search = self.searches.open.get(seat.search or 0)
         tasks = [f"search {search.scope} within {search.shape.budget}"] if search else []
-        tasks += [type(seat.job).__name__.removesuffix("Job").lower()] if seat.job else []
+        tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
         tasks += ["shard"] if seat.lent_to else []
         return ", ".join(tasks) or "idle"
 
@@ -303,55 +314,61 @@ class Scheduler:
         """One that is not keeps its orders, but nothing counts on it."""
         return seat.present and not seat.stalled and self._now - seat.answered < LATE_SECONDS
 
-    def _take_job(self, seat: Seat) -> None:
-        if seat.job is not None:
-            self.backlog.give_back(seat.job)
+    def _take_jobs(self, seat: Seat) -> None:
+        for job_id in list(seat.jobs):
+            self._take_job(seat, job_id)
+
+    def _take_job(self, seat: Seat, job_id: str) -> None:
+        job = seat.jobs.pop(job_id).job
+        self.backlog.give_back(job)
+        if not isinstance(job, LiveJob):
+            seat.progress = {}
             for host in self.seats.values():
                 if host.lent_to == seat.stamp.worker:
                     host.lent_to = None  # The next director finds its shards there.
-        seat.job, seat.progress = None, {}
 
     def _place_jobs(self, usable: list[Seat]) -> None:
-        searching = bool(self.searches.open)
-        for seat in [seat for seat in usable if seat.job]:
-            yields = is_background(seat.job) and (searching or self.backlog.jobs or seat.lent_to)
-            if seat.job and not self.backlog.is_open(seat.job):  # It is done, or its next try is queued.
-                self._retries.note(seat.job.id, seat.stamp.worker, seat.machine, None, self._now)
-                self._take_job(seat)
-            elif yields:
-                self._take_job(seat)
+        searching, running = bool(self.searches.open), []
+        for seat, job in [(one, order.job) for one in usable if one.jobs for order in one.jobs.values()]:
+            if not self.backlog.is_open(job):  # It is done, or its next try is queued.
+                self._retries.note(job.id, seat.stamp.worker, seat.machine, None, self._now)
+                self._take_job(seat, job.id)
+            elif is_background(job) and (searching or self.backlog.jobs or seat.lent_to):
+                self._take_job(seat, job.id)
+            else:
+                running.append(job)
         self._retries.keep(self.backlog.may_return)
-        running = [seat.job for seat in usable if seat.job]
-        winners = [request.front[0] for request in self.searches.confirming.values() if request.front]
-        awaited = {proof.key for winner in winners for proof in winner.proofs}
+        awaited = {proof.key for winner in self.searches.winners() for proof in winner.proofs}
         if self._now < self._began + SILENT_SECONDS and not all(seat.present for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.
             running += [job for job in self._inherited if job not in running and self.backlog.is_open(job)]
         startable = self.backlog.startable(running, awaited, len(usable), searching, self._now)
         if (first := next(startable, None)) is None:
             return
-        free = [seat for seat in usable if seat.job is None and self._is_ready(seat)]
-        free.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
-        machines, passed = {seat.stamp.worker: seat.machine for seat in free}, []
+        ready = [seat for seat in usable if len(seat.jobs) < 2 and self._is_ready(seat)]
+        ready.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
+        free = {seat.stamp.worker: seat.machine for seat in ready if not seat.jobs}
+        occupied = {seat.stamp.worker: seat.machine for seat in ready if seat.jobs}
+        passed = []
         for job in chain([first], startable):
+            machines = free | occupied if is_awaited(job, awaited) else free  # A check may last for hours.
             if not machines or (worker := self._retries.choose(job.id, machines, self._now)) is None:
                 passed.append(job)
                 if not machines:
                     break
                 continue
-            del machines[worker]
+            del (free if worker in free else occupied)[worker]
             self._number += 1
-            seat = self.seats[worker]
-            seat.job, seat.handed = job, self._number
-            seat.final = self._retries.final(job.id, (one.stamp.worker for one in usable), self._now)
+            final = self._retries.final(job.id, (one.stamp.worker for one in usable), self._now)
+            self.seats[worker].jobs[job.id] = JobOrder(job, self._number, final)
         for job in passed:
             self.backlog.give_back(job)
 
     def _place_searches(self, usable: list[Seat]) -> None:
         """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
         usable.sort(key=attrgetter("since"))
-        unoccupied = [seat for seat in usable if not (seat.job or seat.lent_to)]
-        usable = unoccupied + [seat for seat in usable if seat.job or seat.lent_to]
+        unoccupied = [seat for seat in usable if not (seat.jobs or seat.lent_to)]
+        usable = unoccupied + [seat for seat in usable if seat.jobs or seat.lent_to]
         size = max(len(unoccupied), math.ceil(len(usable) / 2))
         self._speed = max(sum(seat.speed for seat in usable) / max(len(usable), 1), LEAST_SPEED)
         searches = self.searches.open
@@ -371,29 +388,31 @@ class Scheduler:
             return
         for seat in free:
             if seat.holding and (resumed := next((held for held in seat.holding if wanted[held] > 0), None)):
-                wanted[resumed] -= 1
-                self._assign(seat, searches[resumed])
+                self._assign(seat, searches[resumed], wanted)
         free = sorted((seat for seat in free if seat.search is None), key=lambda seat: len(seat.holding))
-        for seat, search_id in zip(free, wanted.elements(), strict=False):
-            self._assign(seat, searches[search_id])
+        for seat, search_id in zip(free, list(wanted.elements()), strict=False):
+            self._assign(seat, searches[search_id], wanted)
 
-    def _assign(self, seat: Seat, search: Search) -> None:
+    def _assign(self, seat: Seat, search: Search, wanted: Counter[int]) -> None:
+        seat.rank = search.workers - wanted[search.id]
+        wanted[search.id] -= 1
         seat.search, seat.since, seat.cursor = search.id, self._now, Cursor()
         seat.stream = (self.epoch << _SERIAL_BITS) + search.streams
         search.streams += 1
 
     def _reorder(self, seat: Seat) -> bool:
-        if seat.search is None and not (seat.job or seat.holding) and seat.number and seat.idle:
+        if seat.search is None and not (seat.jobs or seat.holding) and seat.number and seat.idle:
             return False
         searches, order = self.searches.open, None
         if seat.search is not None:
             search = searches[seat.search]
-            order = SearchOrder(search.id, search.shape, seat.stream, self.searches.known[search.scope])
+            known = self.searches.known[search.scope]
+            order = SearchOrder(search.id, search.shape, seat.stream, known, seat.rank)
         # What it was last given counts as held, since its next poll may not have said so yet.
         last = [seat.orders.search.id] if seat.orders.search else []
         keep = tuple(sorted({held for held in (*seat.holding, *last) if held in searches} - {seat.search}))
-        orders = Orders(order, seat.job, keep, seat.handed, seat.final)
-        seat.idle = not (order or seat.job or keep)
+        orders = Orders(order, tuple(seat.jobs.values()), keep)
+        seat.idle = not (order or seat.jobs or keep)
         if orders == seat.orders and seat.number:
             return False
         urgent = not seat.number or replace(orders, keep=seat.orders.keep) != seat.orders

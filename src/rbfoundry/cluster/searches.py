@@ -9,9 +9,9 @@ from operator import add, sub
 from msgspec import Struct, field
 from msgspec.structs import astuple
 
-from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Request
+from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Found, Request
 from rbfoundry.catalog.commands import Changes, Known
-from rbfoundry.catalog.records import encode, scope_of
+from rbfoundry.catalog.records import encode, family_of, scope_of
 from rbfoundry.cluster.messages import Progress, Shape
 from rbfoundry.cluster.shares import BURST_SEARCHES, Claim
 
@@ -21,6 +21,8 @@ POLISH_SECONDS = 1.0
 """A first find is often far from the best, so a search gets this much CPU before it counts as answered."""
 PROOF_GRACE_SECONDS = 30.0
 """How long past its time a request with no answer waits for a winner's proof."""
+HEAD_START_SECONDS = 2.0
+"""The live run starts this long before a request's time is up. By then the winner seldom changes."""
 TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
 """A winner's proof and save rarely take longer. Meanwhile other finds would only get in their way."""
 SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
@@ -94,6 +96,7 @@ class Searches:
         self.ended: dict[str, Effort] = {}
         """The last effort of requests that have left their search, until it has been saved."""
         self._joined: dict[str, tuple[Search, Effort]] = {}
+        self._near_end: dict[str, Found] = {}
         self._opened: deque[float] = deque(maxlen=BURST_SEARCHES)
 
     def update(self, changes: Changes, now: float) -> None:
@@ -112,6 +115,22 @@ class Searches:
         self._opened += [now] * len(self.open.keys() - before)
         known = self.known | changes.known
         self.known = {search.scope: known[search.scope] for search in self.open.values()}
+        self._pass_on(changes.requests)
+
+    def _pass_on(self, requests: list[Request]) -> None:
+        """Seed new searches with each other's answers: that of one group size often grows into another's."""
+        answers: dict[str, dict[int, str]] = {}
+        for request in requests:
+            if request.front:
+                family = family_of(request.question.models())
+                answers.setdefault(family, {})[request.question.n] = request.front[0].source
+        for search in self.open.values() if answers else ():
+            if search.served < POLISH_SECONDS and (by_size := answers.get(search.family)):
+                known = self.known[search.scope]
+                if fresh := {n: text for n, text in by_size.items() if (text, n) not in known.seeds}:
+                    seeds = [seed for seed in known.seeds if seed[1] not in fresh]
+                    seeds += [(text, n) for n, text in fresh.items()]
+                    self.known[search.scope] = Known(known.front, tuple(seeds))
 
     def arrivals(self, now: float) -> int:
         """How many searches have just opened, counting no more than make a burst."""
@@ -136,6 +155,7 @@ class Searches:
 
     def _leave(self, request_id: str) -> None:
         self.confirming.pop(request_id, None)
+        self._near_end.pop(request_id, None)
         if request_id in self._joined:
             self.ended[request_id] = self.effort(request_id)
             search, _ = self._joined.pop(request_id)
@@ -166,6 +186,23 @@ class Searches:
         begun = (search for search in self.open.values() if search.streams or search.satisfied)
         return {request_id: self.effort(request_id) for search in begun for request_id in search.requests}
 
+    def near_end(self) -> tuple[str, ...]:
+        """The requests whose winner so far should now be run. Each is named once."""
+        due = {
+            request.id: request.front[0]
+            for search in self.open.values()
+            for request in search.requests.values()
+            if request.front and request.id not in self._near_end
+            if _is_near_end(request, self.effort(request.id))
+        }
+        self._near_end |= due
+        return tuple(due)
+
+    def winners(self) -> list[Found]:
+        """The protocols whose live runs somebody waits for, or soon will."""
+        chosen = [request.front[0] for request in self.confirming.values() if request.front]
+        return [*chosen, *self._near_end.values()]
+
     def time_up(self, proving: Container[int]) -> list[str]:
         """`proving` are the searches with a winner whose proof is under way."""
         return [
@@ -174,6 +211,11 @@ class Searches:
             for request in search.requests.values()
             if _is_spent(request, self.effort(request.id), search.used, search.id in proving)
         ]
+
+
+def _is_near_end(request: Request, effort: Effort) -> bool:
+    seconds = request.question.seconds or FRONT_SECONDS
+    return effort.seconds >= max(HEAD_START_SECONDS, seconds - HEAD_START_SECONDS)
 
 
 def _is_spent(request: Request, effort: Effort, used: float, proving: bool) -> bool:

@@ -28,6 +28,7 @@ from rbfoundry.search.goal import Found, Goal, Harvest
 from rbfoundry.search.searcher import Searcher
 
 SLICE_SECONDS = GLANCE_SECONDS
+"""Of CPU time, or on a busy machine a search would be called fruitless before it had begun."""
 MAX_CANDIDATES = 16
 MAX_ADVICE = 1024
 NEAREST_SECONDS = 1.0
@@ -66,7 +67,7 @@ class Search:
         self._proving: tuple[Found, asyncio.Task[None]] | None = None
         self._nearest: Found | None = None
         self._started = time.monotonic()
-        rank = order.stream % 1024
+        rank = order.rank
         self._scouting = rank == 0  # Others may be waiting for the result of its first slice.
         self._nearest_after = NEAREST_SECONDS * (1 + rank / (rank + 8))
         self._seeds, self._seeds_at = Known().seeds, self._started + (SEEDS_SECONDS if rank else 0.0)
@@ -129,8 +130,8 @@ class Search:
     def _slice(self) -> tuple[Harvest, list[VerdictRecord]]:
         """Advice and new orders are heeded after each generation, which takes a few milliseconds."""
         self._witness.forget()
-        harvest, deadline = Harvest(), time.monotonic() + SLICE_SECONDS
-        while self._running and not harvest.found and time.monotonic() < deadline:
+        harvest, deadline = Harvest(), time.thread_time() + SLICE_SECONDS
+        while self._running and not harvest.found and time.thread_time() < deadline:
             while self._advice:
                 self._advice.popleft()()
             more = self._searcher.run(0, self._session.audits)

@@ -9,11 +9,14 @@ import heapq
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from operator import itemgetter
 
 from msgspec import Struct
 
 GLANCE_SECONDS, TURN_SECONDS, YOUNG_SECONDS = 0.02, 0.08, 0.32
-"""The worker-seconds within which about half, nine in ten and nearly all of the solvable searches end."""
+"""The worker-seconds within which most, nine in ten and nearly all of the solvable searches end."""
+SETUP_SECONDS = 0.002
+"""What a worker spends on a search before its first candidate."""
 SEVERAL_SEARCHES, BURST_SEARCHES = 3, 16
 HELD_WORKERS, HELD_SECONDS = 4, 32.0
 """While several searches arrive, one with less use than this grows no further. Handing out hundreds of
@@ -74,7 +77,7 @@ def divide(
         return service * SATISFIED_FACTOR**claim.satisfied, -len(claim.engineers), claim.search
 
     young = [claim for claim in claims if claim.used < YOUNG_SECONDS and not claim.satisfied]
-    for claim in [claim for claim in young if claim.workers and claim.used < TURN_SECONDS][:workers]:
+    for claim in _youngest_first(young)[:workers]:
         given[claim.search] += 1
         charged[min(claim.engineers, key=lambda name: (charged[name], name))] += 1
     # Two workers do not halve a short search's time, so the young are served side by side.
@@ -105,6 +108,23 @@ def divide(
             free -= 1
             heapq.heappush(turns, (turn + price[engineer], engineer))
     return given, charged
+
+
+def _youngest_first(young: Sequence[Claim]) -> list[Claim]:
+    """The order in which young searches get one worker each: by their use, over the shares behind them.
+
+    A first glance is not cut short, and after it a search keeps its worker until it has had twice as much as
+    the next. Those of a flood are left out, since together they are not young.
+    """
+    counts = Counter(engineer for claim in young for engineer in claim.engineers)
+    ages = []
+    for claim in young:
+        shares = sum(1 / counts[engineer] for engineer in claim.engineers)
+        if claim.workers and not claim.tried:
+            ages.append((0.0, claim))
+        elif claim.used + GLANCE_SECONDS / 2 < YOUNG_SECONDS * shares:
+            ages.append(((claim.used / (2 if claim.workers else 1) + SETUP_SECONDS) / shares, claim))
+    return [claim for _, claim in sorted(ages, key=itemgetter(0))]
 
 
 def _is_served(claims: Sequence[Claim]) -> bool:

@@ -17,13 +17,12 @@ from typing import Any
 
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import Join
-from rbfoundry.catalog.records import AnyJob
 from rbfoundry.cluster import rehearsal
 from rbfoundry.cluster.apart import Apart
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.credentials import Credentials, Role
 from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.messages import Orders, Policy, Poll, Polled, Setback
+from rbfoundry.cluster.messages import JobOrder, JobReport, Orders, Policy, Poll, Polled, Setback
 from rbfoundry.cluster.placement import NodeHost
 from rbfoundry.cluster.proving import Prover
 from rbfoundry.cluster.searching import Search
@@ -98,7 +97,7 @@ class _Shift:
         self._speed, self._clocks = 1.0, (time.monotonic(), time.process_time())
         self._replica: int | None = None
         self._searches: dict[int, Search] = {}
-        self._job: tuple[AnyJob, int, asyncio.Task[Setback | None]] | None = None
+        self._jobs: dict[str, tuple[JobOrder, asyncio.Task[Setback | None]]] = {}
         self._news = asyncio.Event()
 
     async def run(self) -> None:
@@ -112,7 +111,7 @@ class _Shift:
 
     async def _rehearse(self) -> None:
         def is_idle() -> bool:
-            return not (self._searches or self._job or self._session.tally["proposed"])
+            return not (self._searches or self._jobs or self._session.tally["proposed"])
 
         await asyncio.sleep(rehearsal.IDLE_SECONDS)
         try:
@@ -151,13 +150,11 @@ class _Shift:
                 self._measure_speed()  # So that the time without a search is left out.
             self._orders, self._number = polled.orders or self._orders, polled.number
             self._direct_searches(polled.keys)
-            self._direct_job()
+            self._direct_jobs()
 
     def _heartbeat(self) -> Poll:
         keys = dict(self._session.untold)
         self._session.untold.clear()
-        job, handed, task = self._job or (None, 0, None)
-        done = task is not None and task.done()
         return Poll(
             self._session.stamp,
             BUILDS,
@@ -166,15 +163,15 @@ class _Shift:
             self.policy.digest,
             holding=tuple(self._searches),
             work={number: work for number, search in self._searches.items() if (work := search.take_work())},
-            job=job.id if job else None,
-            job_done=done,
+            jobs={
+                job_id: JobReport(order.handed, task.done(), task.result() if task.done() else None)
+                for job_id, (order, task) in self._jobs.items()
+            },
             proving=tuple(number for number, search in self._searches.items() if search.has_winner),
             has_shard=self._host.busy,
             progress=self._prover.progress,
             stalled=self._session.is_stalled,
             keys=keys,
-            setback=task.result() if task and done else None,
-            handed=handed,
             speed=self._measure_speed(),
         )
 
@@ -211,23 +208,23 @@ class _Shift:
             if self._searches.get(number) is search:
                 del self._searches[number]
 
-    def _direct_job(self) -> None:
+    def _direct_jobs(self) -> None:
         """A job under way goes on, even if a new coordinator has handed it out again."""
-        job, handed = self._orders.job, self._orders.handed
-        if self._job is not None:
-            held, its_handed, task = self._job
-            if held == job and (its_handed == handed or not task.done()):
-                self._job = held, handed, task
-                return
-            task.cancel()
-            self._job = None
-        if job is not None:
-            self._job = job, handed, self._tasks.create_task(self._do(job, self._orders.final))
+        ordered = {order.job.id: order for order in self._orders.jobs}
+        held, self._jobs = self._jobs, {}
+        for job_id, (earlier, task) in held.items():
+            order = ordered.get(job_id)
+            if order and order.job == earlier.job and (order.handed == earlier.handed or not task.done()):
+                self._jobs[job_id] = ordered.pop(job_id), task
+            else:
+                task.cancel()
+        for job_id, order in ordered.items():
+            self._jobs[job_id] = order, self._tasks.create_task(self._do(order))
 
-    async def _do(self, job: AnyJob, final: tuple[Setback, ...]) -> Setback | None:
+    async def _do(self, order: JobOrder) -> Setback | None:
         from rbfoundry.cluster import chores  # A first search does not wait for it.
 
-        setback = await chores.do(job, final, self._session, self._prover, self._folder)
+        setback = await chores.do(order.job, order.final, self._session, self._prover, self._folder)
         self._session.tally["jobs"] += setback is None
         self._news.set()
         return setback
