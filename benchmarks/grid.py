@@ -1,6 +1,6 @@
 """The search's CPU seconds to a first answer, over a wide grid of group sizes and fault models.
 
-python -m benchmarks.grid [--sizes 10,13,15,22,28]
+python -m benchmarks.grid [--sizes 10,13,15,22,28 | --drawn held-out]
 
 It uses the Searcher alone, so the same file can time any commit. Every answer is proved again.
 """
@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import click
 
@@ -62,7 +63,7 @@ def tight(models: tuple[Model, ...]) -> tuple[int, int]:
     if not liars:
         return committee * (committee + 1) + (faults + 1) * (n - committee - 1), 3
     if faults == 1:
-        return 3 * (n - 1), 2
+        return 3 * (n - 1 + uniform), 2
     return committee * (n + committee - 2 + uniform), 3
 
 
@@ -77,6 +78,17 @@ def requests(sizes: list[int]) -> Iterator[tuple[str, Goal]]:
             yield "tight, with a step limit", Goal(n, models, budget, steps)
             if close := dict(zip(CLOSE_SIZES, budgets, strict=True)).get(n):
                 yield "close", Goal(n, models, close)
+
+
+def drawn_requests(half: str) -> Iterator[tuple[str, Goal]]:
+    for line in Path(__file__).with_name("drawn.txt").read_text().splitlines():
+        if line.startswith(half):
+            _, n, faults, *budgets = line.split()
+            models = tuple(Model.parse(int(n), fault) for fault in faults.split("+"))
+            limited, *close = (Goal(int(n), models, *map(int, budget.split("@"))) for budget in budgets)
+            yield "tight", Goal(int(n), models, limited.budget)
+            yield "tight, with a step limit", limited
+            yield from (("close", goal) for goal in close)
 
 
 def first_answer(goal: Goal, seed: int, cap: float) -> float:
@@ -106,12 +118,15 @@ def summary(seconds: list[float]) -> str:
 @click.command(help=__doc__)
 @click.option("--sizes", default="10,13,15,22,28")
 @click.option(
+    "--drawn", type=click.Choice(["tuning", "held-out"]), help="Use this half of drawn.txt instead."
+)
+@click.option(
     "--seeds", default=4, help="Workers search apart, so the least of these is the wait with as many."
 )
 @click.option("--cap", default=5.0, help="CPU seconds for one run.")
 @click.option("--jobs", default=os.cpu_count(), help="Processes.")
-def main(sizes: str, seeds: int, cap: float, jobs: int) -> None:
-    grid = list(requests([int(size) for size in sizes.split(",")]))
+def main(sizes: str, drawn: str | None, seeds: int, cap: float, jobs: int) -> None:
+    grid = list(drawn_requests(drawn) if drawn else requests([int(size) for size in sizes.split(",")]))
     runs = [(goal, time.time_ns() + seed, cap) for _, goal in grid for seed in range(seeds)]
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
         seconds = pool.starmap(first_answer, runs, chunksize=1)
