@@ -11,14 +11,19 @@
 #include "spread.h"
 #include "probe.h"
 
-enum { RING_ROUNDS = 3, PLACEMENT_LIMIT = 200 };
+enum { RING_ROUNDS = 3 };
+/* The most placements in one round. Totality gets few: each costs several probes, and a flaw shows early. */
+enum { PLACEMENTS = 200, PROBED_PLACEMENTS = 12, PLACEMENTS_AN_EFFORT = 5 };
+
+typedef struct { Nodes liars, crashers; } Placement;
 
 /* One candidate on trial. */
 typedef struct {
     Screen *screen;
     const Trial *trial;
     Report *report;
-    int round, placements;
+    int round, tried, listed, limit; /* the last three count placements */
+    Placement placements[PLACEMENTS + 1];
     Candidate candidate;
     Attack attack;
     Spread spread;
@@ -113,24 +118,39 @@ static int try_placement(Hearing *hearing) {
     return 0;
 }
 
-/* Shares the faults over the roles from `role` on, in every way. In a ring they sit side by side. */
-static int place(Hearing *hearing, int role, int liars, int crashes) {
-    Attack *attack = &hearing->attack;
-    if (role == ROLES)
-        return !liars && !crashes && hearing->placements++ < PLACEMENT_LIMIT && try_placement(hearing);
-    Nodes seats = hearing->candidate.roles[role] & hearing->suspects;
-    int size = size_of(seats), moves = hearing->candidate.ringed && hearing->round;
-    for (int lying = clamp(liars, 0, size); lying >= 0; lying--) {
-        for (int crashing = clamp(crashes, 0, size - lying); crashing >= 0; crashing--) {
-            int rank = moves ? draw(&hearing->screen->random) % hearing->candidate.n : 0;
-            Nodes here = first_from(seats, rank, lying);
-            attack->liars = (attack->liars & ~seats) | here;
-            attack->crashers = (attack->crashers & ~seats) | first_from(seats & ~here, rank, crashing);
-            if (hearing->placements >= PLACEMENT_LIMIT) return 0;
-            if (place(hearing, role + 1, liars - lying, crashes - crashing)) return 1;
-        }
+/* Up to `count` of `seats`. In a ring they sit side by side, and move after the first round. */
+static Nodes seat(Hearing *hearing, Nodes seats, int count) {
+    int moves = hearing->candidate.ringed && hearing->round;
+    return first_from(seats, moves ? draw(&hearing->screen->random) % hearing->candidate.n : 0, count);
+}
+
+/* Lists the ways to share the faults over the roles from `role` on, until there is one more than the limit. */
+static void list_placements(Hearing *hearing, Placement so_far, int role, int liars, int crashes) {
+    if (!liars && !crashes) {
+        hearing->placements[hearing->listed++] = so_far;
+        return;
     }
-    return 0;
+    if (role == ROLES) return;
+    Nodes seats = hearing->candidate.roles[role] & hearing->suspects;
+    int size = size_of(seats);
+    for (int lying = clamp(liars, 0, size); lying >= 0; lying--)
+        for (int crashing = clamp(crashes, 0, size - lying); crashing >= 0; crashing--) {
+            if (hearing->listed > hearing->limit) return;
+            Nodes both = seat(hearing, seats, lying + crashing), here = first_from(both, 0, lying);
+            Placement next = {so_far.liars | here, so_far.crashers | (both ^ here)};
+            list_placements(hearing, next, role + 1, liars - lying, crashes - crashing);
+        }
+}
+
+/* Draws `count` of the `free` nodes. Faults do most harm together, so half of the time one role gets all. */
+static Nodes scatter(Hearing *hearing, Nodes free, int count) {
+    Nodes taken = 0;
+    for (int left; (left = count - size_of(taken)) && free & ~taken;) {
+        uint32_t role = 1 + draw(&hearing->screen->random) % (ROLES - 1), lot = draw(&hearing->screen->random);
+        Nodes seats = hearing->candidate.roles[role] & free & ~taken;
+        taken |= seat(hearing, seats, lot & 1 ? left : 1 + (int)lot / 2 % left);
+    }
+    return taken;
 }
 
 /* A fault in a node that sends nothing only matters if that node's delivery counts, or to make up the number. */
@@ -141,17 +161,27 @@ static Nodes suspects(const Candidate *candidate, const Trial *trial, int faults
     return nodes | first_from(candidate->everyone & ~nodes & ~1, 0, faults - size_of(nodes));
 }
 
+/* Tries every placement, or a sample if there are too many. Returns 1 on a violation. */
 static int place_with_origin(Hearing *hearing, int origin_lies, int origin_crashes) {
     int liars = hearing->trial->liars - origin_lies, crashes = hearing->trial->crashes - origin_crashes;
     if (liars < 0 || crashes < 0) return 0;
     int spared = origin_lies || origin_crashes ? 3 : 1; /* the origin, and then a witness and a victim */
     crashes = clamp(crashes, 0, clamp(hearing->candidate.n - spared - liars, 0, NODES));
     hearing->suspects = suspects(&hearing->candidate, hearing->trial, liars + crashes);
-    hearing->attack.liars = origin_lies;
-    hearing->attack.crashers = origin_crashes;
     hearing->attack.uniform = hearing->trial->uniform;
-    hearing->placements = 0;
-    return place(hearing, 1, liars, crashes);
+    hearing->listed = 0;
+    list_placements(hearing, (Placement){origin_lies, origin_crashes}, 1, liars, crashes);
+    for (int index = 0; index < hearing->listed && index < hearing->limit; index++, hearing->tried++) {
+        Placement faults = hearing->placements[index];
+        if (hearing->listed > hearing->limit) {
+            faults.liars = origin_lies | scatter(hearing, hearing->suspects, liars);
+            faults.crashers = origin_crashes | scatter(hearing, hearing->suspects & ~faults.liars, crashes);
+        }
+        hearing->attack.liars = faults.liars;
+        hearing->attack.crashers = faults.crashers;
+        if (try_placement(hearing)) return 1;
+    }
+    return 0;
 }
 
 /* Moves the library's entry at `position` to the front, and returns it. */
@@ -195,8 +225,11 @@ static int fails(Hearing *hearing, int effort) {
     if (kind == FLOOD) return floodable(hearing);
     if (kind == TOTALITY && play_library(hearing)) return 1;
     if (kind == TOTALITY && !hearing->screen->probes) return 0;
-    int rounds = hearing->candidate.ringed ? effort * RING_ROUNDS : kind == TOTALITY ? effort : 1;
-    for (hearing->round = 0; hearing->round < rounds; hearing->round++) {
+    int fewest = hearing->candidate.ringed ? RING_ROUNDS : 1;
+    int rounds = hearing->candidate.ringed || kind == TOTALITY ? effort * fewest : 1;
+    hearing->limit = kind == TOTALITY ? PROBED_PLACEMENTS : PLACEMENTS;
+    for (hearing->round = hearing->tried = 0; hearing->round < rounds; hearing->round++) {
+        if (hearing->round >= fewest && hearing->tried >= effort * PLACEMENTS_AN_EFFORT) break;
         if (kind == TOTALITY ? place_with_origin(hearing, 1, 0) || place_with_origin(hearing, 0, 1)
                              : place_with_origin(hearing, 0, 0))
             return 1;
