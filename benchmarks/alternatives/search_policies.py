@@ -118,7 +118,6 @@ class CrossEntropy(Sampling):
         if self._idle % 4 == 0:
             np.add.at(self._evidence, features.describe(self._best)[0], 1)
             shop.sampler.adopt(self._evidence)
-            shop.sampler.refit()
         if self._idle > self.STALL:
             self._best = rows.blank(0)
 

@@ -44,6 +44,10 @@ def feed_of(searcher, enough):
     return [(one.note, one.verdict.trace is None, one.verdict.trace) for one in checked]
 
 
+def stories_in(feed):
+    return [note for item in feed if (note := read_note(item[0])) and note.story]
+
+
 def trained(feed, saved=None):
     learner = Learner(saved)
     for item in feed:
@@ -61,20 +65,35 @@ def test_passes_give_credit_and_traces_give_blame(feed):
     for verified in (True, False):
         learned = Weights.from_bytes(trained([item for item in feed if item[1] == verified]).weights())
         family = family_of(GOAL.models)
-        uses, blames = learned.rule_verdicts[family]
-        assert learned.edit_counts(family).any() == learned.rule_answers.any() == uses.any() == verified
-        assert blames.any() != verified
+        assert learned.edit_counts(family).any() == learned.rule_answers.any() == verified
+        assert learned.rule_blames[family].any() != verified
+
+
+def test_a_feature_that_traces_blame_more_than_answers_use_counts_for_less():
+    learned = Weights()
+    learned.rule_answers[0, :3] = 1000
+    assert learned.rule_evidence(0)[:3].tolist() == [1000] * 3
+    learned.rule_blames[0, :3] = 0, 100, 900
+    spared, seldom, often = learned.rule_evidence(0)[:3]
+    assert spared == seldom == 1000 > 1.5 * often
+
+
+def test_only_answers_near_misses_and_failures_carry_a_note(feed):
+    assert all(read_note(note).rules for note, verified, _ in feed if not verified)
+    passes = [note for note, verified, _ in feed if verified]
+    assert b"" in passes
+    assert all(read_note(note).story for note in passes if note)
 
 
 def test_a_would_be_answer_that_fails_earns_nothing(feed):
-    notes = [note for note, _, _ in feed if read_note(note).story]
+    notes = [note.to_bytes() for note in stories_in(feed)]
     assert notes
     assert not Weights.from_bytes(trained([(note, False, None) for note in notes]).weights()).counts.any()
 
 
 @pytest.mark.parametrize("change", [{"vocabulary": 1}, {"trail": [65_535]}])
 def test_the_choices_of_another_policy_teach_nothing(feed, change):
-    note = next(note for note in (read_note(item[0]) for item in feed) if note.story)
+    note = stories_in(feed)[0]
     foreign = msgspec.structs.replace(note, story=msgspec.structs.replace(note.story, **change))
     learned = Weights.from_bytes(trained([(foreign.to_bytes(), True, None)]).weights())
     assert learned.rule_answers.any()
@@ -100,11 +119,19 @@ def test_a_format_1_folder_opens_as_if_its_ledger_were_read_again():
     )
     opened = load_student(FORMAT_1 / "checkpoint").checkpoint()
     assert (opened.position, opened.learned, opened.weights) == (len(lines), len(lines), again.weights())
-    assert Weights.from_bytes(opened.weights).rule_verdicts.any(axis=(0, 2)).all()
+    assert Weights.from_bytes(opened.weights).rule_blames.any()
+
+
+def test_weights_of_version_0_2_open_with_all_that_is_still_used(feed):
+    """It also counted the rules of every verified candidate, in the row before the blames."""
+    today = trained(feed).weights()
+    older = Weights.from_bytes(today)
+    older.counts[: older.rule_blames.shape[1]] = 7
+    assert older.to_bytes() != today == Learner(older.to_bytes()).weights()
 
 
 def test_counts_fade_and_the_weights_stay_small(feed):
-    learner = trained(feed * 150)
+    learner = trained(feed + [(note.to_bytes(), True, None) for note in stories_in(feed)[:1]] * 31_000)
     assert 15_000 < Weights.from_bytes(learner.weights()).counts.max() <= 30_000
     assert len(learner.weights()) < 40_000
 
@@ -147,12 +174,12 @@ def test_answers_at_one_size_shift_the_rules_drawn_for_another():
     feed = [item for searcher in searchers for item in feed_of(searcher, lambda total: total.found)]
     shop = shop_for(15, "crash:2")
     before = (shop.sampler.lines(5000)[:, NEXT] == 2).mean()
-    shop.adopt(Weights.from_bytes(trained(feed).weights()))
+    shop.adopt(trained(feed).weights())
     assert (shop.sampler.lines(5000)[:, NEXT] == 2).mean() > 1.3 * before
 
 
 def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
-    note = next(note for note in (read_note(item[0]) for item in feed) if note.story)
+    note = stories_in(feed)[0]
     assert note.story.trail
     shop = shop_for(11, "byzantine:2")
     batch = rows.take(screened(shop, CHAIN.format(7)), np.zeros(5000, int))
@@ -160,7 +187,7 @@ def test_the_trail_of_an_answer_shifts_the_edits_chosen_for_another_size(feed):
     winner = int(before[before % EDITS == NAMES.index("delete")][0])
     stories = [Story(VOCABULARY, [winner], tries.tolist()) for tries in before[:640].reshape(10, 64)]
     notes = [msgspec.structs.replace(note, story=story).to_bytes() for story in stories]
-    shop.adopt(Weights.from_bytes(trained([(note, True, None) for note in notes]).weights()))
+    shop.adopt(trained([(note, True, None) for note in notes]).weights())
     assert (shop.climbing.choose(batch)[1] == winner).mean() > 10 * (before == winner).mean()
 
 

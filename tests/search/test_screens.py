@@ -111,6 +111,20 @@ def test_a_checkers_trace_becomes_an_attack_on_other_candidates():
     assert screened(shop, text("bracha"))["kind"] == Kind.PASSED
 
 
+def test_a_flaw_is_found_in_any_role_when_the_placements_are_too_many_to_try():
+    """Only the last role can silence the listeners, and listing the placements never gets that far."""
+    roles = "".join(f"role {name} = 5\n" for name in "abcd") + "role e = 7\nrole rest = remaining\n"
+    source = (
+        f"protocol p\n{roles}on broadcast: send A to all, deliver\n"
+        + "".join(f"at {name} on A from all: send A to others\n" for name in ("a", "b", "c", "d", "e"))
+        + "at e on A from all: send B to rest\nat a+b+c+d+e on A from all: deliver\n"
+        + "at rest on B from e: deliver\n"
+    )
+    shop = shop_for(32, "crash:7")
+    assert check(parse(source, shop.goal.models[0]), shop.goal.models[0]).outcome == "failed"
+    assert screened(shop, source)["kind"] == Kind.VALIDITY
+
+
 def test_the_quota_stops_a_batch():
     shop = shop_for(7, "crash:1")
     entries = mutants(shop, screened(shop, text("ring")), 300)

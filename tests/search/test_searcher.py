@@ -5,14 +5,17 @@ import pytest
 
 import rbfoundry.search
 from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.verdict import Reason
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.prove import prove
+from rbfoundry.search import codec
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.settings import Settings
-from tests.search.support import first_found, gather, goal_for
+from tests.search.support import first_found, gather, goal_for, screened, shop_for
 
 REQUESTS = [
     (7, "byzantine:2", 66),
@@ -117,6 +120,21 @@ def test_a_candidate_over_the_state_cap_is_handed_back_unproven():
     assert not total.found
     assert goal.admits(total.oversized[0].messages, total.oversized[0].steps)
     assert check(parse(total.oversized[0].source, goal.models[0]), goal.models[0]).states > 1
+
+
+@pytest.mark.parametrize(("n", "crashes", "proposed"), [(32, 6, True), (27, 7, True), (28, 7, False)])
+def test_rings_are_proposed_wherever_the_checker_takes_them(n, crashes, proposed):
+    source = (
+        f"protocol p\non broadcast: send A to all\non A from all: deliver, send A to next {crashes} of all\n"
+    )
+    shop = shop_for(n, f"crash:{crashes}")
+    model = shop.goal.models[0]
+    assert codec.decode(screened(shop, source)).uses_next == proposed
+    try:
+        taken = check(parse(source, model), model, max_states=1).reason != Reason.TOO_LARGE
+    except InputError:
+        taken = False
+    assert taken == proposed
 
 
 def test_an_answer_for_one_size_grows_to_another():

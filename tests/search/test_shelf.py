@@ -91,7 +91,7 @@ def test_any_limit_on_steps_is_accepted():
 def test_a_search_with_no_answer_still_tells_the_learner_how_it_got_nearest():
     total = gather(Searcher(goal_for(7, "byzantine:1", 7), 6), lambda total: total.nearest)
     assert not total.found
-    assert any(story.trail for one in total.checked if (story := read_note(one.note).story))
+    assert any(story.trail for one in total.checked if one.note and (story := read_note(one.note).story))
 
 
 def test_hasty_climbs_ask_for_what_no_theorem_forbids_and_grow_rare_if_none_arrives():

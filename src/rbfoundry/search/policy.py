@@ -28,7 +28,7 @@ _POOLINGS = ((_FATE, _SHAPE), (_EDIT,), (_FATE,), (_SHAPE,))
 _REFIT_AFTER = 1000  # observations
 _SAVED_TRUST = 1.0
 
-_Table = NDArray[np.float32]
+Odds = NDArray[np.float32]
 
 
 class Stage(IntEnum):
@@ -36,7 +36,7 @@ class Stage(IntEnum):
     DESCENT = 1
 
 
-def _aptness() -> _Table:
+def _aptness() -> Odds:
     """The odds of each choice before anything is learned: high where the edit answers the counterexample."""
     table = np.ones(_TABLE, np.float32)
     table[..., : len(repairs.NAMES)] = repairs.APTNESS[:, :, None]
@@ -49,7 +49,7 @@ def _aptness() -> _Table:
 _APTNESS = _aptness()
 
 
-def _advantages(tries: Ints, gains: Ints, prior: _Table, trust: float) -> _Table:
+def _advantages(tries: Ints, gains: Ints, prior: Odds, trust: float) -> Odds:
     """Each choice's gain a try, as a multiple of the usual one among candidates that failed the same trial.
 
     Gains are too rare to judge each choice alone, so the prior is corrected by one factor for each pooling.
@@ -64,6 +64,17 @@ def _advantages(tries: Ints, gains: Ints, prior: _Table, trust: float) -> _Table
     return odds
 
 
+def saved_odds(tries: Ints, wins: Ints, settings: Settings) -> Odds:
+    """What the ledger's counts for one stage say of each choice."""
+    tries = tries.reshape(_TABLE)
+    odds = _advantages(tries, wins, np.ones(_TABLE, np.float32), _SAVED_TRUST) ** settings.conviction
+    # Within a trial, contexts count as often as they were met.
+    met = tries.sum(_EDIT, keepdims=True) + np.float32(0.01)
+    usual = (odds * met).mean(_WITHIN_KIND, keepdims=True) / met.mean(_WITHIN_KIND, keepdims=True)
+    blended: Odds = (1 - settings.doubt) * odds / usual + settings.doubt
+    return blended
+
+
 class EditPolicy:
     """A choice is one number for a context and an edit."""
 
@@ -73,17 +84,10 @@ class EditPolicy:
         self._prior = np.ones(_TABLE, np.float32)
         self._unfitted = _REFIT_AFTER
 
-    def adopt(self, tries: Ints, wins: Ints) -> None:
-        """Start from the ledger's counts, which are given for both stages."""
-        settings = self._settings
-        if settings.learn_edits:
-            tries, even = tries[self._stage].reshape(_TABLE), np.ones(_TABLE, np.float32)
-            odds = _advantages(tries, wins[self._stage], even, _SAVED_TRUST) ** settings.conviction
-            # Within a trial, contexts count as often as they were met.
-            met = tries.sum(_EDIT, keepdims=True) + np.float32(0.01)
-            usual = (odds * met).mean(_WITHIN_KIND, keepdims=True) / met.mean(_WITHIN_KIND, keepdims=True)
-            self._prior = (1 - settings.doubt) * odds / usual + settings.doubt
-            self._unfitted = _REFIT_AFTER
+    def adopt(self, odds: Odds) -> None:
+        """Start from the ledger's odds."""
+        if self._settings.learn_edits:
+            self._prior, self._unfitted = odds, _REFIT_AFTER
 
     def choose(self, entries: Entries) -> tuple[Ints, Ints]:
         """For each screened entry, a rule's slot and a choice."""

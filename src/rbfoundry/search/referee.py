@@ -128,15 +128,19 @@ class Referee:
 
     def _record(self, entry: Entries, form: Canonical, model: Model, verdict: Verdict) -> None:
         self.remember(verdict.key, verdict.outcome is Outcome.VERIFIED)
-        self.harvest.checked.append(Checked(verdict.key, model, form.text, verdict, self._note(entry, form)))
+        note = self._note(entry, form, verdict)
+        self.harvest.checked.append(Checked(verdict.key, model, form.text, verdict, note))
         if verdict.trace is not None and self._shop.settings.traces:
             self._shop.screens.learn(form.trace_from_canonical(verdict.trace), model, codec.TYPE_NUMBERS)
 
-    def _note(self, entry: Entries, form: Canonical) -> bytes:
+    def _note(self, entry: Entries, form: Canonical, verdict: Verdict) -> bytes:
+        """Only a would-be answer, a nearest miss or a failure has anything to teach."""
         shop, story = self._shop, None
         if self.wants(entry) or (not rows.absent(entry) and self.nearer(*rows.cost(entry))):
             tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
             story = Story(VOCABULARY, trail_of(entry), tries)
+        elif verdict.trace is None:
+            return b""
         names = {
             codec.TYPE_NUMBERS[old]: new for old, new in zip(form.old_types, form.protocol.types, strict=True)
         }

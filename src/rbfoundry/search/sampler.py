@@ -65,14 +65,21 @@ class Sampler:
         self._n, self._f, self._liars, self._dice = n, f, liars, dice
         self._untrained = _untrained(f, liars) * _PRIOR_RULES
         self._saved = np.zeros(RULE_VALUES)
-        self.refit()
+        self._drawn: Lines | None = None
 
     def adopt(self, evidence: Floats) -> None:
         """Take the ledger's counts."""
         self._saved = evidence
+        self.refit()
 
     def refit(self) -> None:
-        self._bank = np.concatenate([self._draw_rules(SEND), self._draw_rules(DELIVER)])
+        self._drawn = None
+
+    @property
+    def _bank(self) -> Lines:
+        if self._drawn is None:
+            self._drawn = np.concatenate([self._draw_rules(SEND), self._draw_rules(DELIVER)])
+        return self._drawn
 
     def _draw_rules(self, action: int) -> Lines:
         dice, start = self._dice, WIDTH * (action == DELIVER)

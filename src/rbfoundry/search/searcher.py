@@ -20,7 +20,6 @@ from rbfoundry.search.polish import polish
 from rbfoundry.search.referee import Referee, Ruling
 from rbfoundry.search.rows import Entries
 from rbfoundry.search.settings import Settings
-from rbfoundry.search.weights import Weights
 from rbfoundry.search.workshop import Workshop
 
 _SEED_LIMIT = 64  # that wait to be screened
@@ -52,7 +51,7 @@ class Searcher:
             self.set_weights(weights)
 
     def set_weights(self, weights: bytes) -> None:
-        self._shop.adopt(Weights.from_bytes(weights))
+        self._shop.adopt(weights)
 
     def add_known(self, verified: Iterable[str] = (), failed: Iterable[str] = ()) -> None:
         """Keys, or their first `HINT_DIGITS`, that others have checked already."""

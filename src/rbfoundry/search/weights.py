@@ -30,9 +30,9 @@ class Weights(Struct):
     counts: Counts = field(default_factory=lambda: np.zeros(_TOTAL, _COUNT))
 
     @property
-    def rule_verdicts(self) -> Counts:
-        """By family, for each value of a rule's features: uses in verified candidates, blames in traces."""
-        return self.counts[: 2 * _RULES].reshape(FAMILIES, 2, RULE_VALUES)
+    def rule_blames(self) -> Counts:
+        """By family, for each value of a rule's features: uses in rules that faults fed in a trace."""
+        return self.counts[: 2 * _RULES].reshape(FAMILIES, 2, RULE_VALUES)[:, 1]  # the other row is unused
 
     @property
     def rule_answers(self) -> Counts:
@@ -40,9 +40,10 @@ class Weights(Struct):
         return self.counts[2 * _RULES : 3 * _RULES].reshape(FAMILIES, RULE_VALUES)
 
     def rule_evidence(self, family: int) -> Floats:
-        """For each value of a rule's features: its uses in answers, less the share that traces blame."""
-        uses, blames = self.rule_verdicts[family].astype(float)
-        evidence: Floats = self.rule_answers[family] * (1 + uses) / (1 + uses + blames)
+        """For each value of a rule's features: its uses in answers, cut if it is more usual in traces."""
+        uses, blames = self.rule_answers[family].astype(float), self.rule_blames[family].astype(float)
+        expected = (uses + 1) / (uses + 1).sum() * blames.sum()
+        evidence: Floats = uses * np.minimum(2 * (expected + 1) / (expected + blames + 2), 1)
         return evidence
 
     def edit_counts(self, family: int) -> Counts:
@@ -76,4 +77,5 @@ class Weights(Struct):
             raise InputError("the policy's weights are damaged: they are cut short")
         weights = cls(verdicts)
         weights.counts[:kept] = np.frombuffer(body, _COUNT, kept)
+        weights.counts[: 2 * _RULES].reshape(FAMILIES, 2, RULE_VALUES)[:, 0] = 0  # older versions used it
         return weights

@@ -1,6 +1,7 @@
 """The tools that one search shares between its stages: dice, sampler, edit policies and screens."""
 
 from functools import lru_cache
+from math import comb
 
 import numpy as np
 
@@ -10,8 +11,8 @@ from rbfoundry.core.model import Model
 from rbfoundry.search import edits, growth, repairs, rows
 from rbfoundry.search.features import family_of
 from rbfoundry.search.goal import Goal
-from rbfoundry.search.policy import EDITS, EditPolicy, Stage
-from rbfoundry.search.rows import Dice, Entries
+from rbfoundry.search.policy import EDITS, EditPolicy, Odds, Stage, saved_odds
+from rbfoundry.search.rows import Dice, Entries, Floats
 from rbfoundry.search.sampler import Sampler
 from rbfoundry.search.screens import Screens, trials_for
 from rbfoundry.search.settings import Settings
@@ -20,9 +21,19 @@ from rbfoundry.search.weights import Weights
 
 @lru_cache(maxsize=256)
 def ring_placements(models: tuple[Model, ...]) -> int:
-    """With `next`, no two nodes are alike, and the checker has to try every placement of the faults."""
-    alone = tuple(1 << rank for rank in range(models[0].n))
-    return max(tally_placements(alone, model, only_full=False).states for model in models)
+    """With `next`, no two nodes are alike: the most placements that a check or a costing has to try."""
+    n, faults = models[0].n, max(model.f for model in models)
+    alone = tuple(1 << rank for rank in range(n))
+    checked = (tally_placements(alone, model, only_full=model.f <= n - 2).states for model in models)
+    return max(*checked, sum(comb(n - 1, silent) for silent in range(faults + 1)))
+
+
+@lru_cache(maxsize=16)
+def _lessons(saved: bytes, family: int, settings: Settings) -> tuple[list[Odds], Floats]:
+    """Each stage's odds, and the evidence on rules. A worker starts many searches from the same weights."""
+    weights = Weights.from_bytes(saved)
+    tries, wins = weights.edit_counts(family)
+    return [saved_odds(tries[stage], wins[stage], settings) for stage in Stage], weights.rule_evidence(family)
 
 
 class Workshop:
@@ -43,12 +54,12 @@ class Workshop:
             rings=ring_placements(goal.models) <= MAX_PLACEMENTS,
         )
 
-    def adopt(self, weights: Weights) -> None:
-        for policy in (self.climbing, self.descending):
-            policy.adopt(*weights.edit_counts(self.family))
+    def adopt(self, weights: bytes) -> None:
+        odds, evidence = _lessons(weights, self.family, self.settings)
+        for policy, own in zip((self.climbing, self.descending), odds, strict=True):
+            policy.adopt(own)
         if self.settings.learn_rules:
-            self.sampler.adopt(weights.rule_evidence(self.family))
-            self.sampler.refit()
+            self.sampler.adopt(evidence)
 
     def edit(self, entries: Entries, policy: EditPolicy) -> None:
         """Make one edit of the policy's choice to each screened entry, in place."""
