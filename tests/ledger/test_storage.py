@@ -121,10 +121,12 @@ def test_the_table_and_a_transaction_match_their_twin(stored, pending, scans):
         table.close()
 
 
-def test_a_reopened_table_keeps_its_filter(tmp_path):
+def test_a_reopened_table_keeps_its_filter_and_syncs_its_files_piecemeal(tmp_path):
     for _ in range(2):
         RocksTable(tmp_path).close()
-    assert "filter_policy=nullptr" not in max(tmp_path.glob("OPTIONS-*")).read_text()
+    options = max(tmp_path.glob("OPTIONS-*")).read_text()
+    assert "filter_policy=nullptr" not in options
+    assert "strict_bytes_per_sync=true" in options
 
 
 def test_a_ledger_is_formatted_only_where_no_replica_folder_is(tmp_path):

@@ -21,6 +21,8 @@ CACHE_BYTES = 512 << 20
 MEMTABLE_BYTES = 4 << 20
 """Small, since filing a random key in a large one is mostly waiting for memory."""
 MEMTABLES_A_FILE = 32
+SYNC_BYTES = 1 << 20
+"""A new file is synced this much at a time, since every log on the disk waits behind each of its syncs."""
 _STEP_BYTES = 400
 """Stepping to the next key takes about as long as reading this much."""
 
@@ -34,7 +36,8 @@ def _options() -> rocksdict.Options:
     blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
     blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
     blocks.set_block_size(16 << 10)
-    options = rocksdict.Options(raw_mode=True)
+    # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
+    options, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
     options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
     options.set_write_buffer_size(MEMTABLE_BYTES)
@@ -49,7 +52,7 @@ def _options() -> rocksdict.Options:
     options.set_max_bytes_for_level_base(512 << 20)
     options.set_max_background_jobs(3)
     options.set_max_file_opening_threads(1)
-    options.set_bytes_per_sync(1 << 20)
+    options.set_bytes_per_sync(SYNC_BYTES)
     options.set_keep_log_file_num(1)
     options.set_manifest_preallocation_size(0)
     options.set_avoid_unnecessary_blocking_io(True)
