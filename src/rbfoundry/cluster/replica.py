@@ -31,6 +31,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
+from rbfoundry.ledger.messages import Append, Standing
 from rbfoundry.ledger.storage.folder import lock, set_aside
 from rbfoundry.ledger.storage.volume import Volume
 
@@ -144,6 +145,8 @@ class _Replica:
         self._senders[peer] = request.header.sender
         if life is not None:
             life.receive(request)
+            if isinstance(request, Append) and life.machine.standing is Standing.RECOVERED:
+                self.vetter.note_logged(sum(len(entry.body) for entry in request.entries))
         return None
 
     def disconnected(self, peer: Peer) -> None:

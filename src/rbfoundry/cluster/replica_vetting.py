@@ -28,6 +28,8 @@ BEHIND_JOBS = 16
 """Parts shorten a command's wait, and cost time that a replica cannot spare when this many are waiting."""
 BUSY_SHARE = 0.1
 BUSY_SECONDS = 0.25
+RUSH_BYTES = 256 << 10
+"""With this much logged in BUSY_SECONDS, a follower has assistants ready, since writers may move to it."""
 MAX_PARTS = 8
 MAX_ASSISTANTS = 8
 ANSWER_SECONDS = 10.0
@@ -48,7 +50,8 @@ class Vetter:
         self._idle: list[_Assistant] = []
         self._busy: dict[_Assistant, tuple[_Job, float]] = {}
         self._own_turn_due = False
-        self._last_job_at = self._period_start = self._period_used = 0.0
+        self._needed_at = self._period_start = self._period_used = 0.0
+        self._period_logged = 0
 
     async def prepare(self, command: bytes) -> tuple[Outcome, bool]:
         """The findings on a command, or its rejection, and whether it is bulk."""
@@ -61,6 +64,9 @@ class Vetter:
                 return vetted, True
             findings.append(vetted.answer)
         return Outcome(self._vetting.join(findings)), True
+
+    def note_logged(self, size: int) -> None:
+        self._count(0.0, size)
 
     def close(self) -> None:
         self._jobs.clear()
@@ -79,8 +85,8 @@ class Vetter:
     def _dispatch(self) -> None:
         while self._jobs and self._idle:
             helper, job = self._idle.pop(), self._jobs.popleft()
-            self._last_job_at = time.monotonic()
-            self._busy[helper] = job, self._last_job_at
+            self._needed_at = time.monotonic()
+            self._busy[helper] = job, self._needed_at
             if not helper.transport.is_closing():  # Otherwise `_employ` is about to take the job back.
                 helper.transport.write(assistant.framed(job[0]))
         if self._jobs and not self._busy and not self._own_turn_due:
@@ -95,15 +101,23 @@ class Vetter:
         self._dispatch()
 
     def _vet_here(self, job: _Job) -> None:
-        started, used_before = time.monotonic(), time.thread_time()
+        used_before = time.thread_time()
         _answer(job, vet(self._vetting, job[0]))
-        if started - self._period_start > BUSY_SECONDS:
-            self._period_start, self._period_used = started, 0.0
-        self._period_used += time.thread_time() - used_before
-        busy = self._vetting is not None and self._period_used > BUSY_SHARE * BUSY_SECONDS
-        if busy and self._assistants is None and (count := min(usable_cores() - 1, MAX_ASSISTANTS)):
-            self._last_job_at = started
-            self._assistants = self._loop.create_task(self._employ(count))
+        self._count(time.thread_time() - used_before, 0)
+
+    def _count(self, seconds: float, logged: int) -> None:
+        """Start assistants once a period has been busy."""
+        now = time.monotonic()
+        if now - self._period_start > BUSY_SECONDS:
+            self._period_start, self._period_used, self._period_logged = now, 0.0, 0
+        self._period_used += seconds
+        self._period_logged += logged
+        if self._vetting is not None and (
+            self._period_used > BUSY_SHARE * BUSY_SECONDS or self._period_logged > RUSH_BYTES
+        ):
+            self._needed_at = now
+            if self._assistants is None and (count := min(usable_cores() - 1, MAX_ASSISTANTS)):
+                self._assistants = self._loop.create_task(self._employ(count))
 
     def _heard(self, helper: "_Assistant", message: bytes) -> None:
         """An assistant's first message is empty, and says that it is ready."""
@@ -123,7 +137,7 @@ class Vetter:
                         lambda: _Assistant(self._heard, lost), sock=connection
                     )
                     cleanup.callback(transport.abort)
-                while time.monotonic() - self._last_job_at < IDLE_SECONDS:
+                while time.monotonic() - self._needed_at < IDLE_SECONDS:
                     with contextlib.suppress(TimeoutError):
                         await asyncio.wait_for(lost.wait(), ANSWER_SECONDS / 2)
                     late = time.monotonic() - ANSWER_SECONDS
