@@ -8,6 +8,7 @@ end the ledger's count and a sample of its keys are compared with what was ackno
 import asyncio
 import hashlib
 import itertools
+import math
 import multiprocessing
 import random
 import shutil
@@ -132,7 +133,7 @@ def preload(
 
     The table and its samples are `kept` for the next run. Returns how many each pretended writer saved.
     """
-    writers = [f"preload-{number}" for number in range(count // PRELOAD_SHARE)]
+    writers = [f"preload-{number}" for number in range(math.ceil(count / PRELOAD_SHARE))]
     if not (kept / "samples").exists():
         shutil.rmtree(kept, ignore_errors=True)
         fill(RocksTable(kept / "table"), pool, samples, writers)
@@ -270,7 +271,7 @@ class Bench:
 @click.option("--faults/--no-faults", default=True, help="Also time failover and a rebuild.")
 @click.option("--seconds", default=20, show_default=True, help="Time at each rate.")
 @click.option("--verdicts", default=500_000, show_default=True, help="Saved first, as fast as they go.")
-@click.option("--preloaded", default=0, help="Verdicts put in place beforehand, at about 250 bytes each.")
+@click.option("--preloaded", default=0, help="Verdicts put in place beforehand, in lots of 50,000.")
 @click.option("--writers", default=8, show_default=True, help="Writer processes.")
 @click.option(
     "--folder",

@@ -6,6 +6,8 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+from rbfoundry.core.errors import InputError
+
 MODEL = Path(__file__).with_name("replication.pml")
 PLANTS = sorted(set(re.findall(r"\bPLANT_([A-Z_]+)", MODEL.read_text())))
 
@@ -23,6 +25,8 @@ class Result(NamedTuple):
 
 
 def check_model(bounds: Bounds, plant: str | None = None, memory_mb: int = 2000) -> Result:
+    if bounds.campaigns < 2:
+        raise InputError(f"{bounds}: expected at least two campaigns, since the first has already been won")
     macros = [f"-D{name.upper()}={value}" for name, value in bounds._asdict().items()]
     macros += [f"-DPLANT_{plant}"] if plant else []
     with tempfile.TemporaryDirectory() as folder:
