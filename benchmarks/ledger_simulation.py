@@ -4,6 +4,7 @@ import os
 import sys
 import time
 from collections import Counter
+from functools import partial
 from multiprocessing import Pool
 
 import click
@@ -11,24 +12,27 @@ import click
 from rbfoundry.ledger.simulation.faults import simulate
 
 
-def attempt(seed: int) -> Counter[str] | str:
+def attempt(seed: int, slow_appliers: bool) -> Counter[str] | str:
     try:
-        return simulate(seed)
+        return simulate(seed, slow_appliers=slow_appliers)
     except Exception as error:
-        return f"{error!r}\n  repeat: python -m benchmarks.ledger_simulation --first {seed} --seeds 1"
+        options = f"--first {seed} --seeds 1{' --slow-appliers' * slow_appliers}"
+        return f"{error!r}\n  repeat: python -m benchmarks.ledger_simulation {options}"
 
 
 @click.command(help=__doc__)
 @click.option("--seeds", default=100_000, show_default=True)
 @click.option("--first", default=0, show_default=True)
 @click.option("--jobs", default=os.cpu_count(), show_default=True)
-def main(seeds: int, first: int, jobs: int) -> None:
+@click.option("--slow-appliers", is_flag=True, help="Followers also stop applying their logs for a while.")
+def main(seeds: int, first: int, jobs: int, slow_appliers: bool) -> None:
     os.nice(10)
     started = time.monotonic()
     totals: Counter[str] = Counter()
     failures = 0
     with Pool(jobs) as pool:
-        for result in pool.imap_unordered(attempt, range(first, first + seeds), chunksize=20):
+        run = partial(attempt, slow_appliers=slow_appliers)
+        for result in pool.imap_unordered(run, range(first, first + seeds), chunksize=20):
             if isinstance(result, str):
                 failures += 1
                 print(result, flush=True)

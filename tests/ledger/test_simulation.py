@@ -17,6 +17,11 @@ def test_seeds_pass_and_reach_every_kind_of_recovery(first):
         assert counts[event] > 10
 
 
+def test_seeds_pass_with_followers_that_apply_slowly():
+    counts = sum((simulate(seed, slow_appliers=True) for seed in range(100)), Counter())
+    assert counts["overtaken logs"] > 10
+
+
 def test_a_seed_repeats_exactly():
     assert simulate(7) == simulate(7) != simulate(8)
 

@@ -6,6 +6,7 @@ import signal
 import time
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import uvloop
@@ -65,6 +66,24 @@ def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
     uvloop.run(main())
 
 
+def test_a_follower_that_only_logs_a_rush_has_assistants_before_its_first_batch(monkeypatch):
+    started = []
+    monkeypatch.setattr(replica_vetting, "usable_cores", lambda: 3)
+    monkeypatch.setattr(
+        replica_vetting, "_start_assistants", lambda _, count, __: started.append(count) or []
+    )
+
+    async def main():
+        vetter = replica_vetting.Vetter(Measuring())
+        for size, expected in [(100, []), (replica_vetting.RUSH_BYTES + 1, [2]), (1 << 30, [2])]:
+            vetter.note_logged(size)
+            await asyncio.sleep(0)
+            assert started == expected
+        vetter.close()
+
+    uvloop.run(main())
+
+
 def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_pass_it():
     size = replica_intake.WINDOW_BYTES // 2
     logged = []
@@ -82,6 +101,7 @@ def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_p
 
         machine = SimpleNamespace(index=0, leadership=True)
         leader = SimpleNamespace(machine=machine, has_room=True, locate=locate, save=save)
+        leader.wait_for_followers = AsyncMock()
         bulk = [Command(b"", number, 0, 0.0, "worker", b"", bytes(size)) for number in range(6)]
         calls = [asyncio.create_task(intake.admit(leader, command)) for command in bulk]
         while len(logged) < 2:

@@ -60,6 +60,7 @@ class Intake:
         with self._holding(size):
             try:
                 await self._window.enter(size)
+                await life.wait_for_followers()
                 return await life.save(command)
             finally:
                 self._window.leave(size)

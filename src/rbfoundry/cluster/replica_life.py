@@ -24,7 +24,7 @@ from rbfoundry.cluster.transport import Channel, Refused, Unreachable
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
-from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Machine
+from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.state import Command, Outcome, State
@@ -41,8 +41,8 @@ HOLD_SECONDS = 0.25
 IN_TOUCH_TICKS = 8
 """A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
 MAX_BACKLOG = 20_000
-BEHIND_BYTES = 8 << 20
-"""A follower with this much log to apply takes no bulk. It may have to lead, and would catch up first."""
+LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
+"""Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
 
 _log = logging.getLogger(__name__)
@@ -73,7 +73,7 @@ class Life:
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turn_due = self._syncing = self._fetching = False
+        self._turn_due = self._syncing = self._fetching = self._downloading = False
         self._leader: int | None = None
         self._leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._shown: tuple[str, int] | None = None
@@ -95,8 +95,12 @@ class Life:
     @property
     def has_room(self) -> bool:
         if self.machine.leadership is None:
-            return self._volume.log.bytes_after(self._service.state.applied.op) < BEHIND_BYTES
+            return not self.machine.behind
         return self.machine.has_room and self._service.backlog < MAX_BACKLOG
+
+    async def wait_for_followers(self) -> None:
+        while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
+            await asyncio.sleep(TICK_SECONDS / 2)
 
     def foresee(self, findings: bytes) -> bytes:
         try:
@@ -253,6 +257,8 @@ class Life:
         behind = self.machine.commit - self._service.state.applied.op
         if self._syncing and self.machine.leader not in (None, self.machine.index) and behind < MAX_DEFERRED:
             return
+        if self._downloading and self.machine.snapshot_source is not None:  # This state will be dropped.
+            return
         try:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()
@@ -287,6 +293,7 @@ class Life:
             ticks += 1
             await asyncio.sleep(TICK_SECONDS)
             with self._step():
+                self.machine.lag = self._lag()
                 self.machine.tick()
                 if ticks % SCRUB_TICKS == 0:
                     self._volume.scrub(restart=True)
@@ -299,6 +306,15 @@ class Life:
     async def _scrub(self) -> None:
         while not self._ended:
             await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
+
+    def _lag(self) -> Lag:
+        log = self._volume.log
+        backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
+        if backlog < LAG_BYTES[Lag.MUCH]:
+            return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
+        size = self._volume.table.size_bytes
+        has_room = self._free_bytes > 2 * (size + backlog)
+        return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
 
     def _measure_space(self) -> None:
         self._free_bytes = shutil.disk_usage(self._volume.folder).free
@@ -314,15 +330,22 @@ class Life:
         # A connection of its own keeps heartbeats from queueing behind the files.
         channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA)
         try:
-            borrow = wire.Borrow(self.machine.commit + 1, FORMAT_VERSION)
+            borrow = wire.Borrow(self._service.state.applied.op + 1, FORMAT_VERSION)
             loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
             folder = self._volume.incoming_folder()
-            await download(channel, loan, folder)
+            self._downloading = True
+            try:
+                await download(channel, loan, folder)
+            finally:
+                self._downloading = False
             table = RocksTable(folder)
             with contextlib.ExitStack() as unused:
                 unused.callback(table.close)
                 table.verify(b"", VERIFIED_AT_OPEN)
-                if not self._ended and self.machine.accepts_snapshot(loan.identity, loan.position.op):
+                applied = self._service.state.applied.op
+                if not self._ended and self.machine.accepts_snapshot(
+                    loan.identity, loan.position.op, applied
+                ):
                     unused.pop_all()
                     self._install(table)
         except (Unreachable, Refused, DiskUnusable) as error:

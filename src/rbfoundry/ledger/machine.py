@@ -4,6 +4,8 @@ Owns the protocol's rules. Knows nothing of sockets, clocks, files or what the e
 of ticks, so a clock that jumps, or a process that was not scheduled, makes no timer run out.
 """
 
+import enum
+
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
@@ -23,6 +25,18 @@ DEFER_TICKS = 6
 """How long a replica leaves an election to another."""
 
 
+class Lag(enum.IntEnum):
+    """How much saved log a replica has yet to apply."""
+
+    LITTLE = enum.auto()
+    SOME = enum.auto()
+    """As a leader it could answer nobody for a while, so it does not stand."""
+    MUCH = enum.auto()
+    """It takes no bulk, and tells the leader."""
+    HOPELESS = enum.auto()
+    """Copying the leader's state would be quicker."""
+
+
 class Machine:
     """After any inputs, the caller sends what `flush` returns, syncs the log and applies up to `commit`."""
 
@@ -40,6 +54,8 @@ class Machine:
         """The caller should fetch this replica's state, and then call `restored`."""
         self.cramped = False
         """The caller sets this while the disk is nearly full."""
+        self.lag = Lag.LITTLE
+        """The caller keeps this up to date, also while there is no leader."""
 
         self._outbox: list[tuple[int, Message]] = []
         self._now = 0
@@ -70,6 +86,10 @@ class Machine:
     def has_room(self) -> bool:
         """False if saving a command would take the last of a disk that the quorum cannot do without."""
         return self.leadership is None or self.leadership.has_room(self.cramped, PATIENCE_TICKS)
+
+    @property
+    def behind(self) -> bool:
+        return self.lag >= Lag.MUCH
 
     # Inputs
 
@@ -128,14 +148,14 @@ class Machine:
         self.log.append([Entry(self.view, body)])
         return self.log.last.op
 
-    def accepts_snapshot(self, identity: Identity, op: int) -> bool:
-        return self.leadership is None and identity == self.disk.meta.identity and op > self.commit
+    def accepts_snapshot(self, identity: Identity, op: int, applied: int) -> bool:
+        return self.leadership is None and identity == self.disk.meta.identity and op > applied
 
     def restored(self, op: int) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
         self.commit = max(self.commit, op)
         self._matched = max(self._matched, op)
-        self.snapshot_source = None
+        self.snapshot_source, self.lag = None, Lag.LITTLE
 
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
@@ -192,7 +212,8 @@ class Machine:
                 self._enter(highest)
             self.standing = Standing.CATCHING_UP
         elif own.leaderless:
-            if election.should_stand(own, reports, defer=self._now - self._search_at < DEFER_TICKS):
+            defer = self._now - self._search_at < DEFER_TICKS
+            if self.lag is Lag.LITTLE and election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
             elif election.should_start_cold(own, reports):
                 self._stand(reports, cold=True)
@@ -304,7 +325,7 @@ class Machine:
             missing = self.log.last.op + 1 if previous.op > self.log.last.op else self._matched + 1
             self._acknowledge(append.beat, resend_from=missing)
             return
-        self.snapshot_source = None
+        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
         grew = self._take(previous.op + 1, append.entries)
         self._matched = max(self._matched, previous.op + len(append.entries))
         self.commit = max(self.commit, min(append.commit, self._matched))
@@ -335,7 +356,7 @@ class Machine:
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         self._acknowledged = self.held
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.cramped)
+        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.cramped, self.behind)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages

@@ -84,6 +84,8 @@ class Ack(_Message, frozen=True):
     resend_from: int | None
     cramped: bool = False
     """The sender's disk is nearly full."""
+    behind: bool = False
+    """The sender has much saved log still to apply."""
 
 
 Message = Probe | Report | Elect | Vote | Append | Ack

@@ -20,7 +20,7 @@ EVERYONE = range(REPLICAS)
 
 
 class Storm:
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, slow_appliers: bool) -> None:
         self._world = world
         chance = self._chance = world.chance
         self._raging = True
@@ -45,6 +45,8 @@ class Storm:
             self._faults, self._gap, self._amnesia = [self._isolate_leader], 15, chance.choice([0.2, 0.6])
         world.on_send = self._strike_at_promise
         world.after(chance.uniform(0, 10), self._strike)
+        if slow_appliers:
+            self._stall_applying()
 
     def end(self) -> None:
         self._raging = False
@@ -138,6 +140,12 @@ class Storm:
             0, 60
         )
 
+    def _stall_applying(self) -> None:
+        if self._raging:
+            process = self._chance.choice(self._world.processes)
+            process.applies_from = self._world.now + self._chance.uniform(0, 80)
+            self._world.after(self._chance.expovariate(1 / 10), self._stall_applying)
+
     def _clock_jump(self) -> None:
         process = self._chance.choice(self._world.processes)
         for _ in range(self._chance.randint(1, 2 * PATIENCE_TICKS + 1)):
@@ -162,10 +170,10 @@ class Storm:
                 world.give(process, process.machine.attest, world.identity)
 
 
-def simulate(seed: int) -> Counter[str]:
+def simulate(seed: int, *, slow_appliers: bool = False) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed)
-    storm = Storm(world)
+    storm = Storm(world, slow_appliers)
     world.run(STORM_TICKS)
     storm.end()
     world.run(5)

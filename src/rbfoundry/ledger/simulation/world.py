@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.ledger.machine import Machine
+from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.simulation.memory import MemoryDisk
@@ -21,6 +21,7 @@ from rbfoundry.ledger.state import Command, MemoryTable, Outcome, State, applied
 
 CLIENTS = 3
 RETRY_TICKS = 6
+SOME_ENTRIES, HOPELESS_ENTRIES = 3, 10
 
 
 @dataclass(slots=True)
@@ -45,6 +46,8 @@ class Process:
         self.checked = state.applied.op
         self.alive = True
         self.paused_until = 0.0
+        self.applies_from = 0.0
+        """Until this time it logs entries and applies none, unless it leads."""
         self.syncing = self.fetching = False
 
 
@@ -111,8 +114,12 @@ class World:
             return
         messages = machine.flush()
         self._observe(process)
-        while process.service.advance():
-            pass
+        if process.applies_from <= self.now or machine.leadership is not None:
+            while process.service.advance():
+                pass
+        else:
+            process.service.dismiss()
+        machine.lag = _lag(machine.commit - process.service.state.applied.op)
         if not process.syncing and machine.log.synced < machine.log.last.op:
             process.syncing = True
             job = process, machine.log.last.op, process.disk.log.generation
@@ -156,13 +163,14 @@ class World:
 
         def install() -> None:
             process.fetching = False
-            if identity is not None and process.machine.accepts_snapshot(identity, position.op):
-                self.counts["snapshots"] += 1
+            applied = process.service.state.applied.op
+            if identity is not None and process.machine.accepts_snapshot(identity, position.op, applied):
+                self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
                 process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)
                 process.disk.log.fit(position)
                 process.service.state = State(process.table, Tickets())
                 process.machine.restored(position.op)
-                process.checked = position.op
+                process.checked = max(process.checked, position.op)
 
         process.fetching = True
         self.after(self.chance.uniform(0, 10), self.give, process, install)
@@ -222,6 +230,10 @@ class _Call:
         self.command = command
         self.seen = promises.highest_seen
         self.done = False
+
+
+def _lag(entries: int) -> Lag:
+    return Lag.LITTLE if entries < SOME_ENTRIES else Lag.SOME if entries < HOPELESS_ENTRIES else Lag.HOPELESS
 
 
 def _synced(process: Process, op: int, generation: int) -> None:

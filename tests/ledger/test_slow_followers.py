@@ -1,0 +1,79 @@
+"""Followers that log entries faster than they apply them."""
+
+import asyncio
+import os
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.cluster import replica_life
+from rbfoundry.cluster.ledger_client import LedgerUnavailable
+from rbfoundry.ledger.machine import Lag
+from rbfoundry.ledger.service import Service
+from rbfoundry.ledger.storage.volume import Volume
+from tests.ledger.rig import ALL, read, write
+from tests.ledger.test_processes import fill, rig, start_settled, trial, until
+
+__all__ = ["rig"]
+
+
+def obey_stalls(data: Path) -> None:
+    """While `data` holds a file stall-N, replica N applies nothing. The limits are small."""
+    replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
+    advance = Service.advance
+    Service.advance = lambda own: not (data / f"stall-{own.machine.index + 1}").exists() and advance(own)
+
+
+async def stall(rig, client, count: int) -> tuple[int, list[int]]:
+    """Start the ledger, and stall the followers that elections favour. Returns the leader and those."""
+    await start_settled(rig, client, *ALL, prepare=partial(obey_stalls, rig.data))
+    leader = (await client.health()).leader
+    stalled = [number for number in ALL if number != leader][:count]
+    for number in stalled:
+        (rig.data / f"stall-{number}").touch()
+    return leader, stalled
+
+
+@trial
+async def test_bulk_waits_while_three_followers_are_behind_and_other_commands_pass(rig, client):
+    _, stalled = await stall(rig, client, 3)
+    saved = await fill(client, "early", size=1000)
+    with pytest.raises(LedgerUnavailable):
+        for number in range(1000):
+            await write(client, {b"bulk %d" % number: b""}, timeout=2, bulk=True)
+    waiting = asyncio.create_task(write(client, {b"waiting": b""}, bulk=True))
+    saved |= await fill(client, "urgent")
+    assert not waiting.done()
+    (rig.data / f"stall-{stalled[0]}").unlink()
+    assert await waiting == 1
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_follower_that_is_behind_is_not_elected(rig, client):
+    leader, [stalled] = await stall(rig, client, 1)
+    saved = await fill(client, "early", size=1000)
+    await until(client, lambda health: len({replica.commit for replica in health.replicas}) == 1)
+    await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    rig.kill(leader)
+    assert (await until(client, lambda health: health.available)).leader != stalled
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_follower_that_is_far_behind_copies_the_state_and_keeps_its_log(rig, client):
+    _, [stalled] = await stall(rig, client, 1)
+    saved = {}
+    for number in range(30):
+        saved[b"%d" % number] = value = os.urandom(100_000)
+        assert await write(client, {b"%d" % number: value}, bulk=True) == 1
+    head = max(replica.head for replica in (await client.health()).replicas)
+    health = await until(client, lambda health: health.replicas[stalled - 1].applied >= head - 10)
+    assert health.margin == 2
+    assert await client.settle(120)
+    rig.kill(*ALL)
+    volume = Volume(rig.folders[stalled - 1])
+    assert volume.log.last.op == head
+    assert volume.table.get_many(list(saved)[:20]) == list(saved.values())[:20]
+    volume.close()
