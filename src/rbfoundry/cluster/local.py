@@ -39,6 +39,10 @@ class Access(msgspec.Struct, frozen=True):
     shared: bool
 
 
+class _Stopped(BaseException):
+    """Raised by a signal handler, perhaps inside a library that would swallow an InputError."""
+
+
 def data_folder(data: Path | None) -> Path:
     default = Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local" / "share") / "rbfoundry"
     return (data or default).resolve()
@@ -90,19 +94,23 @@ def watching(data: Path) -> Iterator[None]:
                 signal.pthread_kill(main, signal.SIGUSR1)
 
     def interrupt(*_: object) -> None:
-        from rbfoundry.cluster.telemetry import first_error
-
         if not left.is_set():
-            cause = first_error(data / "logs", since) or "it was shut down or killed"
-            raise InputError(f"the cluster in {data} has stopped ({cause}); what it had saved is kept")
+            raise _Stopped
 
     main, before = threading.get_ident(), signal.signal(signal.SIGUSR1, interrupt)
-    threading.Thread(target=watch, daemon=True).start()
     try:
-        yield
+        try:
+            threading.Thread(target=watch, daemon=True).start()
+            yield
+        finally:
+            with guard:
+                left.set()
+    except _Stopped:
+        from rbfoundry.cluster.telemetry import first_error
+
+        cause = first_error(data / "logs", since) or "it was shut down or killed"
+        raise InputError(f"the cluster in {data} has stopped ({cause}); what it had saved is kept") from None
     finally:
-        with guard:
-            left.set()
         signal.signal(signal.SIGUSR1, before)
 
 

@@ -1,4 +1,4 @@
-"""A supervisor runs its cluster only for a command that has finished starting it."""
+"""A command and its cluster each notice when the other has died."""
 
 import fcntl
 import json
@@ -6,6 +6,13 @@ import os
 import signal
 import subprocess
 import sys
+import time
+from contextlib import suppress
+
+import pytest
+
+from rbfoundry.cluster.local import watching
+from rbfoundry.core.errors import InputError
 
 DIES_WHILE_STARTING = """
 import os, signal
@@ -32,3 +39,12 @@ def test_a_command_that_is_killed_before_it_has_described_its_cluster_leaves_non
         raise
     with (tmp_path / "run" / "cluster.lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_a_stopped_cluster_is_reported_from_inside_code_that_swallows_errors(tmp_path):
+    (tmp_path / "run").mkdir()
+    with (tmp_path / "run" / "supervisor.lock").open("w") as supervisor:
+        fcntl.flock(supervisor, fcntl.LOCK_EX)
+        with pytest.raises(InputError, match="has stopped"), watching(tmp_path), suppress(Exception):
+            supervisor.close()
+            time.sleep(60)
