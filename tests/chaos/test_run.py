@@ -142,6 +142,20 @@ def a_false_impossibility(history: h.History) -> None:
     call.got = replace(call.got, answer=replace(call.got.answer, outcome="impossible", protocols=()))
 
 
+@shows_as(8, "which was proven before it was asked")
+def an_answer_worse_than_an_earlier_one(history: h.History) -> None:
+    call = last_answer(history)
+    better = replace(call.got.front[0], messages=call.got.front[0].messages - 1)
+    earlier = replace(call.got, front=(better,), answer=None)
+    history.events.insert(1, h.RequestCall(call.engineer, "read", "earlier", got=earlier))
+
+
+@shows_as(8, "s of its search")
+def a_search_cut_short(history: h.History) -> None:
+    call = [c for c in history.of(h.RequestCall) if c.got and c.got.answer and c.got.question.seconds][-1]
+    call.got = replace(call.got, effort=replace(call.got.effort, seconds=call.got.question.seconds / 2))
+
+
 @shows_as(9, "counted")
 def a_stale_read(history: h.History) -> None:
     [call for call in history.of(h.CountCall) if call.got][-1].got -= 100

@@ -27,10 +27,13 @@ MAX_AUDITED = 2000
 
 
 class Engineer:
-    """Keeps a little work open until `stop` is set. `follow` then takes all of it to its end."""
+    """Keeps a little work open until `stop` is set. `follow` then takes all of it to its end.
 
-    def __init__(self, name: str, client: Client, history: Recorder, seed: int) -> None:
-        self.name, self.client, self._history = name, client, history
+    With `wait`, the call that submits a request waits for its answer, and so may go to both coordinators.
+    """
+
+    def __init__(self, name: str, client: Client, history: Recorder, seed: int, wait: float = 0.0) -> None:
+        self.name, self.client, self._history, self._wait = name, client, history, wait
         self._random = Random(f"{seed}/{name}")
         self._questions: dict[str, api.Question] = {}
         self._files: dict[str, api.CheckQuestion] = {}
@@ -54,6 +57,9 @@ class Engineer:
                 self._begin_audit()
             self.follow()
             self._look_back()
+
+    def ask(self, question: api.Question) -> None:
+        self._questions[self._begin(self._move_request, doomed=self._random.random() < 0.2)] = question
 
     def follow(self) -> bool:
         """Move each open piece of work on by one call. Returns whether all are finished."""
@@ -152,7 +158,7 @@ class Engineer:
         with self._history.call(RequestCall(self.name, action, name)) as call:
             if action == "submit":
                 call.question = question or self._questions[name]
-                call.got = self.client.submit(call.question, name)
+                call.got = self.client.submit(call.question, name, self._wait)
             else:
                 call.got = self.client.cancel(name) if action == "cancel" else self.client.request(name, 0.1)
         return call

@@ -42,6 +42,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS
 
 ENGINEERS = ("engineer1", "engineer2", "engineer3")
+CROWD = tuple(f"crowd{number}" for number in range(1, 33))
+CROWD_WAIT_SECONDS, SECONDS_BETWEEN_BURSTS = 0.2, 4.0
 WRITERS = ("writer1", "writer2", "writer3")
 START_SECONDS = 60.0
 CALL_SECONDS = 5.0
@@ -114,22 +116,24 @@ class _Recording:
     def __init__(self, layout: Layout, sites: Sequence[str], load: Load, history: Recorder) -> None:
         self._load, self._history = load, history
         self._stop, self._stop_threads, self._give_up = asyncio.Event(), threading.Event(), threading.Event()
-        self._threads = ThreadPoolExecutor(len(ENGINEERS) + 3)
+        self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(CROWD) + 3)
 
         def catalog() -> CatalogClient:
             return CatalogClient(layout, Credentials(layout.credentials, Role.WORKER))
 
         authority = layout.credentials / AUTHORITY_FILE if sites[0].startswith("https:") else None
 
-        def engineer(name: str, turn: int) -> Engineer:
+        def engineer(name: str, turn: int, wait: float = 0.0) -> Engineer:
             token = Tokens(layout.credentials).issue(api.Engineer(name, operator=name == "operator"))
             order = [*sites[turn % len(sites) :], *sites[: turn % len(sites)]]
-            return Engineer(name, Client(order, token, authority, patience=CALL_SECONDS), history, load.seed)
+            client = Client(order, token, authority, patience=CALL_SECONDS)
+            return Engineer(name, client, history, load.seed, wait)
 
         verdicts = samples.Verdicts(Random(load.seed))
         self._catalog = catalog()
         self._operator = engineer("operator", 0)
         self._engineers = [engineer(name, turn) for turn, name in enumerate(ENGINEERS)]
+        self._crowd = [engineer(name, turn, CROWD_WAIT_SECONDS) for turn, name in enumerate(CROWD)]
         self._writers = [
             writers.Writer(name, catalog(), self._catalog, history, verdicts, load.seed) for name in WRITERS
         ]
@@ -157,6 +161,7 @@ class _Recording:
                 rate = self._load.rate / len(WRITERS)
                 clients = [tasks.create_task(writer.write(self._stop, rate)) for writer in self._writers]
                 clients += [tasks.create_task(self._work(engineer)) for engineer in self._engineers]
+                clients.append(tasks.create_task(self._ask_in_bursts()))
                 await self._stop.wait()
                 self._stop_threads.set()
                 learner = None
@@ -199,6 +204,15 @@ class _Recording:
 
         await self._on_thread(work)
 
+    async def _ask_in_bursts(self) -> None:
+        """The scheduler has other rules while many searches open at once."""
+        random = Random(f"{self._load.seed}/crowd")
+        while not self._stop.is_set():
+            for engineer, question in zip(self._crowd, samples.burst(random, len(CROWD)), strict=True):
+                engineer.ask(question)
+            await asyncio.gather(*(self._on_thread(partial(self._until, one.follow)) for one in self._crowd))
+            await asyncio.sleep(SECONDS_BETWEEN_BURSTS)
+
     def _operate(self) -> None:
         """Watch the status, and withdraw one of the writers' builds once it has saved something."""
         withdrawn = False
@@ -209,7 +223,7 @@ class _Recording:
 
     async def _read_back(self, learner: api.LearnerStatus | None) -> None:
         since = time.monotonic()
-        for engineer in self._engineers:
+        for engineer in (*self._engineers, *self._crowd):
             await self._on_thread(partial(self._until, engineer.read_everything))
         for key in (key for writer in self._writers for key in writer.doubtful):
             with self._history.call(ShowCall(key)) as call:

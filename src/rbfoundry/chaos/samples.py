@@ -30,6 +30,7 @@ _RIGHT = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f+1")
 _WRONG = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f")
 _SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
 """The first two are trees. In the last, most states that reach a shard are duplicates."""
+_SHAPES_IN_A_BURST = 3
 
 
 def question(random: Random) -> api.Question:
@@ -47,6 +48,25 @@ def question(random: Random) -> api.Question:
             api.Question(n + 2, ("crash:2", "byzantine:1"), 2 * (n + 2) ** 2, first=True),
         ]
     )
+
+
+def burst(random: Random, size: int) -> list[api.Question]:
+    """Half are brief, hopeless and all different. The rest are a few tight ones, some in a shared search."""
+    tight = []
+    for _ in range(_SHAPES_IN_A_BURST):
+        n, crashes = random.randint(7, 12), random.randint(1, 3)
+        budgets = {
+            "byzantine:1": 3 * (n - 1),
+            "byzantine:2": 6 * (n + 4),
+            f"crash:{crashes}": (crashes + 1) * (n - 1),
+        }
+        fault, budget = random.choice(list(budgets.items()))
+        tight += [api.Question(n, (fault,), budget, first=True, seed=seed) for seed in (None, 1)]
+    hopeless = [
+        api.Question(10, ("byzantine:2",), 35, seconds=0.1, seed=random.randrange(2**31))
+        for _ in range(size // 2)
+    ]
+    return random.sample(hopeless + random.choices(tight, k=size - len(hopeless)), size)
 
 
 def endless_question() -> api.Question:

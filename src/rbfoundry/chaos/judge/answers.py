@@ -18,7 +18,7 @@ from rbfoundry.language.parse import parse
 
 def answers_are_right(facts: Facts, finding: Finding) -> None:
     asked_at: dict[str, float] = {}
-    answered: dict[str, tuple[api.Question, api.Answer]] = {}
+    answered: dict[str, tuple[api.Request, api.Answer]] = {}
     known_at: dict[tuple[int, tuple[str, ...], int, int], float] = {}
     for call in facts.history.of(RequestCall):
         asked_at.setdefault(call.id, call.started)
@@ -27,14 +27,17 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
                 point = request.question.n, request.question.faults, found.messages, found.steps
                 known_at.setdefault(point, call.ended)
             if request.answer:
-                answered[call.id] = request.question, request.answer
-    for name, (question, answer) in answered.items():
-        fitting = [
-            at
+                answered[call.id] = request, request.answer
+    for name, (request, answer) in answered.items():
+        question = request.question
+        fitting = {
+            (messages, steps): at
             for (n, faults, messages, steps), at in known_at.items()
             if (n, faults) == (question.n, question.faults) and _fits(question, messages, steps)
-        ]
-        problem = _problem(question, answer, any(at < asked_at[name] for at in fitting), bool(fitting))
+        }
+        known_before = [cost for cost, at in fitting.items() if at < asked_at[name]]
+        problem = _problem(question, answer, bool(known_before), bool(fitting))
+        problem = problem or _shortfall(request, answer, known_before)
         finding.demand(problem is None, f"request {name} was answered {answer.outcome}, but {problem}")
     for (source, model), shown in facts.handed_out().items():
         finding.demand(not floodable(parse(source, model), model), f"{shown[0][0].key[:16]} is floodable")
@@ -83,6 +86,16 @@ def _problem(question: api.Question, answer: api.Answer, known_before: bool, eve
         len({parse(found.source, model) for model in question.models()}) > 1 for found in answer.protocols
     ):
         return "a text means another protocol under each model"
+    return None
+
+
+def _shortfall(request: api.Request, answer: api.Answer, known_before: list[tuple[int, int]]) -> str | None:
+    """An answer may be true, and still less than a calm cluster owes."""
+    for messages, steps in known_before:
+        if not any(found.messages <= messages and found.steps <= steps for found in answer.protocols):
+            return f"it lacks {messages} messages in {steps} steps, which was proven before it was asked"
+    if answer.outcome != "impossible" and request.effort.seconds < (request.question.seconds or 0):
+        return f"it had only {request.effort.seconds:.2f} s of its search"
     return None
 
 

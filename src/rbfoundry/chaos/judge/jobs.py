@@ -12,6 +12,7 @@ from rbfoundry.chaos.judge.findings import Finding
 _JobCall = RequestCall | CheckCall | AuditCall
 UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
 _JUDGED_ELSEWHERE = ("NotFound", "Conflict")
+BURST = 16
 
 
 def none_is_lost(facts: Facts, finding: Finding) -> None:
@@ -31,10 +32,18 @@ def none_is_lost(facts: Facts, finding: Finding) -> None:
     submitted = Counter(call.id for call in calls if call.action == "submit" and call.got)
     finding.rests_on(len(submitted), "requests, checks and audits", 10)
     finding.rests_on(submitted.total() - len(submitted), "ids sent again")
+    finding.rests_on(_bursts(history.of(RequestCall)), "bursts of requests", 0 if facts.in_format_1 else 1)
     finding.rests_on(sum(call.action == "cancel" for call in calls), "cancels", 0)
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
     finding.rests_on(facts.faults("worker"), "faults of workers")
     finding.rests_on(facts.end is not None, "final readings")
+
+
+def _bursts(calls: Sequence[RequestCall]) -> int:
+    """How often `BURST` requests were first acknowledged within a second."""
+    times = sorted({call.id: call.ended for call in reversed(calls) if call.got}.values())
+    crowded = [last - first < 1 for first, last in zip(times, times[BURST - 1 :], strict=False)]
+    return sum(now and not before for before, now in pairwise([False, *crowded]))
 
 
 def _follow(name: str, calls: Sequence[_JobCall], finding: Finding, must_end: bool) -> None:
