@@ -205,8 +205,12 @@ class _Recording:
         await self._on_thread(work)
 
     async def _ask_in_bursts(self) -> None:
-        """The scheduler has other rules while many searches open at once."""
+        """The scheduler has other rules while many searches open at once.
+
+        The writers get a start: a fault waits for the log to grow, and the first must find verdicts to lose.
+        """
         random = Random(f"{self._load.seed}/crowd")
+        await asyncio.sleep(SECONDS_BETWEEN_BURSTS)
         while not self._stop.is_set():
             for engineer, question in zip(self._crowd, samples.burst(random, len(CROWD)), strict=True):
                 engineer.ask(question)

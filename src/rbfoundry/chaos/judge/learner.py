@@ -36,7 +36,7 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
             twin.learn(record.note or b"", record.outcome == "verified", trace and Trace.from_json(trace))
         clean, fed = hashlib.sha256(twin.weights()).hexdigest()[:16], len(feed) - len(unread)
         finding.demand(
-            (learned, digest) == (fed, clean),
+            learned == fed and (digest == clean or facts.in_format_1),  # Its release may learn otherwise.
             f"at position {position:,} the learner had weights {digest} from {learned:,} verdicts, "
             f"and a clean reading gives {clean} from {fed:,}",
         )
