@@ -12,6 +12,7 @@ from rbfoundry.fleet.entries import Entry, Listing
 from rbfoundry.fleet.sheets import fold
 
 _ALIKE = 0.8  # the share of two names that must match
+_COMPARED = 80  # letters of a name
 _MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
 
 
@@ -48,14 +49,35 @@ def _misspellings(listings: dict[str, Listing]) -> None:
     by_numbers: dict[tuple[str, ...], list[str]] = {}
     for name in listings.keys() - lone.keys() if lone else ():
         by_numbers.setdefault(tuple(re.findall(r"\d+", name)), []).append(name)
+    spelling = _Spelling()
     for name, slip in list(lone.items())[:_MOST_SLIPS]:
         meant = {fold(cell) for cell in slip.entries[0].row.cells if not cell.isdigit()} - lone.keys()
-        for other in by_numbers.get(tuple(re.findall(r"\d+", name)), ()):
-            is_within = len(other) > 3 and other in name
-            if is_within or SequenceMatcher(None, name[:80], other[:80]).ratio() >= _ALIKE:
-                meant.add(other)
+        others = by_numbers.get(tuple(re.findall(r"\d+", name)), [])
+        meant.update([other for other in others if other in name and len(other) > 3])
+        meant.update(spelling.alike(name, others))
         for other in meant & listings.keys():
             listings[other].doubts.append(f"{_cited(slip)} has one controller, and may mean this group")
+
+
+class _Spelling(dict[str, int]):
+    """Each name's letters as bits. Names that share too few letters are spared the slow comparison."""
+
+    def __init__(self) -> None:
+        self._bits: dict[tuple[str, int], int] = {}
+
+    def __missing__(self, name: str) -> int:
+        letters = [(letter, name.count(letter, 0, at)) for at, letter in enumerate(name[:_COMPARED])]
+        self[name] = sum(self._bits.setdefault(letter, 1 << len(self._bits)) for letter in letters)
+        return self[name]
+
+    def alike(self, name: str, others: list[str]) -> list[str]:
+        own, length = self[name], self[name].bit_count()
+        return [
+            other
+            for other in others
+            if 2 * (own & (its := self[other])).bit_count() / (length + its.bit_count()) >= _ALIKE
+            and SequenceMatcher(None, name[:_COMPARED], other[:_COMPARED]).ratio() >= _ALIKE
+        ]
 
 
 def _several_in_one_cell(listings: dict[str, Listing]) -> None:

@@ -175,8 +175,7 @@ def _group_name(entry: Entry) -> str | None:
 
 def _doubt(listing: Listing | None, strays: list[Entry]) -> None:
     if listing is not None and strays:
-        doubts = [f"{stray.place} names no group, and may belong to this one" for stray in strays]
-        listing.doubts += [doubt for doubt in doubts if doubt not in listing.doubts]
+        listing.doubts.append(f"{strays[0].place} names no group, and may belong to this one")
 
 
 def _names_each_group_once(entries: list[Entry]) -> bool:
