@@ -48,7 +48,7 @@ class Result:
             return "unreadable"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
 
-    @property
+    @cached_property
     def why_not(self) -> str | None:
         if self.request is None or self.answer is None:
             return self.group.problem
