@@ -1,8 +1,8 @@
 """How long a follower waits for a silent leader."""
 
-from rbfoundry.ledger.disk import START, Identity, Meta
+from rbfoundry.ledger.disk import START, Entry, Identity, Meta
 from rbfoundry.ledger.machine import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS, Machine
-from rbfoundry.ledger.messages import Append, Header, Standing
+from rbfoundry.ledger.messages import Append, Header, Report, Standing
 from rbfoundry.ledger.simulation.memory import MemoryDisk
 
 LEDGER = Identity("test")
@@ -42,3 +42,16 @@ def test_it_grows_while_one_leader_after_another_falls_silent():
     waits = [patience_after(follower=follower, view=view) for view in range(1, 60, 5)]
     assert waits == sorted(waits)
     assert waits[-1] > 2 * waits[0]
+
+
+def test_what_the_others_said_before_the_last_leader_starts_no_campaign():
+    """It would be a cold start, which waits in vain for the silent leader's vote."""
+    follower = Machine(4, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
+    for other in range(4):
+        follower.receive(Report(Header(other, 7, LEDGER, 0, Standing.DOUBTFUL), 1, START, False, True))
+    leader = Header(0, 7, LEDGER, 5, Standing.RECOVERED)
+    follower.receive(Append(leader, 1, True, 1, START, [Entry(5, b"")], 0, 1, False))
+    for _ in range(PATIENCE_TICKS):
+        follower.tick()
+    assert follower.leader is None
+    assert follower.view == 5

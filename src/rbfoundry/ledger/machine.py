@@ -127,6 +127,7 @@ class Machine:
         elif self._leaderless():
             if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
                 self._note_silence(max(self._silence, HEARTBEAT_TICKS) + HEARTBEAT_TICKS)
+                self._reports.clear()  # They may be from before that leader.
             self._campaign = self.leader = None
             self._probe_all()
             self._consider_reports()
