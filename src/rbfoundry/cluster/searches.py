@@ -23,8 +23,8 @@ PROOF_GRACE_SECONDS = 30.0
 """How long past its time a request with no answer waits for a winner's proof."""
 HEAD_START_SECONDS = 2.0
 """The live run starts this long before a request's time is up. By then the winner seldom changes."""
-TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.1, 1.0
-"""A winner's proof and save rarely take longer. Meanwhile other finds would only get in their way."""
+TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.25, 1.0
+"""A winner's proof and save rarely take longer, even in a burst. Other finds would only get in their way."""
 SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
 """A search that has lost this many workers, with none lasting this long between, may be what kills them."""
 FAILURES_SHOWN = 5
