@@ -4,7 +4,7 @@
 
 The search finds a tight protocol in about 0.1 s on one core. So the wait is decided by everything around it: how soon a
 worker hears of a request, and whether hopeless requests, which look like any other, are in its way. The first version
-was tuned for searches of many seconds, as the design notes had measured them.
+was tuned for searches of many seconds, as prototypes had measured them.
 
 The comparisons are three alternating runs of `benchmarks/alternatives/scheduling.py`, with 5 workers on a shared 32-core
 machine at a load average of about 30.

@@ -34,11 +34,24 @@ DESIGNS = {
     "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 4,")],
     # New searches are divided like old ones, so a popular one takes most of the workers.
     "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
-    # A new search keeps its worker for a quarter of a second, and has no more weight than one of a second.
+    # A new search keeps its worker for 0.08 s, and the next is chosen by engineers' shares alone.
+    "first-turns": [
+        (
+            "cluster/shares.py",
+            "in _youngest_first(young)[",
+            "in [one for one in young if one.workers and one.used < TURN_SECONDS][",
+        )
+    ],
+    # It keeps it for a quarter of a second, and has no more weight than one of a second.
     "long-turns": [
+        ("cluster/shares.py", "in _youngest_first(young)[", "in [one for one in young if one.workers]["),
         ("cluster/shares.py", "0.02, 0.08, 0.32", "0.02, 0.25, 0.25"),
         ("cluster/shares.py", "(TURN_SECONDS, YOUNG_SECONDS, 2.0,", "(2.0,"),
     ],
+    # An open search does not hear of others' answers.
+    "no-seeds": [("cluster/searches.py", "self._pass_on(changes.requests)", "pass")],
+    # Of 32 workers, ten search in a burst.
+    "more-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 10, 22")],
     # In a burst too, a new search has several workers from the start.
     "no-glance": [("cluster/shares.py", "and not claim.tried", "and False")],
     # Every worker searches in a burst.
@@ -52,8 +65,18 @@ DESIGNS = {
     "no-rehearsal": [("cluster/rehearsal.py", "IDLE_SECONDS = 0.05", "IDLE_SECONDS = 1e9")],
     # The standby judges by the ledger alone.
     "no-beacon": [("cluster/succession.py", "QUICK_FOR_SECONDS = 0.25,", "QUICK_FOR_SECONDS = 0.5,")],
-    # A client asks the other coordinator only when its first reply is 0.3 s late.
-    "patient-client": [("client/session.py", "_LATE_SECONDS = 0.05,", "_LATE_SECONDS = 0.3,")],
+    # A client asks the other coordinator only after 0.5 s.
+    "patient-client": [("client/calls.py", "POLL_SECONDS = 0.1,", "POLL_SECONDS = 0.3,")],
+    # It does so after 0.25 s, of which only 0.05 s are grace.
+    "hasty-client": [
+        ("client/calls.py", "POLL_SECONDS = 0.1,", "POLL_SECONDS = 0.2,"),
+        ("client/session.py", "_LATE_SECONDS = 0.2", "_LATE_SECONDS = 0.05"),
+        ("client/session.py", "wait + _LATE_SECONDS", "wait + (_LATE_SECONDS if wait < 0.3 else 0.3)"),
+    ],
+    # The live run starts when the time is up.
+    "late-live": [("cluster/searches.py", "HEAD_START_SECONDS = 2.0", "HEAD_START_SECONDS = math.inf")],
+    # A search goes on when its winner's proof has taken 0.1 s.
+    "short-truce": [("cluster/searches.py", "TRUCES = 0.25,", "TRUCES = 0.1,")],
     # Workers search on while a winner is proved.
     "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
     # Every find is re-checked in a child process.
