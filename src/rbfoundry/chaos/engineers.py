@@ -1,7 +1,6 @@
 """Engineers who use the HTTP API through the ordinary client, each on a thread. They judge nothing."""
 
 import threading
-import time
 from collections.abc import Callable
 from random import Random
 
@@ -23,8 +22,8 @@ from rbfoundry.client import Client
 
 PAUSE_SECONDS = 0.2
 MAX_OPEN = 2
-MAX_AUDITED, AUDITING_SECONDS = 2000, 30.0
-"""An audit covers the whole ledger, so none is started after one that was this large, or this late."""
+MAX_AUDITED = 2000
+"""An audit covers the whole ledger, so none is started after one that was this large."""
 
 
 class Engineer:
@@ -48,14 +47,13 @@ class Engineer:
     def work(self, stop: threading.Event, *, sharded: bool) -> None:
         """With `sharded`, this engineer also keeps sharded checks and audits going."""
         begin: list[Callable[[], None]] = [self._begin_search, self._begin_search, self._begin_check]
-        last_audit = time.monotonic() + AUDITING_SECONDS
         if sharded:
             self._begin_audit()
             begin = [lambda: self._begin_check(sharded=True)]
         while not stop.wait(PAUSE_SECONDS):
             if len(self._open.keys() - self._audits.keys()) < (1 if sharded else MAX_OPEN):
                 self._random.choice(begin)()
-            if sharded and self._open.keys().isdisjoint(self._audits) and time.monotonic() < last_audit:
+            if sharded and self._open.keys().isdisjoint(self._audits):
                 self._begin_audit()
             self.follow()
             self._look_back()
