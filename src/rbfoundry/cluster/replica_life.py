@@ -257,8 +257,8 @@ class Life:
         behind = self.machine.commit - self._service.state.applied.op
         if self._syncing and self.machine.leader not in (None, self.machine.index) and behind < MAX_DEFERRED:
             return
-        if self._downloading and self.machine.snapshot_source is not None:  # This state will be dropped.
-            return
+        if self._downloading and None not in (self.machine.snapshot_source, self.machine.leader):
+            return  # This state is about to be replaced.
         try:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()
