@@ -59,7 +59,7 @@ The last is the least code, and forgets a failover with the next save. Its price
 
 ## The p99
 
-At 20,000 a second on a quiet machine it is 40, 42 and 45 ms, against 59, 63 and 84 for 0.2.0. Six other runs gave 34, 38, 41, 43, 53 and 65, so **the target is not met reliably**.
+At 20,000 a second on a quiet machine it is 40, 42 and 45 ms, against 59, 63 and 84 for 0.2.0. Six other runs gave 34, 38, 41, 43, 53 and 65, so the target was not met reliably. [ledger-tail.md](ledger-tail.md) found the causes.
 A trace on a moderately busy machine:
 
 | Stage | p50 | p99 |
