@@ -11,8 +11,7 @@ from rbfoundry.api import Audit
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyJob, AuditJob, CheckJob, LiveJob
 
-AUDIT_RANGE, SHORTEST_AUDIT_RANGE, LAST_AUDIT_RANGES = 64, 8, 128
-"""An engineer's audit has shorter ranges toward its end, or most workers would wait for one slow range."""
+AUDIT_RANGE = 64
 CALM_SECONDS = 1.0
 """Work that nobody waits for starts this late, so that it never slows a command that is about to exit."""
 
@@ -27,13 +26,7 @@ class _Cutter:
         if self.returned:
             return self.returned.pop()
         start = max(self.next, self.audit.audited)
-        share = (
-            AUDIT_RANGE
-            if self.audit.id == BACKGROUND_AUDIT
-            else (self.audit.total - start) // LAST_AUDIT_RANGES
-        )
-        size = max(SHORTEST_AUDIT_RANGE, min(share, AUDIT_RANGE))
-        self.next = max(start, min(start + size, self.audit.total))
+        self.next = max(start, min(start + AUDIT_RANGE, self.audit.total))
         if start == self.next:
             return None
         return AuditJob(f"audit/{self.audit.id}/{start}", self.audit.id, start, self.next)
