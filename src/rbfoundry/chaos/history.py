@@ -63,7 +63,7 @@ class Struck(Event):
 
 
 class Stuck(Event):
-    """The cluster did not recover by itself, though every fault had been healed."""
+    """The cluster did not recover by itself, though every fault had been healed, or a role met a bug."""
 
     at: float
     problem: str

@@ -42,7 +42,7 @@ def question(random: Random) -> api.Question:
             api.Question(n, (fault,), loose, first=True),
             api.Question(n, (fault,), loose, max_steps=3, first=True, seed=seed),
             api.Question(n, (fault,), loose, seconds=0),
-            api.Question(n, (fault,), random.randint(3 * n, loose), seconds=1, seed=seed),
+            api.Question(n, (fault,), random.randint(3 * n, loose), seconds=random.choice([1, 4]), seed=seed),
             api.Question(n + 4, ("byzantine:2",), 6 * (n + 8), seconds=1, seed=seed),
             api.Question(n, (fault,), n - 2),
             api.Question(n + 2, ("crash:2", "byzantine:1"), 2 * (n + 2) ** 2, first=True),

@@ -9,6 +9,7 @@ from pathlib import Path
 from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.faults import NotRecovering, Striker
 from rbfoundry.chaos.history import Recorder, Stuck
+from rbfoundry.chaos.logs import bugs_in
 from rbfoundry.chaos.record import Load
 from rbfoundry.chaos.restore import keep_survivors, restore_and_read
 from rbfoundry.core.errors import InputError
@@ -41,4 +42,7 @@ async def run_trial(
                     await asyncio.wait_for(restore_and_read(rig, backup, log), load.patience)
                 except (InputError, TimeoutError) as error:
                     log.add(Stuck(time.monotonic(), f"{backup.name} could not be restored: {error!r}"))
+            for name in rig.everyone:
+                for bug in sorted(bugs_in(rig.log(name))):
+                    log.add(Stuck(time.monotonic(), f"{name} logged {bug}"))
     return [calls, strikes]

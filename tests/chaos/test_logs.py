@@ -1,0 +1,26 @@
+import subprocess
+import sys
+from pathlib import Path
+
+from rbfoundry.chaos.logs import bugs_in
+
+ROLE = """
+import asyncio, os
+from rbfoundry.cluster.telemetry import start_logging
+from rbfoundry.core.model import Model
+
+async def serve():
+    for slip in (lambda: {}["seat"], lambda: os.stat(""), lambda: Model.parse(4, "no model")):
+        asyncio.get_running_loop().call_soon(slip)
+    await asyncio.sleep(0)
+
+start_logging("role")
+asyncio.run(serve())
+"""
+
+
+def test_a_bug_that_the_event_loop_swallowed_is_found(tmp_path: Path) -> None:
+    logged = subprocess.run([sys.executable, "-c", ROLE], capture_output=True, check=True).stderr
+    assert logged.count(b"Traceback") == 3
+    (tmp_path / "log").write_bytes(logged + b'{"exception": "cut short by a full disk\xff')
+    assert bugs_in(tmp_path / "log") == {"KeyError: 'seat'"}
