@@ -1,6 +1,7 @@
 """Weighs what the search learns, in CPU seconds of one worker to a first answer. Each answer is proved again.
 
 python -m benchmarks.learning policies | ablations | memory | together [--hard | --deep]
+python -m benchmarks.learning rate
 """
 
 import math
@@ -15,6 +16,8 @@ import click
 
 from benchmarks.alternatives import search_policies as others
 from benchmarks.search import DEEP, FAULTS, HELD_OUT, SLICE, first_answer, goal_for, in_parallel, label, tight
+from rbfoundry.catalog.traces import trace_in
+from rbfoundry.cluster.proving import record_of
 from rbfoundry.search.goal import Checked, Goal, Harvest
 from rbfoundry.search.learner import Learner
 from rbfoundry.search.screens import trials_for
@@ -164,6 +167,24 @@ def remembering(goals: list[Goal]) -> dict[str, Maker]:
     }
 
 
+def rate() -> None:
+    """What the learner's process does with each saved verdict, once it has the page that holds it."""
+    served = in_parallel(serve, [(goal, 0) for goal in EARLIER])
+    feed = [record_of(one.source, one.verdict, one.note) for request in served for one in request.verdicts]
+    failed, noted = sum(one.outcome == "failed" for one in feed), sum(len(one.note or b"") for one in feed)
+    click.echo(
+        f"{len(feed)} verdicts, {failed} of them failures, with notes of {noted / len(feed):.0f} bytes"
+    )
+    learner, started = Learner(), time.process_time()
+    for one in feed * 20:
+        trace = trace_in(one.body) if one.outcome == "failed" else None
+        learner.learn(one.note or b"", trace is None, trace)
+    click.echo(f"the learner reads {learner.verdicts / (time.process_time() - started):,.0f} a CPU second")
+    weights, searcher, started = learner.weights(), Searcher(HARD[0], 0), time.process_time()
+    searcher.set_weights(weights)
+    click.echo(f"a worker takes up {len(weights)} bytes in {1000 * (time.process_time() - started):.1f} ms")
+
+
 _compared: dict[str, Maker] = {}  # forked processes inherit it, since closures cannot be sent to them
 
 
@@ -198,7 +219,7 @@ def compare(makers: dict[str, Maker], goals: list[Goal], seeds: range, cap: floa
 
 
 @click.command(help=__doc__)
-@click.argument("table", type=click.Choice(["policies", "ablations", "memory", "together"]))
+@click.argument("table", type=click.Choice(["policies", "ablations", "memory", "together", "rate"]))
 @click.option("--hard", is_flag=True, help="Use hard fault models and close budgets, not the tight requests.")
 @click.option("--deep", is_flag=True, help="Use budgets as low as a record's.")
 @click.option("--seeds", default=20)
@@ -210,6 +231,9 @@ def main(
     table: str, hard: bool, deep: bool, seeds: int, first_seed: int, cap: float, skip: tuple[str], jobs: int
 ) -> None:
     click.get_current_context().obj = jobs
+    if table == "rate":
+        rate()
+        return
     goals = DEEP if deep else HARD if hard else HELD_OUT
     tables = {"policies": POLICIES, "ablations": ABLATIONS, "together": TEAMS}
     makers = tables.get(table) or remembering(goals)
