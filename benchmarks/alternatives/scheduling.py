@@ -53,7 +53,7 @@ DESIGNS = {
     # Of 32 workers, ten search in a burst.
     "more-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 10, 22")],
     # In a burst too, a new search has several workers from the start.
-    "no-glance": [("cluster/shares.py", "and not claim.tried", "and False")],
+    "no-glance": [("cluster/shares.py", "and not claim.tried}", "and False}")],
     # Every worker searches in a burst.
     "no-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0")],
     # So it does here, but the kernel runs it only on a core that nothing else wants.
