@@ -36,7 +36,7 @@ eight workers on four cores, the last of 50 answers took 19 s before, and did no
 and turns are measured in that: 13.6 s, and 4.1 CPU-seconds instead of 6.9 (one run each).
 
 I also passed each answer on as a seed to the open searches of its fault model, and expected much of it. The p99 on four cores was 0.68 to 1.00 s
-with it and 0.59 to 1.30 s without, and on 32 it was no better, six runs each. It is gone; the commit that leaves workers idle removed it.
+with it and 0.59 to 1.30 s without, and on 32 it was no better, six runs each. It was removed, and [came back later](new-searches.md#the-order).
 
 ## Which checks repeat
 

@@ -117,7 +117,7 @@ Under faults, two timers of 0.5 s were still half of the wait. Neither could sim
 - **The client** used to hang up on a late coordinator. Doing that sooner would cost 3 s whenever the other one is the frozen one. It now keeps listening,
   and asks the other as well. The price is that a request which takes over 0.25 s in a slow burst is often submitted twice. On four cores of a busy machine that raised the burst's p99 from
   1.0 to 1.9 s to 1.1 to 2.3 s, and its median from 0.34 to 0.66 s to 0.37 to 1.59 s, six runs each. A first wait of 0.1 s with 0.18 s of grace had
-  the patient client's figures there, and would fail over nearly as soon. It has not been timed on 32 cores or under faults, and is the next thing to try.
+  the patient client's figures there, and would fail over nearly as soon. [Nearly that was chosen later](new-searches.md#the-client).
 - **Workers** hear from the coordinator which replica leads. Each used to find a frozen leader for itself, with a winner in hand, which took 0.24 s.
 
 | Quiet machine, 32 workers, three runs | p50, s | p99, s |
