@@ -66,10 +66,10 @@ DESIGNS = {
     # The standby judges by the ledger alone.
     "no-beacon": [("cluster/succession.py", "QUICK_FOR_SECONDS = 0.25,", "QUICK_FOR_SECONDS = 0.5,")],
     # A client asks the other coordinator only after 0.5 s.
-    "patient-client": [("client/calls.py", "POLL_SECONDS = 0.1,", "POLL_SECONDS = 0.3,")],
+    "patient-client": [("client/calls.py", "POLL_SECONDS = 0.05,", "POLL_SECONDS = 0.3,")],
     # It does so after 0.25 s, of which only 0.05 s are grace.
     "hasty-client": [
-        ("client/calls.py", "POLL_SECONDS = 0.1,", "POLL_SECONDS = 0.2,"),
+        ("client/calls.py", "POLL_SECONDS = 0.05,", "POLL_SECONDS = 0.2,"),
         ("client/session.py", "_LATE_SECONDS = 0.2", "_LATE_SECONDS = 0.05"),
         ("client/session.py", "wait + _LATE_SECONDS", "wait + (_LATE_SECONDS if wait < 0.3 else 0.3)"),
     ],

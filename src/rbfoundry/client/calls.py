@@ -11,7 +11,7 @@ from rbfoundry.client.session import Session
 from rbfoundry.core.errors import InputError
 
 # A frozen coordinator is noticed only after one of these and a grace have passed.
-FIRST_POLL_SECONDS, POLL_SECONDS = 0.1, 0.5
+FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
 
 T = TypeVar("T")
 

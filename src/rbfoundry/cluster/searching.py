@@ -219,7 +219,9 @@ class Search:
             self._passes.pop((found.source, piece.verdict.model), None)
         if evidence:
             # Shielded, because the news that this very offer is saved ends the search.
-            proven = await asyncio.shield(self._session.offer(evidence))
+            offer = asyncio.ensure_future(self._session.offer(evidence))
+            offer.add_done_callback(lambda _: offer.cancelled() or offer.exception())  # Nobody may be left.
+            proven = await asyncio.shield(offer)
             confirmed = proven and len(evidence) == len(self._goal.models)
         _log.info("saved a proof" if confirmed else "a protocol was not confirmed", extra=about)
         if not confirmed:
