@@ -230,6 +230,23 @@ def test_workers_leave_a_search_for_a_moment_while_its_last_winner_is_proved(fir
     assert world.budgets().total() == 4
 
 
+def test_a_slow_worker_keeps_the_search_that_it_was_sent_however_often_its_orders_change():
+    world = World(1)
+    world.submit("sent", budget=20)
+    world.run(0)
+    seat = world.scheduler.seats["w0"]
+    sent = seat.orders.search.id
+    seat.answer(world.now)
+    world.scheduler.searches.open[sent].truce_until = 99
+    world.silent = {"w0"}
+    for budget in (21, 22):
+        world.submit(f"r{budget}", budget=budget)
+        world.run(0)
+        world.scheduler.plan(world.now)
+        assert (seat.orders.search.shape.budget, seat.orders.keep) == (budget, (sent,))
+        world.do(c.Cancel(f"r{budget}", api.Engineer("ada")))
+
+
 def test_a_search_that_kills_its_workers_gets_one_until_one_lasts():
     world = World(12)
     world.submit("poison", "ada", budget=20, seconds=99)

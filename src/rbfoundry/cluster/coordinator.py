@@ -277,7 +277,7 @@ class Coordinator:
             self._active()
             if self._polls.get(worker, held) is not held:
                 return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
-        seat.answered = time.monotonic()
+        seat.answer(time.monotonic())
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
         keys, replica = scheduler.keys_for(seat), self.catalog.ledger.leader

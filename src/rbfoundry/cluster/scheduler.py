@@ -77,6 +77,12 @@ class Seat:
     def machine(self) -> str:
         return self.shard_address.rpartition(":")[0]
 
+    def answer(self, now: float) -> None:
+        """Its orders are sent. Their search counts as held, however often they change before it says so."""
+        self.answered = now
+        if self.orders.search and self.orders.search.id not in self.holding:
+            self.holding += (self.orders.search.id,)
+
 
 class Scheduler:
     def __init__(self, epoch: int, now: float) -> None:
@@ -408,9 +414,7 @@ class Scheduler:
             search = searches[seat.search]
             known = self.searches.known[search.scope]
             order = SearchOrder(search.id, search.shape, seat.stream, known, seat.rank)
-        # What it was last given counts as held, since its next poll may not have said so yet.
-        last = [seat.orders.search.id] if seat.orders.search else []
-        keep = tuple(sorted({held for held in (*seat.holding, *last) if held in searches} - {seat.search}))
+        keep = tuple(sorted({held for held in seat.holding if held in searches} - {seat.search}))
         orders = Orders(order, tuple(seat.jobs.values()), keep)
         seat.idle = not (order or seat.jobs or keep)
         if orders == seat.orders and seat.number:
