@@ -78,3 +78,33 @@ checkers in turn. The ledger needs about 65 ms after its replicas start: 20 to c
 Halving the wait would take a searcher in a process of its own, so that numpy and asyncio load side by side, and a ledger that connects while it opens its table.
 
 The default `search` takes 11.5 s: 0.3 to start, its 10 s of search, and then the winner's live run. `check` on a small file and `--help` are the same flat list of imports.
+
+## A fourth look
+
+The aims were the same, and **neither was reached**. One change was kept. `scripts/rbfoundry` started a shell and `cksum` to test its install, and now the
+command's own Python compares the files with the stamp: 4 ms of every command. Comparing the files' times in the shell would be as quick, but misses an
+upgrade from an archive with fixed times.
+
+RESULTS
+
+The host decides more than the code does. On another such machine, the same day, `214837d` took 65 ms for a hit (worst of 5: 70) and 276 ms from an empty folder, on 4 cores.
+
+There, a hit of 62 ms was 11 for Python, 22 for click with what it imports, and 12 for msgspec, `socket` and `pathlib`. Our own modules, the call and the
+printing shared the last 16. A cold start used 770 ms of processor time in 14 processes, a third of it in the kernel. In a profile of a replica, only opening
+RocksDB and the TLS handshakes took over 6 ms.
+
+| Idea | Measured | Why not |
+|---|---|---|
+| Debian's optimised Python 3.11.2, for pyenv's 3.11.7 | Three alternating runs. A hit: medians of 70 to 82 ms against 86 to 104, p99 94 to 118 against 124 to 152. Cold: 320 to 327 against 382 to 404 | The largest gain by far, and the tests of the cluster and the commands pass on it. But `scripts/setup` would overrule the user's `PATH` for an older release, on which no fault test has run. The manual says how to choose it |
+| The command sends its words to the coordinator, which parses them with the same click command and renders the hit | Not built. By the import times, about 40% off | It is the warm process again, over HTTP: a second way to submit, in the cluster's version, with a parser open to every token |
+| The coordinator renders only the explanations | Their imports are 4 ms | A wider API, and work on the scheduler's loop |
+| Loading the explanations on a thread, during the call | 61.7 against 63.2 ms, medians of 100 | Within the noise |
+| No `site`; no `.pth` file of setuptools | 55.0 against 56.7 ms; 63.6 against 63.2 | The editable install is a plain path already, and without `site` there is no virtual environment |
+| Huge pages for the heap, with and without Python's own allocator | A hit: 55 to 56 ms against 57. Cold: 308 to 320 against 311 | Most faults of a start are copies after a fork |
+| Copying a worker's shared pages in one call | 19 ms, for a search that was no quicker | Being new costs a worker only about 10 ms |
+| Forking the supervisor before anything is loaded | 393, 398, 386 ms against 387, 398, 402 | In isolation, each fork adds 8 ms to a chain. It did not show |
+| One signal from the command for the whole cluster | 381, 410, 391 ms against the same | No gain, for the third time |
+| 16 workers at once, for 8 | 401, 418, 406 ms against the same | Worse |
+
+The last three are `benchmarks/alternatives/start_cold.py 25`, on 32 cores. The ledger has its leader 5 to 13 ms before the first worker starts, so a searcher in a process of its
+own would gain nothing unless it also searched without a lease.

@@ -1,4 +1,4 @@
-"""Ways to shorten a command that starts its own cluster. None is in the product: see journal/start-up.md.
+"""Rejected ways to shorten a command that starts its own cluster. See journal/import-chains.md.
 
 python benchmarks/alternatives/start_cold.py 40            times them in turn, 40 requests each
 python benchmarks/alternatives/start_cold.py early search --n 7 ...      runs one command that way
