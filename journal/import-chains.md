@@ -82,10 +82,20 @@ The default `search` takes 11.5 s: 0.3 to start, its 10 s of search, and then th
 ## A fourth look
 
 The aims were the same, and **neither was reached**. One change was kept. `scripts/rbfoundry` started a shell and `cksum` to test its install, and now the
-command's own Python compares the files with the stamp: 4 ms of every command. Comparing the files' times in the shell would be as quick, but misses an
+command's own Python compares the files with the stamp: 4 ms of every command, in 150 alternating pairs. Comparing the files' times in the shell would be as quick, but misses an
 upgrade from an archive with fixed times.
 
-RESULTS
+Three alternating runs on an otherwise idle 32-core virtual machine, whose host was shared. The cold commands are `benchmarks/waits.py cold --seed 5527`, 20 a run
+on 32 cores and 10 on fewer, and every answer was proved again. The hits are `benchmarks/start_up.py --hits 100`. The search and the scheduler also changed
+between these commits, and every pair of ranges but one overlaps.
+
+| Milliseconds | `214837d`, median | p99 | `0719987`, median | p99 |
+|---|---|---|---|---|
+| Empty folder, 32 cores | 373, 416, 372 | 444, 447, 460 | 372, 401, 380 | 438, 463, 446 |
+| 4 cores | 417, 455, 401 | 493, 491, 472 | 375, 418, 410 | 414, 444, 456 |
+| 2 cores | 477, 547, 438 | 534, 622, 586 | 431, 459, 452 | 511, 575, 565 |
+| A hit by `--cluster` | 105, 114, 118 | 150, 139, 136 | 115, 92, 104 | 144, 132, 126 |
+| A hit by `--data` | 113, 137, 128 | 151, 154, 151 | 132, 119, 97 | 157, 144, 133 |
 
 The host decides more than the code does. On another such machine, the same day, `214837d` took 65 ms for a hit (worst of 5: 70) and 276 ms from an empty folder, on 4 cores.
 
