@@ -41,6 +41,8 @@ The held-out half, in three runs of each in turn on a quiet machine (`benchmarks
 That is a small gain, since few requests have so many faults. **One figure got worse**: the slowest tight request for six workers went from at most 0.16 s to between 0.22 and 0.93 s. n=25 `crash:5` is now
 checked inside the slice, where the grid counts it. Before, it was handed back, and its proof was off the clock. Its whole wait is the same: 1.5 to 2.2 s on two workers, against 1.9 to 2.9 s.
 
+The records did not move (`benchmarks.records`, four runs of each, not in turn). All 13 were met every time, and 12 within 2 s. n=16 `crash:3,uniform` 72@4 took 15, 30, 46 and 56 s before, and 21, 40, 42 and 44 s after.
+
 ## Close budgets: nothing else helped
 
 Four experiments of about 800 runs each gave every run a random setting of up to 13 knobs, and fitted the rate of answers. The standard error is about 10%.
