@@ -88,3 +88,8 @@ the question until it has a new leader, and a worker with only a batch to save w
 
 The fault trial found it. A backup copied as much as any living replica had applied, on the reasoning that a leader applies before it acknowledges. But that
 leader may just have died, with its successor yet to apply the last entries. The backup now starts with a linearizable read of the last entry's number.
+
+## Old reports
+
+A leader that froze within 1.2 s of a cold start cost the failover that long again. A follower still held the others' reports from the start, and so began another cold campaign, which needs the frozen one's vote.
+The simulator asks only that the ledger recovers in the end, and never noticed. A follower now forgets its reports when its leader falls silent.

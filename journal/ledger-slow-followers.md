@@ -21,7 +21,7 @@ A follower acknowledges what it has synced, and applies it later, so nothing slo
 The first two were reasoned about and not built. The rules are in [the manual](../docs/ledger.md#followers-that-apply-slowly). None touches what is saved or who may vote, so the Promela model is unchanged.
 The simulator has a second mode in which followers stall, and its first mode's faults are as they were.
 
-With three slow followers the lag now stays at 8 MiB, and writes resumed after 0.46 s. The price is that the ledger then goes at their pace: 10,000 a second where it had saved 16,500.
+With three slow followers the lag now stays at 8 MiB, and writes resumed after 0.41 to 0.50 s. The price is that the ledger then goes at their pace: 10,000 to 11,800 a second where it had saved 16,500.
 
 ## What went wrong
 

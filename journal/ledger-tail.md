@@ -45,6 +45,9 @@ Nor was direct I/O, which some file systems refuse, and which would leave new fi
 The search changed between those two builds, and its verdicts were 8% smaller afterwards. The first table used the same verdicts throughout.
 What remains is the benchmark's own bursts, which queue for vetting.
 
+At 50 million verdicts, alternating on eight busy cores with the same verdicts, the p99 was 49, 36 and 40 ms against 74, 30 and 48 before. Flat out it was 41,000, 39,400 and 49,700
+against 44,200, 42,800 and 43,700. The p99 of a look-up was higher in each pair, 3.1 to 3.3 ms against 1.4 to 2.6, and 2.4 in a fourth run. The cause of that was not found.
+
 ## A small write
 
 It was expected to be mostly the disk, and is not. One command every 10 ms, medians of three alternating runs on a busy machine:
