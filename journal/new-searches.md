@@ -22,11 +22,15 @@ The first reply had a wait of 0.2 s and 0.05 s of grace, so a slow burst was sub
 
 | First wait and grace, s; nine runs | `load` on two cores: p50, p99 | `faults` on four: p50, p99 |
 |---|---|---|
-| **0.1 and 0.2** | 0.46, 1.23 | 0.62, 1.05 |
+| 0.1 and 0.2 | 0.46, 1.23 | 0.62, 1.05 |
 | 0.07 and 0.18 | 0.69, 1.93 | 0.59, 1.06 |
 | 0.05 and 0.15 | 0.56, 1.48 | 0.52, 0.97 |
 
-So failover starts 0.05 s later than it did. A submit without a wait, which is what the command line sends, now has the same grace. It had 3 s.
+I took the first row. On 32 quiet cores it then made `faults` slower by just the 0.05 s that failover began later: a p99 of 0.73 s against 0.68, in ten runs each.
+So the product has **0.05 and 0.2**. That was no worse than 0.1 and 0.2 in `load`, on four cores or two: the grace matters, and the wait does not. On 32 cores of a busy host,
+the medians of three runs of `faults` were 1.64, 1.08 and 0.92 s against 1.96, 1.14 and 0.97 before, and of `pauses` 1.27, 1.09 and 1.26 against 2.19, 1.10 and 1.10.
+
+A submit without a wait, which is what the command line sends, now has the same grace. It had 3 s.
 
 A shorter first wait means a second call, and a read of the ledger, for most requests. I tried putting off that read for a request that the coordinator knew
 to be open. It gained 5% in 14 runs, which is noise, and could have returned an answer from just before a withdrawal. It was not kept.
@@ -53,6 +57,18 @@ With 20 workers on six cores, a fifth of the repeated checks were winners. A pro
 With 0.3 s instead of 0.1 (`short-truce`), repeats there went from 6.8 to 4.6% and the p99 from 1.02 to 0.82 s, in eight runs. With a worker a core it changed nothing.
 It is 0.25 s, which is when a worker with an unsaved proof stops being counted. The other repeats are simple protocols that hopeless searches of one fault model
 reach within 0.2 s of each other, before a key can travel.
+
+## On four cores
+
+| Quiet machine, ten runs: median and range | p50, s | p99, s |
+|---|---|---|
+| 0.2.0 | 0.34 (0.29 to 0.53) | 1.94 (1.44 to 2.32) |
+| Before (`214837d`) | 0.49 (0.27 to 0.69) | 0.99 (0.79 to 1.67) |
+| **After** (`b82fc95`, whose searches are also set up faster) | 0.36 (0.26 to 0.45) | 0.65 (0.53 to 0.82) |
+
+`crowded` did not move: a median p99 of 0.53 s against 0.47 in nine runs on a busy machine, and 1.76 against 0.88 in three on the quiet one. In its slow requests,
+a worker took up to 1.4 s to act on its orders. Each worker there also hosts a shard, which is the likely cause. One such trace showed a winner being dropped: the orders of a slow worker
+had changed twice before it said what it held. The search that was sent now counts as held.
 
 ## What did not help
 

@@ -70,3 +70,17 @@ Four, sixteen or all 32 workers at first were no better than eight. Up to eight 
 **Against the release the idle wait did not improve**: [see the figures](bursts.md#against-the-release). The rehearsal's gain does not show there, and I did not find why.
 
 `rbfoundry audit` took 11 s for 4,008 verdicts on four workers. Nine tenths of its 8 ms a verdict is the re-checker, so the cluster has nothing to save there.
+
+## A third look
+
+| Milliseconds, medians of 15 traced requests, quiet machine, 32 workers | `214837d` with the new order | `b82fc95` |
+|---|---|---|
+| Until the request is saved | 7 | 6 |
+| Until a worker has set it up | 7 | 5 |
+| Until a winner, with its exhaustive check | 14 | 14 |
+| Until its re-check is done | 4 | 4 |
+| Until the proof is saved and the client has it | 12 | 12 |
+
+Only the set-up had work to remove: each search decoded the weights and worked out its odds again. Untraced, the mean of 50 requests went from 66 to 60 ms, and the worst stayed at 97 to 98.
+Four or 20 workers at first gave means of 66 and 69 ms against 65 for eight. Traced requests took about 18 ms less than untraced ones on that machine, both times, and I did not find why.
+On another machine the two were alike.
