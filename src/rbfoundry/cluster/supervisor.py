@@ -60,7 +60,7 @@ def supervise(
     start_logging("supervisor", plan.data / "logs")
     _log.info("started", extra={"pid": os.getpid()})
     allow_many_files()
-    lock, _, *ports = files
+    lock, own_lock, *ports = files
     listeners = {name: socket.socket(fileno=file) for name, file in zip(plan.ports, ports, strict=True)}
     gate, gate_keeper = os.pipe()
     fresh = not any(plan.data.glob("replica-*"))
@@ -89,6 +89,7 @@ def supervise(
     finally:
         family.end()
         _log.info("stopped")
+    os.close(own_lock)  # An exit may free `users.lock` first, and a newcomer would then join this cluster.
 
 
 def _open_metrics(plan: Plan) -> dict[str, socket.socket]:
