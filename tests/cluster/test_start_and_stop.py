@@ -22,6 +22,17 @@ from rbfoundry.cluster import launch
 launch._describe = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
 main()
 """
+LOOKS_BEFORE_IT_EXITS = """
+from rbfoundry.__main__ import main
+from rbfoundry.cluster import local, supervisor
+
+def supervise(plan, *rest, real=supervisor.supervise, **options):
+    real(plan, *rest, **options)
+    (plan.data / "found").write_text(repr(local.find(plan.data)))
+
+supervisor.supervise = supervise
+main()
+"""
 
 
 def test_a_command_that_is_killed_before_it_has_described_its_cluster_leaves_none(tmp_path):
@@ -39,6 +50,16 @@ def test_a_command_that_is_killed_before_it_has_described_its_cluster_leaves_non
         raise
     with (tmp_path / "run" / "cluster.lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_a_cluster_cannot_be_joined_while_its_supervisor_exits(tmp_path):
+    """The exit wakes the commands that wait for `users.lock`, and may free its other locks later."""
+    search = ["search", "--n", "4", "--fault", "crash:1", "--budget", "6", "--first", "--workers", "1"]
+    command = [sys.executable, "-c", LOOKS_BEFORE_IT_EXITS, *search, "--data", tmp_path]
+    subprocess.run(command, timeout=60, check=True)
+    with (tmp_path / "run" / "cluster.lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+    assert (tmp_path / "found").read_text() == "None"
 
 
 def test_a_stopped_cluster_is_reported_from_inside_code_that_swallows_errors(tmp_path):
