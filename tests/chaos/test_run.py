@@ -53,6 +53,12 @@ def a_lost_verdict(history: h.History) -> None:
     history.events.remove(written(history))
 
 
+@shows_as(2, "and taken for new")
+def a_lost_verdict_that_a_repeat_put_back(history: h.History) -> None:
+    call = max(Facts(history).accepted, key=lambda write: len(write.verdicts))
+    call.got = replace(call.got, repeated=())
+
+
 @shows_as(2, "no longer does")
 def a_rewritten_verdict(history: h.History) -> None:
     one = written(history)

@@ -10,12 +10,15 @@ import itertools
 import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from pathlib import Path
 from random import Random
 from typing import cast
 
 from rbfoundry import api
-from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Target
+from rbfoundry.catalog.commands import Receipt
+from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Tail, Target
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
+from rbfoundry.chaos.writers import BUILD
 from rbfoundry.cluster import ledger_admin
 from rbfoundry.cluster.ledger_client import LedgerUnavailable
 from rbfoundry.core.errors import InputError
@@ -35,6 +38,7 @@ FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 SLOW_SYNC_SECONDS = (0.2, 2.0)
 CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
 STORM_FAULTS = 8
+POWER_LOSSES = 3
 TORN_BYTES = 600
 ENTRIES = 40
 """How far the log must grow before a fault goes on, so that there is always something new to lose."""
@@ -45,8 +49,9 @@ class NotRecovering(Exception):
 
 
 class Striker:
-    def __init__(self, rig: Rig, log: Recorder, seed: int, patience: float) -> None:
-        self._rig, self._log, self._patience = rig, log, patience
+    def __init__(self, rig: Rig, calls: Path, log: Recorder, seed: int, patience: float) -> None:
+        """`calls` is the history that the clients are writing."""
+        self._rig, self._calls, self._log, self._patience = rig, calls, log, patience
         self._random, self._other_random = Random(f"{seed}/ledger"), Random(f"{seed}/others")
         self._hit: set[str] = set()
 
@@ -132,7 +137,7 @@ class Striker:
         slow = self._struck("slow disk", order[: self._random.randint(1, 5)])
         with self._rig.under(slow, sync_seconds=self._random.uniform(*SLOW_SYNC_SECONDS)):
             await self._outage()
-            await self.power_loss(order)
+            await self._lose_power(order)
 
     async def clock_jumps(self, order: list[str]) -> None:
         with self._rig.under(
@@ -195,8 +200,12 @@ class Striker:
         self._rig.disks[self._struck("old disk", order[1:2])[0]].put_copy_back()
 
     async def power_loss(self, order: list[str]) -> None:
-        for name in await self._stop("power loss", order):
-            self._rig.disks[name].lose_unsynced()
+        """Each comes as new verdicts are acknowledged. A checkpoint may save those, but not every time."""
+        for _ in range(POWER_LOSSES):
+            self._rig.start(REPLICAS)
+            await self._recovered()
+            await self._acknowledged()
+            await self._lose_power(order)
 
     async def torn_writes(self, order: list[str]) -> None:
         for name in await self._stop("power loss, torn writes", order):
@@ -315,6 +324,19 @@ class Striker:
     async def _stop(self, fault: str, victims: list[str], how: signal.Signals = signal.SIGKILL) -> list[str]:
         await self._rig.kill(self._struck(fault, victims), how)
         return victims
+
+    async def _lose_power(self, victims: list[str]) -> None:
+        for name in await self._stop("power loss", victims):
+            self._rig.disks[name].lose_unsynced()
+
+    async def _acknowledged(self) -> None:
+        """Return the moment that a writer hears of new verdicts saved. The log also grows without any."""
+        tail = Tail(self._calls)
+        async with self._owed("no new verdict was acknowledged"):
+            while not any(
+                write.got == Receipt() and write.verdicts[0].build == BUILD for write in tail.writes()
+            ):
+                await asyncio.sleep(0.002)
 
     async def _outage(self) -> None:
         await asyncio.sleep(self._random.uniform(*OUTAGE_SECONDS))

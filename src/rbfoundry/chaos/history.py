@@ -280,6 +280,23 @@ class Recorder:
         self._file.close()
 
 
+class Tail:
+    """Follows a history that another process is writing, from now on."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._read = path, path.stat().st_size if path.exists() else 0
+
+    def writes(self) -> list[WriteCall]:
+        """Those that have ended since it was last asked."""
+        if not self._path.exists():
+            return []
+        with self._path.open("rb") as file:
+            file.seek(self._read)
+            *whole, begun = file.read().split(b"\n")
+            self._read = file.tell() - len(begun)
+        return [_decode(line) for line in whole if line.startswith(b'{"type":"WriteCall"')]
+
+
 class History:
     def __init__(self, events: Sequence[Event]) -> None:
         self.events = events

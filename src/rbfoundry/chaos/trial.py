@@ -29,7 +29,7 @@ async def run_trial(
             options = f"--seed={load.seed}", f"--rate={load.rate}", f"--patience={load.patience}"
             recorder = rig.start_recorder(str(calls), *options)
             try:
-                await Striker(rig, log, load.seed, load.patience).strike(faults, rounds)
+                await Striker(rig, calls, log, load.seed, load.patience).strike(faults, rounds)
             except* NotRecovering as errors:
                 log.add(Stuck(time.monotonic(), str(errors.exceptions[0])))
                 await rig.kill(rig.crashed(rig.everyone))

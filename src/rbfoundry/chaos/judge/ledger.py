@@ -30,6 +30,7 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
         for refusal in write.got.refusals if write.got else ():
             unsound = refusal.startswith(tuple(mark.key for mark in write.unsound))
             finding.demand(unsound, f"a sound verdict was refused: {refusal}")
+    _none_is_saved_again(facts, finding)
     read: dict[int, Mark] = {}
     for call in facts.history.of(PageCall):
         for position, mark in call.got or ():
@@ -56,6 +57,18 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     finding.rests_on(len(restores), "backups restored", len(backups))
     for backup, restored in zip(backups, restores, strict=True) if len(backups) == len(restores) else ():
         _backup_is_whole(facts, finding, backup, restored)
+
+
+def _none_is_saved_again(facts: Facts, finding: Finding) -> None:
+    """Writers repeat themselves, which would put a lost verdict back before the final reading."""
+    for write in facts.accepted:
+        repeated = set(write.got.repeated if write.got else ())
+        for mark in write.verdicts:
+            at = facts.saved_at.get(mark, write.started)
+            if at < write.started and mark.key not in repeated and not facts.is_hidden(mark):
+                finding.breaches.append(
+                    f"{_named(mark)} was acknowledged at {at:.3f}, and taken for new at {write.ended:.3f}"
+                )
 
 
 def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored: Restored) -> None:
