@@ -32,3 +32,16 @@ The logs of the earlier runs held no such error.
 | I stopped starting audits after 30 s, because one of 25,000 verdicts made a run 70 s longer | A review: a run could then test audits on almost nothing | The old rule is back |
 | A sound history of 0.1.0 was called broken | Its learner's weights were compared with those of today's learner | An earlier release's learner is judged by its counts |
 | Two runs on separate machines left promise 1 untested | No client saw a shard fenced. A check whose director dies starts afresh, and a shard paused for 6 s just goes on | A shard is killed while its check runs |
+
+## A skipped fsync that went unseen
+
+On two cores the planted test for a skipped fsync failed once: the run was broken, but by a changed answer and not by a lost verdict. The power
+had failed 0.19 s after the last verdict was acknowledged, and one replica had checkpointed its table in between. The fault had waited only for the
+log to grow, which requests and leases also do. Writers also repeat their recent verdicts, which can put a lost one back before the final reading.
+
+| `--only power-loss` with the bug planted, on two cores | Showed a lost verdict |
+|---|---|
+| One loss, once the log has grown | 9 of 10 runs. In the tenth **every promise held** |
+| Three losses, each as new verdicts are acknowledged, and a verdict that is taken for new again counts as lost | 24 of 24 |
+
+So few runs do not prove the difference, and a checkpoint can still cover any one loss. The new rule finds nothing in 20 histories of the sound product.
