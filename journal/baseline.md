@@ -92,3 +92,21 @@ The baseline's runs waited more for the host's cores: 12 to 36 s in all, against
 | | p99, s | 1.46, 1.12, 1.17 | 0.58, 0.43, 0.40 |
 | | Thousands of verdicts a minute | 45, 47, 44 | 53, 41, 64 |
 | | Checks repeated, % | 10.3, 12.3, 13.7 | 7.5, 9.6, 9.5 |
+
+## Version 0.3.0
+
+Commit `26cbba8`, alternately with the patched baseline (three runs, seed 61417) and with 0.2.0 (four runs, seed 61403), on a quiet 32-core machine.
+No tuning had used either seed, and every answer was right. `cold` and `idle` have 12 samples a run, so their p99 is the worst.
+
+| p99, s | Baseline | 0.3.0 | 0.2.0 | 0.3.0 |
+|---|---|---|---|---|
+| `cold` | 1.14, 0.95, 0.90 | 0.43, 0.41, 0.37 | 0.51, 0.55, 0.47, 0.52 | 0.40, 0.42, 0.44, 0.44 |
+| `idle` | 0.17, 0.17, 0.17 | 0.086, 0.086, 0.090 | 0.099, 0.082, 0.068, 0.066 | 0.084, 0.084, 0.090, 0.077 |
+| `load` | 1.62, 0.78, 1.48 | 0.24, 0.26, 0.30 | 0.49, 0.43, 0.39, 0.46 | 0.27, 0.27, 0.26, 0.25 |
+| `load` on 4 cores | | | 2.12, 1.65, 1.53, 1.82 | 0.72, 0.48, 1.05, 0.55 |
+| `faults` | | | 1.01, 1.01, 0.92, 1.00 | 0.74, 0.66, 0.68, 0.66 |
+| `pauses` | | | 1.05, 1.04, 0.91, 0.95 | 1.16, 0.81, 0.86, 0.86 |
+
+Against the baseline, `rate` went from 52,000 to 61,000 verdicts a minute to 117,000 to 142,000, and its repeats from 19 to 22% to under 0.5%.
+It tries a quarter fewer candidates a second. Against 0.2.0, `idle` has not gained and was slower in three pairs of four, and the burst on four cores saves
+4,700 to 7,100 verdicts a minute where it saved 7,800 to 11,700.
