@@ -23,12 +23,12 @@ import uvloop
 from benchmarks.ledger_load import new_verdicts, real_verdicts
 from benchmarks.waits import Bench, Meter
 from rbfoundry.catalog.records import VerdictRecord
-from rbfoundry.cluster import searching
-from rbfoundry.cluster.apart import Apart
-from rbfoundry.cluster.layout import Address, Layout
-from rbfoundry.cluster.processes import allow_many_files
-from rbfoundry.cluster.worker import Worker
+from rbfoundry.net.layout import Address, Layout
 from rbfoundry.search.goal import Harvest
+from rbfoundry.system.processes import allow_many_files
+from rbfoundry.worker import searching
+from rbfoundry.worker.apart import Apart
+from rbfoundry.worker.process import Worker
 
 SLICE_SECONDS = 0.1
 

@@ -18,7 +18,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
 

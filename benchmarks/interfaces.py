@@ -26,7 +26,7 @@ import openpyxl
 from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.core.model import Model
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 
 ROOT = Path(__file__).resolve().parents[1]
 PROTOCOLS = ROOT / "tests" / "data" / "protocols"

@@ -17,12 +17,12 @@ import click
 from benchmarks.alternatives import search_policies as others
 from benchmarks.search import DEEP, FAULTS, HELD_OUT, SLICE, first_answer, goal_for, in_parallel, label, tight
 from rbfoundry.catalog.traces import trace_in
-from rbfoundry.cluster.proving import record_of
 from rbfoundry.search.goal import Checked, Goal, Harvest
 from rbfoundry.search.learner import Learner
 from rbfoundry.search.screens import trials_for
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.settings import Settings
+from rbfoundry.worker.proving import record_of
 
 Maker = Callable[[Goal, int], Searcher]
 

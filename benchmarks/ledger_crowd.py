@@ -27,12 +27,12 @@ from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Evidence, VerdictRecord
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.learner import PAGE, Student
-from rbfoundry.cluster.processes import allow_many_files
-from rbfoundry.cluster.proving import recheck_of
+from rbfoundry.learner.process import PAGE, Student
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Layout
+from rbfoundry.system.processes import allow_many_files
+from rbfoundry.worker.proving import recheck_of
 from tests.ledger.rig import ALL, Rig, obey_cuts
 
 JOINING_SECONDS = 4.0

@@ -31,16 +31,16 @@ from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.parcels import Vetted, wrap
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.proving import record_of
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Layout
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker.proving import record_of
 from tests.ledger.rig import ALL, Rig
 
 SEARCHES = [(7, "byzantine:2", 66), (16, "byzantine:2", 120), (16, "crash:3", 60), (9, "crash:3,uniform", 72)]

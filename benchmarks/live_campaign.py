@@ -29,8 +29,8 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.live import run_live_async
-from rbfoundry.live.harness.remote import RemoteHost, read_host_key
-from rbfoundry.prove import prove
+from rbfoundry.live.remote import RemoteHost, read_host_key
+from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
 

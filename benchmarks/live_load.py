@@ -33,10 +33,10 @@ import uvloop
 
 from benchmarks.live_campaign import discover
 from rbfoundry.cli.proofs import prove_bundle
+from rbfoundry.controller.runtime import Runtime
+from rbfoundry.controller.wire import TAG_BYTES, Batch
 from rbfoundry.core.model import Model
 from rbfoundry.live import Controller, Delivery, Limits, Member, make_group
-from rbfoundry.live.runtime import Runtime
-from rbfoundry.live.wire import TAG_BYTES, Batch
 
 DUE = struct.Struct("d")
 HALF = int("01" * 16, 2)

@@ -79,7 +79,7 @@ def ask_for_wrong_protocols() -> None:
     import rbfoundry
     from rbfoundry.check import check
     from rbfoundry.language.canonical import canonical
-    from rbfoundry.prove import confirm
+    from rbfoundry.proof.prove import confirm
     from tests.check.sharp import SHARP
     from tests.known import ANSWERS, load
 

@@ -9,12 +9,12 @@ searches are 50 on each, with a hold of 0.25 s.
 
 import click
 
-from rbfoundry.cluster.gossip import Cursor, Gossip, pack_key, unpack_keys
-from rbfoundry.cluster.scheduler import KEYS_A_POLL
-from rbfoundry.cluster.searching import SLICE_SECONDS
+from rbfoundry.coordinator.gossip import Cursor, Gossip, pack_key, unpack_keys
+from rbfoundry.coordinator.scheduler import KEYS_A_POLL
 from rbfoundry.core.model import Model
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker.searching import SLICE_SECONDS
 
 
 @click.command(help=__doc__)

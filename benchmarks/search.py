@@ -16,7 +16,7 @@ import click
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.settings import Settings

@@ -21,12 +21,12 @@ import click
 import psutil
 
 from rbfoundry.check import check
-from rbfoundry.cluster.shards.local import LOCAL_TIMING
-from rbfoundry.cluster.shards.pool import local_pool
 from rbfoundry.core.accounts import CHECKSUMS, Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse, read_source
+from rbfoundry.worker.shards.local import LOCAL_TIMING
+from rbfoundry.worker.shards.pool import local_pool
 
 BRACHA = Path(__file__).parents[1] / "tests" / "data" / "protocols" / "bracha.rbp"
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}

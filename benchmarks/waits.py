@@ -32,11 +32,11 @@ import psutil
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.cluster.tokens import Tokens
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible
-from rbfoundry.prove import prove
+from rbfoundry.net.tokens import Tokens
+from rbfoundry.proof.prove import prove
 
 MAIN_JOBS = ((7, "byzantine:2", 90), (16, "byzantine:2", 240), (16, "crash:3", 100))
 TIGHT_BUDGETS: dict[str, Callable[[int], int]] = {

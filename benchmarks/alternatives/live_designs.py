@@ -16,10 +16,10 @@ import sys
 from hashlib import sha256
 
 from benchmarks import live_load
-from rbfoundry.live import runtime, wire
-from rbfoundry.live.engine import Engine
-from rbfoundry.live.redo import Redo
-from rbfoundry.syncer import Syncer
+from rbfoundry.controller import runtime, wire
+from rbfoundry.controller.engine import Engine
+from rbfoundry.controller.redo import Redo
+from rbfoundry.system.syncer import Syncer
 
 
 def saved_locks():

@@ -23,48 +23,48 @@ WAITS = Path(__file__).parent.parent / "waits.py"
 DESIGNS = {
     "product": [],
     # Every engineer gets the same share, however long their requests have run.
-    "equal-shares": [("cluster/shares.py", "_price(own) for", "1 for")],
+    "equal-shares": [("coordinator/shares.py", "_price(own) for", "1 for")],
     # A worker knows only the keys that it checked itself.
-    "no-gossip": [("cluster/scheduler.py", "self._gossip.hear(family, keys)", "pass")],
+    "no-gossip": [("coordinator/scheduler.py", "self._gossip.hear(family, keys)", "pass")],
     # Orders go out with the answer to the next heartbeat.
-    "paced-orders": [("cluster/coordinator.py", "self._release(seat.stamp.worker)", "pass")],
+    "paced-orders": [("coordinator/process.py", "self._release(seat.stamp.worker)", "pass")],
     # A new search gets every free worker at once.
-    "all-at-once": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 9999,")],
-    "sixteen-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 16,")],
-    "four-first": [("cluster/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 4,")],
+    "all-at-once": [("coordinator/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 9999,")],
+    "sixteen-first": [("coordinator/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 16,")],
+    "four-first": [("coordinator/shares.py", "WORKERS_A_SECOND = 8,", "WORKERS_A_SECOND = 4,")],
     # New searches are divided like old ones, so a popular one takes most of the workers.
-    "no-youth": [("cluster/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
+    "no-youth": [("coordinator/shares.py", "claim.used < YOUNG_SECONDS and", "False and")],
     # A new search keeps its worker for 0.08 s, and the next is chosen by engineers' shares alone.
     "first-turns": [
         (
-            "cluster/shares.py",
+            "coordinator/shares.py",
             "in _youngest_first(young)[",
             "in [one for one in young if one.workers and one.used < TURN_SECONDS][",
         )
     ],
     # It keeps it for a quarter of a second, and has no more weight than one of a second.
     "long-turns": [
-        ("cluster/shares.py", "in _youngest_first(young)[", "in [one for one in young if one.workers]["),
-        ("cluster/shares.py", "0.02, 0.08, 0.32", "0.02, 0.25, 0.25"),
-        ("cluster/shares.py", "(TURN_SECONDS, YOUNG_SECONDS, 2.0,", "(2.0,"),
+        ("coordinator/shares.py", "in _youngest_first(young)[", "in [one for one in young if one.workers]["),
+        ("coordinator/shares.py", "0.02, 0.08, 0.32", "0.02, 0.25, 0.25"),
+        ("coordinator/shares.py", "(TURN_SECONDS, YOUNG_SECONDS, 2.0,", "(2.0,"),
     ],
     # An open search does not hear of others' answers.
-    "no-seeds": [("cluster/searches.py", "self._pass_on(changes.requests)", "pass")],
+    "no-seeds": [("coordinator/searches.py", "self._pass_on(changes.requests)", "pass")],
     # Of 32 workers, ten search in a burst.
-    "more-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 10, 22")],
+    "more-spares": [("coordinator/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 10, 22")],
     # In a burst too, a new search has several workers from the start.
-    "no-glance": [("cluster/shares.py", "and not claim.tried}", "and False}")],
+    "no-glance": [("coordinator/shares.py", "and not claim.tried}", "and False}")],
     # Every worker searches in a burst.
-    "no-spares": [("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0")],
+    "no-spares": [("coordinator/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0")],
     # So it does here, but the kernel runs it only on a core that nothing else wants.
     "idle-class": [
-        ("cluster/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0"),
-        ("cluster/roles.py", "os.nice(WORKER_NICENESS)", "os.sched_setscheduler(0, 5, os.sched_param(0))"),
+        ("coordinator/shares.py", "SPARE_WORKERS = 16, 16", "SPARE_WORKERS = 16, 0"),
+        ("launch/roles.py", "os.nice(WORKER_NICENESS)", "os.sched_setscheduler(0, 5, os.sched_param(0))"),
     ],
     # A worker's first request takes its page faults.
-    "no-rehearsal": [("cluster/rehearsal.py", "IDLE_SECONDS = 0.05", "IDLE_SECONDS = 1e9")],
+    "no-rehearsal": [("worker/rehearsal.py", "IDLE_SECONDS = 0.05", "IDLE_SECONDS = 1e9")],
     # The standby judges by the ledger alone.
-    "no-beacon": [("cluster/succession.py", "QUICK_FOR_SECONDS = 0.25,", "QUICK_FOR_SECONDS = 0.5,")],
+    "no-beacon": [("coordinator/succession.py", "QUICK_FOR_SECONDS = 0.25,", "QUICK_FOR_SECONDS = 0.5,")],
     # A client asks the other coordinator only after 0.5 s.
     "patient-client": [("client/calls.py", "POLL_SECONDS = 0.05,", "POLL_SECONDS = 0.3,")],
     # It does so after 0.25 s, of which only 0.05 s are grace.
@@ -74,15 +74,15 @@ DESIGNS = {
         ("client/session.py", "wait + _LATE_SECONDS", "wait + (_LATE_SECONDS if wait < 0.3 else 0.3)"),
     ],
     # The live run starts when the time is up.
-    "late-live": [("cluster/searches.py", "HEAD_START_SECONDS = 2.0", "HEAD_START_SECONDS = math.inf")],
+    "late-live": [("coordinator/searches.py", "HEAD_START_SECONDS = 2.0", "HEAD_START_SECONDS = math.inf")],
     # A search goes on when its winner's proof has taken 0.1 s.
-    "short-truce": [("cluster/searches.py", "TRUCES = 0.25,", "TRUCES = 0.1,")],
+    "short-truce": [("coordinator/searches.py", "TRUCES = 0.25,", "TRUCES = 0.1,")],
     # Workers search on while a winner is proved.
-    "no-truce": [("cluster/searches.py", "now + TRUCE_SECONDS", "now")],
+    "no-truce": [("coordinator/searches.py", "now + TRUCE_SECONDS", "now")],
     # Every find is re-checked in a child process.
-    "forked-proofs": [("cluster/proving.py", "QUICK_SECONDS = 0.1", "QUICK_SECONDS = 0")],
+    "forked-proofs": [("worker/proving.py", "QUICK_SECONDS = 0.1", "QUICK_SECONDS = 0")],
     # A local cluster forks all its workers at the same moment.
-    "no-ramp": [("cluster/family.py", "RAMP_SECONDS = 8,", "RAMP_SECONDS = 9999,")],
+    "no-ramp": [("launch/family.py", "RAMP_SECONDS = 8,", "RAMP_SECONDS = 9999,")],
 }
 
 

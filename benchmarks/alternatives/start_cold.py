@@ -18,7 +18,8 @@ def early() -> None:
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     pid = os.fork()
     from rbfoundry.cli.web import load_web
-    from rbfoundry.cluster import nursery, processes
+    from rbfoundry.launch import nursery
+    from rbfoundry.system import processes
 
     if not pid:
         processes._become(processes.Child("supervisor", print, [theirs.fileno()]))
@@ -31,7 +32,7 @@ def early() -> None:
 
 def kill_all() -> None:
     """The command kills the whole cluster with one signal. A ledger that was not new would not be healed."""
-    from rbfoundry.cluster import local
+    from rbfoundry.launch import local
 
     def stop(data: object, stop: object = local.stop) -> None:
         os.killpg(local.find(data).pid, 9)
@@ -43,10 +44,10 @@ def kill_all() -> None:
 
 def at_once(workers: int) -> None:
     gc.set_threshold(100_000, 50, 100)
-    import rbfoundry.cluster.nursery as nursery
+    import rbfoundry.launch.nursery as nursery
 
     def await_plan(*arguments: object, await_plan: object = nursery._await_plan) -> None:
-        from rbfoundry.cluster import family
+        from rbfoundry.launch import family
 
         family.AT_ONCE = workers
         await_plan(*arguments)

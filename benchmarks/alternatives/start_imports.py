@@ -15,8 +15,8 @@ from pathlib import Path
 
 RUNS = 31
 COMMAND = "import rbfoundry.cli.commands.search, rbfoundry.client, rbfoundry.explain.answers"
-WORKER = "from rbfoundry.cluster.roles import preload_worker; preload_worker(lasting=False)"
-COORDINATOR = "import rbfoundry.cluster.supervisor, rbfoundry.cluster.service"
+WORKER = "from rbfoundry.launch.roles import preload_worker; preload_worker(lasting=False)"
+COORDINATOR = "import rbfoundry.launch.supervisor, rbfoundry.coordinator.service"
 PACK = """
 import marshal
 packed = {}

@@ -38,7 +38,7 @@ def _anticipate(arguments: list[str]) -> None:
     words = [word for argument in arguments for word in argument.split("=", 1)]
     if words[:1] == ["search"] and {"--cluster", "--help", "-h"}.isdisjoint(words):
         from rbfoundry.cli.web import load_web
-        from rbfoundry.cluster.local import anticipate
+        from rbfoundry.launch.local import anticipate
 
         anticipate(dict(pairwise(words)).get("--data"), load_web)
 

@@ -9,11 +9,11 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Leader, decode, encode, pack_body, unpack_body
 from rbfoundry.check import check
-from rbfoundry.cluster.proving import evidence_of
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.state import MemoryLedger
+from rbfoundry.worker.proving import evidence_of
 from tests.known import source
 
 LIAR = Model(7, liars=1)

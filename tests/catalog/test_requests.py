@@ -8,11 +8,11 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob
 from rbfoundry.catalog.tables import CHANGES_KEPT
 from rbfoundry.check import check
-from rbfoundry.cluster.proving import evidence_of
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Rejected
+from rbfoundry.worker.proving import evidence_of
 from tests.catalog.bench import CRASH, LIAR, altered, evidence, rebuilt
 
 BRACHA, TWO_STEP = evidence("bracha"), evidence("imbs-raynal")

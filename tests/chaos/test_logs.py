@@ -6,7 +6,7 @@ from rbfoundry.chaos.logs import bugs_in
 
 ROLE = """
 import asyncio, os
-from rbfoundry.cluster.telemetry import start_logging
+from rbfoundry.net.telemetry import start_logging
 from rbfoundry.core.errors import InputError
 
 def refuse():

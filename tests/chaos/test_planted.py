@@ -43,7 +43,7 @@ BUGS = {
         "was acknowledged",
     ),
     "counting a verdict twice": Bug(
-        "cluster/learner.py",
+        "learner/process.py",
         "                checkpoint.position,\n",
         "                max(checkpoint.position - 50, 0),\n",
         "kill",

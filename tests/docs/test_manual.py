@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.core.model import Model
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]

@@ -13,13 +13,13 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
-from rbfoundry.cluster.layout import Address
-from rbfoundry.cluster.ledger_client import LedgerClient
-from rbfoundry.cluster.replica import run_replica
-from rbfoundry.cluster.replica_life import Life
 from rbfoundry.ledger.application import Application, Context, Reader, Rejected, Store, Wait
 from rbfoundry.ledger.storage.folder import prepare_ledger
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.replica.life import Life
+from rbfoundry.replica.process import run_replica
 
 ALL = (1, 2, 3, 4, 5)
 

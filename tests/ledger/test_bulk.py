@@ -9,12 +9,12 @@ import msgspec
 import pytest
 import zstandard
 
-from rbfoundry.cluster import ledger_line
-from rbfoundry.cluster import ledger_wire as wire
-from rbfoundry.cluster.credentials import Role
-from rbfoundry.cluster.transport import Refused
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.net import ledger_line
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Role
+from rbfoundry.net.transport import Refused
 from tests.ledger.rig import ALL, obey_cuts, read, write
 from tests.ledger.test_processes import PATIENCE, rig, start_settled, trial, until
 

@@ -15,13 +15,13 @@ import uvloop
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Stamp, decode
-from rbfoundry.cluster import ledger_wire
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import Credentials, Role
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.transport import Refused
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.net import ledger_wire
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Layout
+from rbfoundry.net.transport import Refused
 from tests.catalog.bench import altered
 from tests.ledger.rig import ALL, Rig
 

@@ -17,10 +17,6 @@ import uvloop
 from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
-from rbfoundry.cluster import ledger_wire, replica_life
-from rbfoundry.cluster.credentials import Role
-from rbfoundry.cluster.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.cluster.transport import Refused
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from rbfoundry.ledger.disk import Identity
 from rbfoundry.ledger.health import Health
@@ -28,6 +24,11 @@ from rbfoundry.ledger.messages import Header, Probe, Standing
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage import segments, volume
 from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.net import ledger_wire
+from rbfoundry.net.credentials import Role
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
+from rbfoundry.net.transport import Refused
+from rbfoundry.replica import life as replica_life
 from tests.ledger.rig import ALL, Rig, read, spoil, write
 
 PATIENCE = 120

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from rbfoundry.cluster import replica_life
-from rbfoundry.cluster.ledger_client import LedgerUnavailable
 from rbfoundry.ledger.machine import Lag
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_client import LedgerUnavailable
+from rbfoundry.replica import life as replica_life
 from tests.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import fill, rig, start_settled, trial, until
 

@@ -14,10 +14,12 @@ import uvloop
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.commands import ReadVerdicts, SaveVerdicts
 from rbfoundry.catalog.records import VerdictRecord, encode
-from rbfoundry.cluster import ledger_wire, replica_intake, replica_vetting
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.application import Context, Rejected
 from rbfoundry.ledger.state import Command, Outcome, Transaction
+from rbfoundry.net import ledger_wire
+from rbfoundry.replica import intake as replica_intake
+from rbfoundry.replica import vetting as replica_vetting
 from tests.catalog.bench import Bench
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from rbfoundry.live.harness.audit import Record, audit
-from rbfoundry.live.harness.orders import Decided, Delivered, read_log
+from rbfoundry.live.audit import Record, audit
+from rbfoundry.live.orders import Decided, Delivered, read_log
 
 
 def log(payloads, kind="delivery"):

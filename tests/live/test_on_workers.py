@@ -2,11 +2,11 @@
 
 import pytest
 
-from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
-from rbfoundry.cluster.placement import NodeHost, WorkerHost, spread
-from rbfoundry.cluster.shards.host import ShardHost
 from rbfoundry.core.model import Model
 from rbfoundry.live import run_live_async
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.worker.placement import NodeHost, WorkerHost, spread
+from rbfoundry.worker.shards.host import ShardHost
 from tests.known import source
 
 

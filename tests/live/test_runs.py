@@ -17,9 +17,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
-from rbfoundry.live import LocalHost, prune_runs, run_live, run_live_async
-from rbfoundry.live.harness import hints
-from rbfoundry.live.harness.remote import RemoteHost, serve_host
+from rbfoundry.live import LocalHost, hints, prune_runs, run_live, run_live_async
+from rbfoundry.live.remote import RemoteHost, serve_host
 from tests.known import source
 
 WRONG = [
@@ -161,7 +160,7 @@ BUGS = {
     "counts a sender twice": (
         {"integrity", "consistency", "totality"},
         """
-from rbfoundry.live.instances import Instance
+from rbfoundry.controller.instances import Instance
 def receive(self, sender, kind, value):
     heard = self.received.get((kind, value), 0)
     self.received[kind, value] = heard | (~heard & heard + 1 if heard >> sender & 1 else 1 << sender)
@@ -172,8 +171,8 @@ Instance.receive = receive
     "trusts the name in the payload": (
         {"integrity"},
         """
-from rbfoundry.live.engine import Engine
-from rbfoundry.live.wire import Batch
+from rbfoundry.controller.engine import Engine
+from rbfoundry.controller.wire import Batch
 honest = Engine.receive
 def receive(self, sender, batch):
     for item in batch.items:
@@ -185,7 +184,7 @@ Engine.receive = receive
     "goes quiet after delivery": (
         {"validity", "totality", "cost"},
         """
-from rbfoundry.live.instances import Instance
+from rbfoundry.controller.instances import Instance
 honest = Instance.run
 Instance.run = lambda self, *step: ([], False) if self.delivered is not None else honest(self, *step)
 """,
@@ -193,14 +192,14 @@ Instance.run = lambda self, *step: ([], False) if self.delivered is not None els
     "delivers a repeat": (
         {"duplicate"},
         """
-from rbfoundry.live.history import History
+from rbfoundry.controller.history import History
 History.holds = lambda *_: False
 """,
     ),
     "swaps two alarms": (
         {"order"},
         """
-from rbfoundry.live.controller import Controller
+from rbfoundry.controller.controller import Controller
 honest = Controller._read
 def read(self, position):
     events, position = honest(self, position)
@@ -211,8 +210,8 @@ Controller._read = read
     "never catches up": (
         {"catch-up"},
         """
-from rbfoundry.live.catchup import CatchUp
-from rbfoundry.live import origin
+from rbfoundry.controller.catchup import CatchUp
+from rbfoundry.controller import origin
 CatchUp.on_witness = lambda *_: None
 origin._RECOVERY_SECONDS = 0
 """,
@@ -220,7 +219,7 @@ origin._RECOVERY_SECONDS = 0
     "sends a message too many": (
         {"cost"},
         """
-from rbfoundry.live.engine import Engine
+from rbfoundry.controller.engine import Engine
 honest = Engine.send
 Engine.send = lambda self, stream, seq, kind, value, ranks: honest(self, stream, seq, kind, value, ranks | 1)
 """,
@@ -242,8 +241,12 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
 @pytest.mark.parametrize(
     ("code", "seconds", "reason"),
     [
-        ("from rbfoundry.live.origin import Origin\nOrigin.busy = True\n", 2, "not quiet after 2 seconds"),
-        ("from rbfoundry.live.order import Order\nOrder._deliver = None\n", 120, "stopped on an error"),
+        (
+            "from rbfoundry.controller.origin import Origin\nOrigin.busy = True\n",
+            2,
+            "not quiet after 2 seconds",
+        ),
+        ("from rbfoundry.controller.order import Order\nOrder._deliver = None\n", 120, "stopped on an error"),
         ("raise SystemExit\n", 120, "node"),
     ],
 )

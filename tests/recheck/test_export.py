@@ -21,7 +21,7 @@ from rbfoundry.cli.main import cli
 from rbfoundry.core.model import Model
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 from rbfoundry.recheck import build_id
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files

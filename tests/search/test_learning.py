@@ -7,9 +7,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rbfoundry.cluster.learner import load_student
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.trace import Trace
+from rbfoundry.learner.process import load_student
 from rbfoundry.search import rows, weights
 from rbfoundry.search.features import describe, family_of
 from rbfoundry.search.learner import Learner

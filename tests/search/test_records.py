@@ -8,7 +8,7 @@ import pytest
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 
 RECORDS = sorted((Path(__file__).parents[2] / "examples/records").glob("*.rbp"))
 

@@ -11,7 +11,7 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 from rbfoundry.search import codec
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.search.settings import Settings

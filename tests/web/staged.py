@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.core.model import Model
-from rbfoundry.prove import prove
+from rbfoundry.proof.prove import prove
 from rbfoundry.web import server
 
 TOKEN = "staged-token"

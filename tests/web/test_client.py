@@ -13,8 +13,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.client import Client, forget, remember
-from rbfoundry.cluster.credentials import AUTHORITY_FILE, ensure_credentials
 from rbfoundry.core.errors import InputError
+from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
 from rbfoundry.web import routes, server, wire
 from tests.web.staged import TOKEN, serving
 

@@ -18,9 +18,9 @@ from playwright.sync_api import expect
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.cluster import local
 from rbfoundry.core.model import Model
-from rbfoundry.prove import prove
+from rbfoundry.launch import local
+from rbfoundry.proof.prove import prove
 from rbfoundry.web import routes
 from tests.known import source
 from tests.web.staged import HOSTILE

@@ -19,9 +19,9 @@ from rbfoundry.catalog.commands import Receipt
 from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Tail, Target
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
 from rbfoundry.chaos.writers import BUILD
-from rbfoundry.cluster import ledger_admin
-from rbfoundry.cluster.ledger_client import LedgerUnavailable
 from rbfoundry.core.errors import InputError
+from rbfoundry.net.ledger_client import LedgerUnavailable
+from rbfoundry.replica import admin as ledger_admin
 
 OUTAGE_SECONDS = (2.0, 4.0)
 """Longer than an election or a coordinator's takeover."""

@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapp
 from itertools import product
 from pathlib import Path
 
-from rbfoundry.cluster.layout import Address, listen
+from rbfoundry.net.layout import Address, listen
 
 LOOPBACK, SECOND_LOOPBACK = "127.0.0.1", "127.0.0.2"
 

@@ -16,13 +16,13 @@ from rbfoundry.chaos import samples
 from rbfoundry.chaos.history import BarredCall, Recorder
 from rbfoundry.chaos.writers import BUILD, WATCH_SECONDS
 from rbfoundry.client import Client
-from rbfoundry.cluster import ledger_wire as wire
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.tokens import REVOCATION_SECONDS, Tokens, token_id
-from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.ledger.state import Outcome
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
+from rbfoundry.net.layout import Layout
+from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens, token_id
+from rbfoundry.net.transport import Unreachable
 
 NAME = "outsider"
 

@@ -19,7 +19,7 @@ from rbfoundry.chaos.conditions import set_conditions
 from rbfoundry.chaos.disks import Disk
 from rbfoundry.chaos.images import ImageDisk
 from rbfoundry.chaos.network import LOOPBACK, Network, holder_of
-from rbfoundry.cluster.layout import Address
+from rbfoundry.net.layout import Address
 
 ROOM_LEFT = (0, 0, 1 << 20, 32 << 20)
 

@@ -34,12 +34,12 @@ from rbfoundry.chaos.engineers import Engineer
 from rbfoundry.chaos.history import Ended, Recorder, SentAgain, ShowCall, Stored, Stuck
 from rbfoundry.chaos.outsiders import Outsider
 from rbfoundry.client import Client
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import AUTHORITY_FILE, Credentials, Role
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.tokens import Tokens
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role
+from rbfoundry.net.layout import Layout
+from rbfoundry.net.tokens import Tokens
 
 ENGINEERS = ("engineer1", "engineer2", "engineer3")
 CROWD = tuple(f"crowd{number}" for number in range(1, 33))

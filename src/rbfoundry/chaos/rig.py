@@ -9,12 +9,12 @@ from pathlib import Path
 from rbfoundry.api import Engineer
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.client import Client
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.credentials import Credentials, Role, ensure_credentials
-from rbfoundry.cluster.layout import Layout
-from rbfoundry.cluster.ledger_client import LedgerClient
-from rbfoundry.cluster.tokens import Tokens
 from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.net.layout import Layout
+from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.tokens import Tokens
 
 REPLICAS = tuple(f"replica-{number}" for number in range(1, 6))
 COORDINATORS = ("coordinator-1", "coordinator-2")

@@ -12,11 +12,11 @@ import msgspec
 from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
 from rbfoundry.check import check
-from rbfoundry.cluster.proving import record_of
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
+from rbfoundry.worker.proving import record_of
 
 _NOTE = b"chaos"
 _BRACHA = """protocol bracha

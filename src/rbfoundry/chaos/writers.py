@@ -22,10 +22,10 @@ from rbfoundry.chaos.history import (
     ShowCall,
     WriteCall,
 )
-from rbfoundry.cluster import ledger_wire as wire
-from rbfoundry.cluster.clients import CatalogClient
-from rbfoundry.cluster.transport import Unreachable
 from rbfoundry.ledger.state import Outcome
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.transport import Unreachable
 
 BUILD, SECOND_BUILD, FAULTY_BUILD, WITHDRAWN_BUILD = (
     f"chaos-{name}" for name in ("first", "second", "faulty", "withdrawn")

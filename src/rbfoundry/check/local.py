@@ -35,7 +35,7 @@ def check(
     cost: Cost | None = None,
     progress: Progress | None = None,
 ) -> Verdict:
-    """The explicit-state checker's verdict alone. Only `rbfoundry.prove` makes one fit to hand over."""
+    """The explicit-state checker's verdict alone. Only `rbfoundry.proof.prove` makes one fit to hand over."""
     cost = cost or cost_of(protocol, model)  # it may refuse, so it goes before the search
     space, states = None, 0
     ending: Ending

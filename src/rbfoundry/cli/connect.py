@@ -55,7 +55,7 @@ def connected(
         token, ca_file = None, None
         if cluster is None:
             from rbfoundry.cli.web import load_web
-            from rbfoundry.cluster.local import local_cluster
+            from rbfoundry.launch.local import local_cluster
 
             access = stack.enter_context(local_cluster(data, 1 if small else workers, load_web))
             cluster, token, ca_file = ",".join(access.addresses), access.token, access.ca_file
@@ -76,7 +76,7 @@ def consulted(
 ) -> Iterator["Client"]:
     """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
     if cluster is None and data is not None:
-        from rbfoundry.cluster.local import require_ledger
+        from rbfoundry.launch.local import require_ledger
 
         require_ledger(data)
     with connected(cluster, data, workers, small=small) as client:

@@ -3,12 +3,12 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from rbfoundry.controller.bundle import Bundle, Proof, runnable
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import read_source
-from rbfoundry.live.bundle import Bundle, Proof, runnable
-from rbfoundry.prove import DEFAULT_SECONDS, prove
+from rbfoundry.proof.prove import DEFAULT_SECONDS, prove
 
 
 class Unproven(InputError):

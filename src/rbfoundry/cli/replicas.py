@@ -11,7 +11,7 @@ from rbfoundry.cli.connect import Command, data_option
 from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.layout import Address
+    from rbfoundry.net.layout import Address
 
     Addresses = tuple[Address, ...]
 
@@ -42,7 +42,7 @@ def find_ledger(
     replicas: str | None, credentials: Path | None, data: Path | None
 ) -> "tuple[Addresses, Path]":
     """The replicas' addresses and the credentials folder: those given, or else the local cluster's."""
-    from rbfoundry.cluster import local
+    from rbfoundry.launch import local
 
     source = click.get_current_context().get_parameter_source("replicas")
     if data is not None and source is ParameterSource.COMMANDLINE:
@@ -58,6 +58,6 @@ def find_ledger(
 
 
 def parse_addresses(text: str) -> "Addresses":
-    from rbfoundry.cluster.layout import Address
+    from rbfoundry.net.layout import Address
 
     return tuple(Address.parse(part) for part in text.split(","))

@@ -12,7 +12,7 @@ from rbfoundry.core.errors import InputError
 if TYPE_CHECKING:
     import socket
 
-    from rbfoundry.cluster.layout import Layout
+    from rbfoundry.net.layout import Layout
 
 
 _coordinators_option = click.option(
@@ -32,10 +32,10 @@ def layout_options(command: Command) -> Command:
 
 def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) -> "Layout":
     """Also readies this process for the role, so that a missing certificate is reported at once."""
-    from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.layout import Address, Layout
-    from rbfoundry.cluster.processes import allow_many_files
     from rbfoundry.ledger.disk import REPLICAS
+    from rbfoundry.net.credentials import Credentials, Role
+    from rbfoundry.net.layout import Address, Layout
+    from rbfoundry.system.processes import allow_many_files
 
     if len(parse_addresses(replicas)) != REPLICAS:
         raise InputError(f"--replicas is {replicas!r}: expected {REPLICAS} addresses with commas between")
@@ -48,7 +48,7 @@ def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) 
 
 def listen_at(address: str, offset: int = 0) -> "socket.socket":
     """Listen `offset` ports above the address, or at any free port if its own is 0."""
-    from rbfoundry.cluster.layout import Address, listen
+    from rbfoundry.net.layout import Address, listen
 
     host, port = Address.parse(address)
     return listen(Address.parse(str(Address(host, port and port + offset))))

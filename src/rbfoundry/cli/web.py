@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.roles import Web
+    from rbfoundry.launch.roles import Web
 
 
 def load_web() -> "Web":

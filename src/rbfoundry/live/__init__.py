@@ -1,13 +1,13 @@
 """The controller runtime, and live runs that put it under faults."""
 
-from rbfoundry.live.bundle import Bundle, load_bundle
-from rbfoundry.live.config import MAX_PAYLOAD, Limits
-from rbfoundry.live.controller import Controller, ControllerStopped
-from rbfoundry.live.events import Delivery, Event, Health, Missed, Replayed
-from rbfoundry.live.group import Group, Keys, Member, make_group
-from rbfoundry.live.harness.host import Host, LocalHost
-from rbfoundry.live.harness.report import LiveResult, prune_runs
-from rbfoundry.live.harness.run import run_live, run_live_async
+from rbfoundry.controller.bundle import Bundle, load_bundle
+from rbfoundry.controller.config import MAX_PAYLOAD, Limits
+from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.events import Delivery, Event, Health, Missed, Replayed
+from rbfoundry.controller.group import Group, Keys, Member, make_group
+from rbfoundry.live.host import Host, LocalHost
+from rbfoundry.live.report import LiveResult, prune_runs
+from rbfoundry.live.run import run_live, run_live_async
 
 __all__ = [
     "MAX_PAYLOAD",

@@ -13,7 +13,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.web.wire import MAX_BODY_BYTES, Call, Refusal, Response
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.service import Service
+    from rbfoundry.coordinator.service import Service
 
 T = TypeVar("T")
 

@@ -17,7 +17,7 @@ from rbfoundry.web.calls import Request, find, holder, path_of, reply
 from rbfoundry.web.wire import Call, Refusal, Response, converse
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.service import Service
+    from rbfoundry.coordinator.service import Service
 
 _ROUTES = *routes.table, *console.table
 _WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"

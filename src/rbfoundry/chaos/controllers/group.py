@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program, as_bytes, start_options
 from rbfoundry.chaos.history import DiskState, Event, NodeOutput, Recorder
 from rbfoundry.chaos.processes import Processes
+from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
-from rbfoundry.live.group import Member, make_group
 
 
 @dataclass(slots=True)

@@ -42,7 +42,7 @@ def command(file: Path, n: int, faults: tuple[str, ...], key_file: Path, out: Pa
     """
     from rbfoundry.cli.proofs import Unproven, prove_bundle
     from rbfoundry.cli.terminal import printable
-    from rbfoundry.live.bundle import public_path, save_bundle, signing_key
+    from rbfoundry.controller.bundle import public_path, save_bundle, signing_key
 
     if out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")

@@ -169,7 +169,7 @@ def record(
     import uvloop
 
     from rbfoundry.chaos import record as recording
-    from rbfoundry.cluster.layout import Layout
+    from rbfoundry.net.layout import Layout
 
     layout = Layout(credentials, parse_addresses(replicas), ())
     load = recording.Load(seed, seconds, rate, patience)

@@ -105,7 +105,7 @@ def _decide_here(
     limits = {"reduce": Reduction(options["reduce"]), "max_states": options["max_states"], "seconds": seconds}
     limits["max_bytes"] = (options["memory"] or _LOCAL_MIB) << 20
     if options["shards"]:
-        from rbfoundry.cluster.shards.local import check_sharded
+        from rbfoundry.worker.shards.local import check_sharded
 
         verdict = check_sharded(protocol, model, shards=options["shards"], progress=show, **limits)
     else:
@@ -114,7 +114,7 @@ def _decide_here(
         verdict = check(protocol, model, progress=lambda *counts: show(_in_words(*counts)), **limits)
     if options["no_recheck"]:
         return verdict
-    from rbfoundry.prove import confirm
+    from rbfoundry.proof.prove import confirm
 
     show("re-checking")
     return confirm(text, verdict, seconds=seconds)

@@ -27,8 +27,8 @@ def command(
     Every coordinator serves engineers. One directs the workers, and another takes over if it stops.
     """
     from rbfoundry.cli.web import load_web
-    from rbfoundry.cluster.roles import run_coordinator
-    from rbfoundry.cluster.telemetry import start_logging
+    from rbfoundry.launch.roles import run_coordinator
+    from rbfoundry.net.telemetry import start_logging
 
     layout = read_layout("coordinator", replicas, coordinators, credentials)
     if number > len(layout.coordinators):

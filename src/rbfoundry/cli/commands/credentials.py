@@ -15,7 +15,7 @@ def command(folder: Path, hosts: tuple[str, ...]) -> None:
 
     Copy authority.pem to every machine, and each role's file only to the machines that run that role.
     """
-    from rbfoundry.cluster.credentials import ensure_credentials
+    from rbfoundry.net.credentials import ensure_credentials
 
     if not ensure_credentials(folder, hosts):
         raise InputError(f"{folder} already holds credentials: expected a new or empty folder")

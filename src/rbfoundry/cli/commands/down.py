@@ -15,7 +15,7 @@ def command(data: Path | None) -> None:
     Nothing saved is lost, and open requests go on at the next start.
     """
     from rbfoundry.access import forget
-    from rbfoundry.cluster import local
+    from rbfoundry.launch import local
 
     folder = local.data_folder(data)
     if running := local.stop(folder):

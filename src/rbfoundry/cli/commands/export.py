@@ -106,7 +106,7 @@ def _require_room(folder: Path) -> None:
 def _prove_file(path: str, n: int, fault: str, seconds: float) -> tuple[str, "Verdict"]:
     from rbfoundry.cli.files import read_protocol
     from rbfoundry.core.model import Model
-    from rbfoundry.prove import prove
+    from rbfoundry.proof.prove import prove
 
     model = Model.parse(n, fault)
     text, _ = read_protocol(path, model)
@@ -119,7 +119,7 @@ def _confirm_saved(report: "KeyReport", seconds: float) -> "Verdict":
     from rbfoundry.core.verdict import Reason, Verdict
     from rbfoundry.language.canonical import canonical
     from rbfoundry.language.parse import parse
-    from rbfoundry.prove import prove
+    from rbfoundry.proof.prove import prove
 
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)

@@ -34,9 +34,9 @@ def command(
     --after, what is not given is taken over, members listed are added or moved, and every key is replaced.
     """
     from rbfoundry.cli.terminal import printable
+    from rbfoundry.controller.files import read_bytes
+    from rbfoundry.controller.group import Group, Member, make_group, save_group
     from rbfoundry.language.theorems import impossible_together
-    from rbfoundry.live.files import read_bytes
-    from rbfoundry.live.group import Group, Member, make_group, save_group
 
     last = Group.load(after) if after else None
     roster = {member.name: member for member in last.members} if last else {}

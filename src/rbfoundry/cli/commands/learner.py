@@ -18,8 +18,8 @@ from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_
 @metrics_option
 def command(folder: Path, replicas: str, coordinators: str, credentials: Path, metrics: str | None) -> None:
     """Run the learner, which trains the search's policy on saved verdicts."""
-    from rbfoundry.cluster.roles import run_learner
-    from rbfoundry.cluster.telemetry import start_logging
+    from rbfoundry.launch.roles import run_learner
+    from rbfoundry.net.telemetry import start_logging
 
     layout = read_layout("learner", replicas, coordinators, credentials)
     start_logging("learner")

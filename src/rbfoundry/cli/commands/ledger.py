@@ -12,7 +12,7 @@ from rbfoundry.cli.replicas import find_ledger, ledger_options
 from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.ledger_client import LedgerClient
+    from rbfoundry.net.ledger_client import LedgerClient
 
 Result = TypeVar("Result")
 
@@ -65,7 +65,7 @@ def attest(current: str, **where: Any) -> None:
 
     If one of them is an old copy, saved records can be lost. Every disk left out is fenced for good.
     """
-    from rbfoundry.cluster import ledger_admin
+    from rbfoundry.replica import admin as ledger_admin
 
     try:
         numbers = [int(part) for part in current.split(",")]
@@ -80,7 +80,7 @@ def attest(current: str, **where: Any) -> None:
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
-    from rbfoundry.cluster import ledger_admin
+    from rbfoundry.replica import admin as ledger_admin
 
     entries = _as_operator(where, lambda client: ledger_admin.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
@@ -100,8 +100,8 @@ def restore(source: Path, data: Path) -> None:
 def _as_operator(where: dict[str, Any], work: "Callable[[LedgerClient], Awaitable[Result]]") -> Result:
     import uvloop
 
-    from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.ledger_client import LedgerClient, LedgerUnavailable
+    from rbfoundry.net.credentials import Credentials, Role
+    from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 
     async def run() -> Result:
         addresses, credentials = find_ledger(**where)

@@ -13,8 +13,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 
 if TYPE_CHECKING:
-    from rbfoundry.cluster.placement import WorkerHost
     from rbfoundry.live import LiveResult
+    from rbfoundry.worker.placement import WorkerHost
 
 EXIT_CODES = {"confirmed": 0, "violated": 10, "unfinished": 20}
 _FILE = click.Path(dir_okay=False, path_type=Path)
@@ -88,7 +88,7 @@ def command(
     from rbfoundry.cli.files import read_failure, read_protocol
     from rbfoundry.cli.terminal import printable
     from rbfoundry.live import run_live_async
-    from rbfoundry.live.harness.remote import RemoteHost, read_host_key
+    from rbfoundry.live.remote import RemoteHost, read_host_key
 
     model = Model.parse(n, fault)
     text, _ = read_protocol(file, model)
@@ -138,8 +138,8 @@ def command(
 
 def _workers(cluster: str, folder: Path) -> "list[WorkerHost]":
     from rbfoundry.cli.connect import connected
-    from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.placement import WorkerHost, spread
+    from rbfoundry.net.credentials import Credentials, Role
+    from rbfoundry.worker.placement import WorkerHost, spread
 
     with connected(cluster, None) as client:
         addresses = spread(worker.address for worker in client.status().workers if worker.address)

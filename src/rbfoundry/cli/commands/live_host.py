@@ -35,9 +35,9 @@ def command(
     import asyncio
     import signal
 
+    from rbfoundry.controller.controller import listen
     from rbfoundry.live import LocalHost
-    from rbfoundry.live.controller import listen
-    from rbfoundry.live.harness.remote import read_host_key, serve_host
+    from rbfoundry.live.remote import read_host_key, serve_host
 
     key, listening = read_host_key(host_key), listen(address)
     name = address.rpartition(":")[0]

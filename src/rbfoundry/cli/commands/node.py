@@ -71,8 +71,8 @@ def command(
     import uvloop
 
     from rbfoundry.cli.terminal import printable
+    from rbfoundry.controller.daemon import Daemon
     from rbfoundry.live import Controller, ControllerStopped, Limits
-    from rbfoundry.live.daemon import Daemon
 
     load = partial(_load, protocol, group_file, keys_file)
     controller = Controller(

@@ -26,9 +26,9 @@ def command(
     replicas.
     """
     from rbfoundry.catalog.application import Catalog
-    from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.replica import run_replica
-    from rbfoundry.cluster.telemetry import start_logging
+    from rbfoundry.net.credentials import Credentials, Role
+    from rbfoundry.net.telemetry import start_logging
+    from rbfoundry.replica.process import run_replica
 
     start_logging(f"replica-{number}")
     sockets = [listen_at(address) if address else None for address in (bind, metrics)]

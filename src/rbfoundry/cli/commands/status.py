@@ -28,7 +28,7 @@ def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
     from msgspec.structs import asdict
 
     if cluster is None:
-        from rbfoundry.cluster import local
+        from rbfoundry.launch import local
 
         if local.find(data) is None:
             raise click.ClickException(

@@ -39,8 +39,8 @@ def command(
     A token opens the HTTP API, and can never write a verdict.
     """
     from rbfoundry.api import Engineer
-    from rbfoundry.cluster import local
-    from rbfoundry.cluster.tokens import Tokens, token_id
+    from rbfoundry.launch import local
+    from rbfoundry.net.tokens import Tokens, token_id
 
     if (name is None) == (revoke is None):
         raise InputError("expected an engineer's NAME, or --revoke TOKEN, and not both")
@@ -65,10 +65,10 @@ def _revoke(identity: str, folder: Path, replicas: str) -> None:
     from rbfoundry.api import Unavailable
     from rbfoundry.catalog.commands import Revoke
     from rbfoundry.cli.replicas import parse_addresses
-    from rbfoundry.cluster.clients import CatalogClient
-    from rbfoundry.cluster.credentials import Credentials, Role
-    from rbfoundry.cluster.layout import Layout
-    from rbfoundry.cluster.tokens import REVOCATION_SECONDS
+    from rbfoundry.net.clients import CatalogClient
+    from rbfoundry.net.credentials import Credentials, Role
+    from rbfoundry.net.layout import Layout
+    from rbfoundry.net.tokens import REVOCATION_SECONDS
 
     async def save() -> None:
         layout = Layout(folder, tuple(parse_addresses(replicas)), ())

@@ -49,9 +49,9 @@ def command(
     """
     from rbfoundry.access import forget, remember
     from rbfoundry.cli.web import load_web
-    from rbfoundry.cluster import local
-    from rbfoundry.cluster.plan import Lasting
-    from rbfoundry.cluster.processes import usable_cores
+    from rbfoundry.launch import local
+    from rbfoundry.launch.plan import Lasting
+    from rbfoundry.system.processes import usable_cores
 
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
     access = local.start(folder, workers, load_web, Lasting(listen, port, advertise, restart))

@@ -56,11 +56,11 @@ def command(
     from functools import partial
 
     from rbfoundry.api import require_name
-    from rbfoundry.cluster import roles
-    from rbfoundry.cluster.family import keep_running
-    from rbfoundry.cluster.layout import Address, own_name
-    from rbfoundry.cluster.processes import Child, usable_cores
-    from rbfoundry.cluster.telemetry import start_logging
+    from rbfoundry.launch import roles
+    from rbfoundry.launch.family import keep_running
+    from rbfoundry.net.layout import Address, own_name
+    from rbfoundry.net.telemetry import start_logging
+    from rbfoundry.system.processes import Child, usable_cores
 
     layout = read_layout("worker", replicas, coordinators, credentials)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])

@@ -1,1 +1,0 @@
-"""Processes, transport, scheduling and start-up."""

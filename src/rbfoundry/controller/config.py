@@ -1,0 +1,59 @@
+"""What one member runs in one epoch, and the limits that it runs under. Does no I/O."""
+
+import hashlib
+from dataclasses import dataclass
+
+import msgspec
+
+from rbfoundry.controller.group import Group, Keys
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.protocol import Protocol
+
+MAX_PAYLOAD = 1 << 20
+STRANGER = -1  # stands for an origin that is not in this epoch's roster
+
+
+@dataclass(frozen=True, slots=True)
+class Limits:
+    """Every bound on a controller's memory and disk. Members of a group need not agree on them."""
+
+    history_bytes: int = 1 << 30  # deliveries kept on disk, for the program and for peers that catch up
+    backlog_bytes: int = 1 << 30  # unacknowledged bytes for one peer, past which it is declared faulty
+    link_memory_bytes: int = 4 << 20  # how much of that backlog is in memory
+    cached_instances: int = 8192  # the rest are archived
+    cached_streams: int = 256  # idle ones
+    undecided_values: int = 1_000_000  # that one peer was first to send, in one origin's undecided instances
+    unhurried_values: int = 4096  # past this many of those, the peer is read slowly
+    waiting_bytes: int = 1 << 30  # one origin's decided values that wait for an earlier one, or are held
+    window: int = 2048  # own broadcasts that n - f nodes do not have yet
+    window_bytes: int = 8 << 20
+    silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
+
+
+class Config:
+    """Members are known by their index in the roster. `digest` binds links and instances."""
+
+    def __init__(self, protocol: Protocol, group: Group, keys: Keys, limits: Limits) -> None:
+        if (
+            keys.key_set != group.key_set
+            or set(keys.pairs) != set(group.names)
+            or keys.member not in keys.pairs
+        ):
+            raise InputError(
+                f"these keys were not made with epoch {group.epoch} of group {group.name}: "
+                "expected a key file from the same folder as the group file"
+            )
+        self.protocol, self.group, self.keys, self.limits = protocol, group, keys, limits
+        self.names = group.names
+        self.n = len(self.names)
+        self.name = keys.member
+        self.me = self.names.index(self.name)
+        self.peers = [index for index in range(self.n) if index != self.me]
+        models = group.models
+        self.liars = max(model.liars for model in models)
+        self.f = max(model.f for model in models)
+        bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
+        self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]
+
+    def index_of(self, origin: str) -> int:
+        return self.names.index(origin) if origin in self.names else STRANGER

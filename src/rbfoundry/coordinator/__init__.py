@@ -1,0 +1,1 @@
+"""The coordinator process: it serves engineers and shares out the workers."""

@@ -1,0 +1,88 @@
+"""The cluster's health as one coordinator sees it, for `status`, the console and Prometheus."""
+
+import asyncio
+from collections.abc import Iterator
+
+from msgspec.structs import asdict
+
+from rbfoundry import api
+from rbfoundry.catalog.commands import GetTotals, Totals
+from rbfoundry.coordinator.process import Coordinator
+from rbfoundry.net.telemetry import Sample
+
+INSPECT_SECONDS = 0.8
+TOTALS_SECONDS = 2.5
+LEARNER_SILENT_SECONDS = 5.0
+
+
+async def gather(coordinator: Coordinator) -> api.Status:
+    """Needs no quorum."""
+    counting = asyncio.create_task(_totals(coordinator))
+    health, coordinators = await asyncio.gather(
+        coordinator.catalog.ledger.health(INSPECT_SECONDS), _coordinators(coordinator)
+    )
+    totals = await counting if health.available else None
+    counting.cancel()
+    overview = coordinator.overview()
+    warnings = list(health.warnings) if health.available else health.explanation.splitlines()
+    warnings += overview.warnings
+    warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]
+    if overview.learner is None or overview.learner.silent_seconds > LEARNER_SILENT_SECONDS:
+        warnings.append("the learner is not heard from: searches go on with the weights that they have")
+    if totals and totals.counts.disputes:
+        warnings.append(f"{totals.counts.disputes} keys are disputed: see the alarms")
+    return api.Status(
+        writable=health.available,
+        warnings=tuple(warnings),
+        replicas=tuple(
+            api.ReplicaStatus(
+                f"replica-{r.number}", r.address, r.state, r.number == health.leader, r.view, r.commit
+            )
+            for r in health.replicas
+        ),
+        coordinators=coordinators,
+        workers=overview.workers,
+        learner=overview.learner,
+        counts=totals.counts if totals else None,
+        builds=totals.builds if totals else (),
+        searches=overview.searches,
+        jobs=overview.jobs,
+        sharded_checks=tuple(
+            {"id": job, **progress} for job, progress in overview.running.items() if progress
+        ),
+    )
+
+
+async def _totals(coordinator: Coordinator) -> Totals | None:
+    try:
+        return await coordinator.catalog.query(GetTotals(), timeout=TOTALS_SECONDS)
+    except api.Unavailable:
+        return None
+
+
+async def _coordinators(coordinator: Coordinator) -> tuple[api.CoordinatorStatus, ...]:
+    statuses = []
+    for number, address in enumerate(coordinator.layout.coordinators, 1):
+        name = f"coordinator-{number}"
+        if number != coordinator.number and await coordinator.ask(number) is None:
+            statuses.append(api.CoordinatorStatus(name, str(address), "unreachable"))
+        else:
+            active = number == coordinator.leader.number
+            statuses.append(api.CoordinatorStatus(name, str(address), "active" if active else "standby"))
+    return tuple(statuses)
+
+
+def samples(coordinator: Coordinator) -> Iterator[Sample]:
+    overview = coordinator.overview()
+    yield Sample("coordinator_active", "1 if this coordinator leads", coordinator.scheduler is not None)
+    yield Sample("coordinator_epoch", "How many times the lead has been taken", coordinator.leader.epoch)
+    yield Sample("workers", "Connected workers", len(overview.workers))
+    yield Sample("searches", "Open searches", overview.searches)
+    yield Sample("jobs", "Queued or running live runs and checks", overview.jobs)
+    for name, value in asdict(coordinator.counts).items():
+        gauge = name == "open_requests"
+        yield Sample(name if gauge else f"ledger_{name}_total", f"The ledger's count: {name}", value)
+    if overview.learner is not None:
+        yield Sample(
+            "learner_behind", "Saved verdicts that the learner has yet to read", overview.learner.behind
+        )

@@ -1,0 +1,1 @@
+"""A cluster on one machine, and the start of each role."""

@@ -1,0 +1,230 @@
+"""A whole cluster in one folder on this machine: starting it, sharing it between commands, and stopping it.
+
+File locks carry all the coordination, because the kernel releases them however their holder dies:
+
+    start.lock       one command at a time decides whether to start the cluster or to join it
+    users.lock       shared by the commands that use it; one that `up` did not start stops when none does
+    supervisor.lock  held while the supervisor lives, so that `cluster.json` can be believed
+    cluster.lock     held while any process of the cluster lives
+"""
+
+import contextlib
+import fcntl
+import os
+import re
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from rbfoundry.api import Engineer
+from rbfoundry.core.errors import InputError
+from rbfoundry.launch import nursery
+from rbfoundry.launch.plan import Lasting, Running
+
+if TYPE_CHECKING:
+    from rbfoundry.launch.roles import WebLoader
+
+
+class Access(msgspec.Struct, frozen=True):
+    """How to call a local cluster. It is `shared` if it was running already."""
+
+    addresses: tuple[str, ...]
+    token: str
+    ca_file: str | None
+    shared: bool
+
+
+class _Stopped(BaseException):
+    """Raised by a signal handler, perhaps inside a library that would swallow an InputError."""
+
+
+def data_folder(data: Path | None) -> Path:
+    default = Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local" / "share") / "rbfoundry"
+    return (data or default).resolve()
+
+
+def anticipate(data: str | None, load_web: "WebLoader") -> None:
+    """Fork a supervisor now, unless a cluster runs in `data`. What goes wrong is left for the real start."""
+    with contextlib.suppress(Exception):
+        if not find(Path(data) if data else None):
+            nursery.expect(load_web)
+
+
+@contextlib.contextmanager
+def local_cluster(data: Path | None, workers: int | None, load_web: "WebLoader") -> Iterator[Access]:
+    """Use the cluster that runs in `data`, or start one, which stops when its last user has left.
+
+    It forks, so enter it before starting any thread. It returns as soon as the ports listen.
+    """
+    data = _prepared(data)
+    with _opened(data, "users") as users:
+        fcntl.flock(users, fcntl.LOCK_SH)
+        running, shared = _join_or_start(data, workers, load_web, None)
+        try:
+            with watching(data):
+                yield _access(data, running, shared)
+        finally:
+            if not running.lasting:
+                if _try_lock(users):
+                    stop(data)
+                else:  # Others use it, or its supervisor has seen us leave, and is stopping it.
+                    fcntl.flock(users, fcntl.LOCK_SH)
+                if not shared:
+                    threading.Thread(target=os.waitpid, args=(running.pid, 0), daemon=True).start()
+
+
+@contextlib.contextmanager
+def watching(data: Path) -> Iterator[None]:
+    """Interrupt the main thread with the reason if the cluster stops, instead of letting a client retry."""
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    since, left, guard = time.time() - 1, threading.Event(), threading.Lock()
+
+    def watch() -> None:
+        with contextlib.suppress(InputError), _opened(data, "supervisor") as supervisor:
+            fcntl.flock(supervisor, fcntl.LOCK_SH)
+        with guard:
+            if not left.is_set():
+                signal.pthread_kill(main, signal.SIGUSR1)
+
+    def interrupt(*_: object) -> None:
+        if not left.is_set():
+            raise _Stopped
+
+    main, before = threading.get_ident(), signal.signal(signal.SIGUSR1, interrupt)
+    try:
+        try:
+            threading.Thread(target=watch, daemon=True).start()
+            yield
+        finally:
+            with guard:
+                left.set()
+    except _Stopped:
+        from rbfoundry.net.telemetry import first_error
+
+        cause = first_error(data / "logs", since) or "it was shut down or killed"
+        raise InputError(f"the cluster in {data} has stopped ({cause}); what it had saved is kept") from None
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def start(data: Path | None, workers: int | None, load_web: "WebLoader", settings: Lasting) -> Access:
+    """Start a cluster that runs until `stop`, unless one runs in `data` already."""
+    data = _prepared(data)
+    running, shared = _join_or_start(data, workers, load_web, settings)
+    if not running.lasting:
+        raise InputError(f"another command is running a cluster in {data}: try again when it has finished")
+    return _access(data, running, shared)
+
+
+def find(data: Path | None) -> Running | None:
+    """The cluster that runs in `data` now."""
+    data = data_folder(data)
+    if not (data / "run" / "cluster.json").exists():
+        return None
+    with _opened(data, "supervisor") as supervisor:
+        if _try_lock(supervisor, fcntl.LOCK_SH):
+            return None
+    return msgspec.json.decode((data / "run" / "cluster.json").read_bytes(), type=Running)
+
+
+def stop(data: Path | None) -> Running | None:
+    """Stop the cluster in `data`, and wait until every process is gone. Returns what was running."""
+    if running := find(data):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(running.pid, signal.SIGTERM)
+            os.kill(running.pid, signal.SIGCONT)
+        with _opened(data_folder(data), "cluster") as cluster:
+            fcntl.flock(cluster, fcntl.LOCK_SH)
+    return running
+
+
+def require_ledger(data: Path) -> None:
+    _refuse_replica(data)
+    if not (find(data) or any(data.glob("replica-*"))):
+        raise InputError(
+            f"{data} holds no ledger: expected a folder that `search` or `up` has used as --data"
+        )
+
+
+def _refuse_replica(data: Path) -> None:
+    """A new ledger inside a backup would make the backup look empty."""
+    if os.path.isfile(data / "meta") and not any(data.glob("replica-*")):
+        raise InputError(
+            f"{data} is a backup or one replica's folder: expected the folder that holds replica-1 to "
+            "replica-5, which `rbfoundry ledger restore` makes from a backup"
+        )
+
+
+def _prepared(data: Path | None) -> Path:
+    data = data_folder(data)
+    _refuse_replica(data)
+    if str(data) != str(data).encode(errors="replace").decode():
+        raise InputError(f"the data folder is {str(data)!r}: expected a path that is valid UTF-8")
+    try:
+        for part in ("run", "logs"):
+            (data / part).mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"the data folder {data} cannot be used: {error.strerror}") from error
+    return data
+
+
+@contextlib.contextmanager
+def _opened(data: Path, lock: str) -> Iterator[int]:
+    try:
+        descriptor = os.open(data / "run" / f"{lock}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise InputError(f"the data folder {data} cannot be used: {error.strerror}") from error
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def _try_lock(descriptor: int, mode: int = fcntl.LOCK_EX) -> bool:
+    try:
+        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def _join_or_start(
+    data: Path, workers: int | None, load_web: "WebLoader", lasting: Lasting | None
+) -> tuple[Running, bool]:
+    with _opened(data, "start") as deciding:
+        fcntl.flock(deciding, fcntl.LOCK_EX)
+        if running := find(data):
+            nursery.dismiss()
+            return running, True
+
+        from rbfoundry.launch.start import launch
+
+        (data / "run" / "cluster.json").unlink(missing_ok=True)
+        with _opened(data, "cluster") as cluster, _opened(data, "supervisor") as supervisor:
+            fcntl.flock(cluster, fcntl.LOCK_EX)  # The last cluster's processes may still be dying.
+            fcntl.flock(supervisor, fcntl.LOCK_EX)
+            return launch(data, workers, load_web, lasting, cluster, supervisor), False
+
+
+def _access(data: Path, running: Running, shared: bool) -> Access:
+    """Whoever can read the folder holds its credentials, so their token is an operator's."""
+    from rbfoundry.net.tokens import Tokens
+
+    token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True))
+    return Access(running.addresses, token, running.ca_file, shared)
+
+
+def _user_name() -> str:
+    import getpass
+
+    with contextlib.suppress(KeyError, OSError):
+        if name := re.sub(r"[^A-Za-z0-9]+", "-", getpass.getuser()).strip("-")[:64]:
+            return name
+    return "operator"

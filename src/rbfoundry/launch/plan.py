@@ -1,0 +1,87 @@
+"""What a local cluster is made of: its settings, its ports, and the description that other commands read."""
+
+import contextlib
+import socket
+from pathlib import Path
+
+from msgspec import Struct
+
+from rbfoundry.access import is_loopback
+from rbfoundry.core.errors import InputError
+from rbfoundry.net.layout import Address, Layout, listen, own_name
+
+SHARD_PORTS = 100
+"""With fixed ports, the first worker's shard port is this far above the cluster's."""
+DEFAULT_PORT = 7400
+_OFFSETS = {"site": (0, 1), "coordinator": (10, 11), "replica": (21, 22, 23, 24, 25)}
+
+
+class Running(Struct, frozen=True):
+    """The contents of `run/cluster.json`. A `lasting` cluster was started by `up`."""
+
+    pid: int
+    lasting: bool
+    addresses: tuple[str, ...]
+    replicas: tuple[str, ...]
+    coordinators: tuple[str, ...]
+    ca_file: str | None
+    format: int = 1
+
+
+class Lasting(Struct, frozen=True):
+    """The settings of a cluster that outlives its command. With `port` 0 or None, free ports are taken."""
+
+    host: str = "127.0.0.1"
+    port: int | None = None
+    advertise: str | None = None
+    restart: bool = True
+
+
+class Plan(Struct, frozen=True):
+    """What a command tells the supervisor. `ports` names the sockets that come with it, in their order."""
+
+    folder: str
+    workers: int
+    lasting: bool
+    restart: bool
+    advertise: str
+    shards: Address
+    ports: dict[str, int]
+
+    @property
+    def data(self) -> Path:
+        return Path(self.folder)
+
+    @property
+    def layout(self) -> Layout:
+        return Layout(self.data / "credentials", self.addresses("replica"), self.addresses("coordinator"))
+
+    def addresses(self, kind: str) -> tuple[Address, ...]:
+        ports = (port for name, port in self.ports.items() if name.startswith(kind))
+        return tuple(Address(self.advertise, port) for port in ports)
+
+
+def make_plan(
+    data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack
+) -> tuple[Plan, list[socket.socket]]:
+    """Binds the ports that others are told of. `cleanup` closes this process's copies."""
+    settings = lasting or Lasting(port=0)
+    host, port = "127.0.0.1" if settings.host == "localhost" else settings.host, settings.port
+    if port is None and not is_loopback(host):
+        port = DEFAULT_PORT  # Other machines must find it in the same place after a restart.
+
+    def listener(offset: int) -> socket.socket:
+        if port is None and offset in _OFFSETS["site"]:
+            with contextlib.suppress(InputError):
+                return listen(Address(host, DEFAULT_PORT + offset))
+        return listen(Address(host, port + offset if port else 0))
+
+    sockets = {
+        f"{kind}-{number}": cleanup.enter_context(listener(offset))
+        for kind, offsets in _OFFSETS.items()
+        for number, offset in enumerate(offsets, 1)
+    }
+    ports = {name: Address.of(sock).port for name, sock in sockets.items()}
+    advertise, shards = settings.advertise or own_name(host), Address(host, port + SHARD_PORTS if port else 0)
+    plan = Plan(str(data), workers, lasting is not None, settings.restart, advertise, shards, ports)
+    return plan, list(sockets.values())

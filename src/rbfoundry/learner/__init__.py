@@ -1,0 +1,1 @@
+"""The learner process: it trains the policy on saved verdicts."""

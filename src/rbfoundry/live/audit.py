@@ -1,0 +1,158 @@
+"""Judges the nodes' own logs against what was broadcast. Knows nothing of processes or of the protocol."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from rbfoundry.core.properties import PROPERTIES, violations
+from rbfoundry.core.protocol import ranks
+from rbfoundry.live.drills import Drill
+from rbfoundry.live.orders import Decided, Delivered, Drilled, Line
+
+_RANKING = (*PROPERTIES, "duplicate", "order", "catch-up", "cost")
+_EXAMPLES = 3  # kept for each property
+
+
+class Finding(Struct, frozen=True):
+    violation: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class Record:
+    """What a run did and saw, once it is quiet. `broadcast` has the payloads' fingerprints in order."""
+
+    names: Sequence[str]
+    logs: Sequence[Sequence[Line]]
+    broadcast: Mapping[int, Sequence[str]]
+    liars: frozenset[int] = frozenset()
+    crashers: frozenset[int] = frozenset()
+    uniform: bool = False
+    restarted: frozenset[int] = frozenset()  # faulty nodes that are running again, and must have caught up
+    lost_disk: frozenset[int] = frozenset()
+    drills: Sequence[Drill] = ()
+
+    @property
+    def correct(self) -> list[int]:
+        return [node for node in range(len(self.names)) if node not in self.liars | self.crashers]
+
+
+def audit(record: Record) -> list[Finding]:
+    """Some examples of each violation, the four properties first."""
+    found: defaultdict[str, list[Finding]] = defaultdict(list)
+    for finding in (*_audit_drills(record), *_audit_instances(record), *_audit_deliveries(record)):
+        if len(found[finding.violation]) < _EXAMPLES:
+            found[finding.violation].append(finding)
+    return [finding for name in _RANKING for finding in found[name]]
+
+
+def _audit_drills(record: Record) -> Iterator[Finding]:
+    """Only if every node lived to the end of them: a lost one would be a fault too many."""
+    marks = [line.delivered for log in record.logs for line in log if isinstance(line, Drilled)]
+    for number, drill in enumerate(record.drills if len(marks) == len(record.names) else ()):
+        outcome = {
+            node: marks[node][number] for node in range(len(record.names)) if not drill.liars >> node & 1
+        }
+        delivered = {node: None if mark == "-" else int(mark) for node, mark in outcome.items()}
+        crashers = ranks(drill.crashers)
+        for violation in violations(delivered, frozenset(crashers), uniform=record.uniform, final=True):
+            seen = (
+                f"nodes {nodes} delivered {what}"
+                for mark, what in (("0", "value 0"), ("1", "value 1"), ("-", "nothing"))
+                if (nodes := [node for node in outcome if outcome[node] == mark])
+            )
+            faulty = f"origin 0, liars {ranks(drill.liars)}, crashers {crashers}"
+            yield Finding(violation, f"in drill {number} ({faulty}), {', and '.join(seen)}")
+
+
+def _audit_instances(record: Record) -> Iterator[Finding]:
+    """Each instance by itself, as the proof sees it. Ordering can hide a bad one behind a stuck one."""
+    n = len(record.names)
+    instances: defaultdict[tuple[str, str, int], dict[int, tuple[str, str]]] = defaultdict(dict)
+    for node, log in enumerate(record.logs):
+        for line in log:
+            if isinstance(line, Decided) and node not in record.liars:
+                instances[line.origin, line.stream, line.seq].setdefault(node, (line.id, line.payload))
+    for (name, stream, seq), values in instances.items():
+        origin = record.names.index(name)
+        true = [value for value in values.values() if value[1] in record.broadcast.get(origin, ())]
+        numbers = {true[0]: 0} if true else {}
+        for value in values.values():
+            numbers.setdefault(value, len(numbers) + 1)
+        delivered = {
+            (node - origin) % n: numbers[values[node]] if node in values else None
+            for node in range(n)
+            if node not in record.liars
+        }
+        crashers = frozenset((node - origin) % n for node in record.crashers)
+        for violation in violations(delivered, crashers, uniform=record.uniform, final=True):
+            groups = {value: [node for node in values if values[node] == value] for value in numbers}
+            seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
+            if idle := [node for node in record.correct if node not in values]:
+                seen.append(f"nodes {idle} delivered nothing")
+            yield Finding(
+                violation, f"in instance {stream[:8]}/{seq} of node {origin}, {', and '.join(seen)}"
+            )
+
+
+def _audit_deliveries(record: Record) -> Iterator[Finding]:
+    """What the programs got."""
+    got = [[line for line in log if isinstance(line, Delivered)] for log in record.logs]
+    for node in record.correct:
+        yield from _audit_correct(record, node, got[node])
+    sets = {node: {(line.origin, line.id, line.payload) for line in got[node]} for node in record.correct}
+    for origin, alarm_id, _ in sorted(
+        set().union(*sets.values()) - set.intersection(*sets.values() or [set()])
+    ):
+        having = [node for node in sets if any(entry[:2] == (origin, alarm_id) for entry in sets[node])]
+        yield Finding(
+            "totality", f"the correct nodes' sets differ on alarm {alarm_id} of {origin}: {having} have it"
+        )
+        break
+    for node in sorted(record.restarted):
+        yield from _audit_restarted(record, node, got[node])
+
+
+def _audit_correct(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
+    counts = Counter((line.origin, line.id, line.payload) for line in got)
+    for (origin_name, alarm_id, _), count in counts.items():
+        if count > 1:
+            yield Finding(
+                "duplicate", f"node {node} delivered alarm {alarm_id} of {origin_name} {count} times"
+            )
+    for origin, name in enumerate(record.names):
+        if origin in record.liars:
+            continue
+        sent = list(record.broadcast.get(origin, ()))
+        lines = list({(line.id, line.payload): line for line in got if line.origin == name}.values())
+        payloads = [line.payload for line in lines]
+        if forged := Counter(payloads) - Counter(sent):
+            yield Finding(
+                "integrity", f"node {node} delivered {min(forged)[:8]}, which node {origin} did not broadcast"
+            )
+        elif origin not in record.crashers and len(payloads) < len(sent):
+            yield Finding(
+                "validity", f"node {node} delivered {len(payloads)} of node {origin}'s {len(sent)} alarms"
+            )
+        else:
+            remaining = iter(sent)
+            on_time = [
+                line.payload for line in lines if line.kind != "late" or origin not in record.lost_disk
+            ]
+            if not all(payload in remaining for payload in on_time):
+                yield Finding("order", f"node {node} delivered node {origin}'s alarms out of their order")
+
+
+def _audit_restarted(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
+    honest = {name: origin for origin, name in enumerate(record.names) if origin not in record.liars}
+    counts = Counter(line.id for line in got if line.origin in honest and line.kind != "replayed")
+    if node not in record.liars and (twice := [alarm_id for alarm_id, count in counts.items() if count > 1]):
+        yield Finding("duplicate", f"node {node} delivered alarm {twice[0]} again after its restart")
+    for origin in record.correct:
+        payloads = {line.id: line.payload for line in got if line.origin == record.names[origin]}
+        if Counter(payloads.values()) != Counter(record.broadcast.get(origin, ())):
+            yield Finding(
+                "catch-up", f"after its restart node {node} does not have exactly node {origin}'s alarms"
+            )

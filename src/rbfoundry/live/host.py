@@ -1,0 +1,228 @@
+"""Runs the node processes of live runs on one machine. Knows nothing of faults or audits."""
+
+import asyncio
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from rbfoundry.controller.channel import framed
+from rbfoundry.controller.controller import listen
+from rbfoundry.controller.files import write_new
+from rbfoundry.controller.group import split_address
+from rbfoundry.controller.wire import encode
+from rbfoundry.core.errors import InputError
+from rbfoundry.live import orders
+from rbfoundry.live.actor import DATA, ERRORS, LOG, OLD_DATA
+from rbfoundry.live.orders import Reply, read_framed
+
+_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
+_PORT_TRIES = 256
+_decode_request = msgspec.msgpack.Decoder(orders.Request).decode
+
+
+def _copy_durably(source: str, target: str) -> None:
+    write_new(Path(target), Path(source).read_bytes())
+
+
+class Host(Protocol):
+    """A machine on which a live run can place nodes. Whatever carries the call to a LocalHost will do."""
+
+    async def call(self, request: bytes) -> bytes:
+        """Raises OSError if the machine cannot be reached."""
+
+
+@dataclass
+class _Node:
+    listening: socket.socket  # held across the node's restarts, so that its port stays its own
+    expiry: asyncio.TimerHandle
+    pid: int = 0
+    control: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class LocalHost:
+    """Serves many runs at once. `address` is this machine's name or address as the other hosts reach it.
+
+    Nodes listen on `interface`, if that differs, and on any free port unless `ports` says which. `nice`
+    lowers their priority.
+    """
+
+    forker_code = "import sys; from rbfoundry.live.forker import serve; serve(int(sys.argv[1]))"
+
+    def __init__(
+        self,
+        folder: Path,
+        address: str = "127.0.0.1",
+        interface: str = "",
+        ports: Sequence[int] = (0,),
+        nice: int = 0,
+    ) -> None:
+        self._interface, self._ports, self._nice = interface or address, ports, nice
+        self._folder, self._address = Path(folder).absolute(), address
+        self._nodes: dict[tuple[str, int], _Node] = {}
+        self._forker: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._forking = asyncio.Lock()
+        self._closed = False
+        self._expiries: set[asyncio.Task[None]] = set()
+
+    async def call(self, request: bytes) -> bytes:
+        # A request that is cancelled half way would leave the next one with the wrong answer.
+        return await asyncio.shield(self._answer(request))
+
+    async def close(self) -> None:
+        self._closed = True
+        async with self._forking:
+            forker, self._forker = self._forker, None
+            if forker is not None:
+                forker[1].close()
+                await asyncio.to_thread(forker[0].wait)
+        for run, index in list(self._nodes):
+            await self._finish(run, index)
+        with suppress(OSError):
+            self._folder.rmdir()
+
+    async def _answer(self, data: bytes) -> bytes:
+        try:
+            request = _decode_request(data)
+            if isinstance(request, orders.Tell):
+                return await self._tell(self._node(request.run, request.node), encode(request.order))
+            return encode(Reply(await self._serve(request)))
+        except (OSError, InputError, msgspec.DecodeError) as error:
+            return encode(Reply(error=str(error) or type(error).__name__))
+
+    async def _serve(self, request: orders.Request) -> bytes:
+        run, index = request.run, request.node
+        folder = self._folder_of(run, index)
+        if isinstance(request, orders.Reserve):
+            port = self._reserve(run, index, 0, request.seconds).listening.getsockname()[1]
+            return f"{self._address}:{port}".encode()
+        if isinstance(request, orders.Start):
+            await self._start(request)
+        elif isinstance(request, orders.Signal):
+            node = self._node(run, index)
+            await (
+                self._kill(node)
+                if request.action == "kill"
+                else self._fork(node.pid, _SIGNALS[request.action])
+            )
+        elif isinstance(request, orders.CopyDisk):
+            shutil.copytree(folder / DATA, folder / OLD_DATA, copy_function=_copy_durably)
+        elif isinstance(request, orders.ReadLog):
+            return (folder / (LOG if request.name == "log" else ERRORS)).read_bytes()
+        else:
+            await self._finish(run, index)
+        return b""
+
+    def _folder_of(self, run: str, index: int) -> Path:
+        return self._folder / f"{run}-{index}"
+
+    def _node(self, run: str, index: int) -> _Node:
+        if (run, index) not in self._nodes:
+            raise ConnectionError("its host has restarted, or the run is over")
+        return self._nodes[run, index]
+
+    def _reserve(self, run: str, index: int, port: int, seconds: float) -> _Node:
+        def expire() -> None:
+            task = asyncio.create_task(self._finish(run, index))
+            self._expiries.add(task)
+            task.add_done_callback(self._expiries.discard)
+
+        if (run, index) not in self._nodes:
+            self._folder_of(run, index).mkdir(parents=True, exist_ok=True, mode=0o700)
+            listening = self._listen([port] if port else self._ports)
+            self._nodes[run, index] = _Node(listening, asyncio.get_running_loop().call_later(seconds, expire))
+        return self._nodes[run, index]
+
+    def _listen(self, ports: Sequence[int]) -> socket.socket:
+        *others, last = random.sample(ports, min(len(ports), _PORT_TRIES))
+        for port in others:
+            with suppress(InputError):
+                return listen(f"{self._interface}:{port}")
+        return listen(f"{self._interface}:{last}")
+
+    async def _start(self, request: orders.Start) -> None:
+        _, port = split_address(request.setup.group.members[request.node].address)
+        node = self._reserve(request.run, request.node, port, request.seconds)
+        await self._kill(node)
+        async with node.turn:
+            ours, theirs = socket.socketpair()
+            with theirs:
+                control = await asyncio.open_unix_connection(sock=ours)
+                try:
+                    folder = self._folder_of(request.run, request.node)
+                    node.pid = await self._fork(folder=folder, sockets=(theirs, node.listening))
+                except OSError:
+                    control[1].close()
+                    raise
+            node.control = control
+        if self._nodes.get((request.run, request.node)) is not node:  # the run ended meanwhile
+            await self._kill(node)
+        await self._tell(node, encode(request.setup))
+
+    async def _tell(self, node: _Node, data: bytes) -> bytes:
+        async with node.turn:
+            if node.control is None or node.control[1].is_closing():
+                raise ConnectionError("the process has ended")
+            reader, writer = node.control
+            writer.write(framed(data))
+            return await read_framed(reader)
+
+    async def _kill(self, node: _Node) -> None:
+        """Returns once the process is gone."""
+        if node.control is not None:
+            (reader, writer), node.control = node.control, None
+            with suppress(OSError):
+                if self._forker is not None:
+                    await self._fork(node.pid, signal.SIGKILL)
+                    async with node.turn:
+                        await reader.read()
+            writer.close()
+
+    async def _finish(self, run: str, index: int) -> None:
+        if node := self._nodes.pop((run, index), None):
+            node.expiry.cancel()
+            await self._kill(node)
+            node.listening.close()
+        shutil.rmtree(self._folder_of(run, index), ignore_errors=True)
+
+    async def _fork(
+        self, pid: int = 0, number: int = 0, folder: Path = Path(), sockets: tuple[socket.socket, ...] = ()
+    ) -> int:
+        """Ask the forker for a new node, or to send a signal to one."""
+        async with self._forking:
+            if self._closed:
+                raise ConnectionError("the host is closed")
+            if self._forker is None or self._forker[0].poll() is not None:
+                self._forker = self._start_forker()
+            line = self._forker[1]
+            socket.send_fds(
+                line, [encode((os.fsencode(folder), pid, int(number)))], [s.fileno() for s in sockets]
+            )
+            answer = await asyncio.get_running_loop().sock_recv(line, 64)
+        if not answer:
+            raise ConnectionError("the process that starts nodes has ended")
+        return msgspec.msgpack.decode(answer, type=int)
+
+    def _start_forker(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            command = [sys.executable, "-P", "-c", self.forker_code, str(theirs.fileno())]
+            quiet = subprocess.DEVNULL
+            # In a group of its own, out of the reach of Ctrl-C. It ends when its socket does.
+            process = subprocess.Popen(
+                command, pass_fds=[theirs.fileno()], stdin=quiet, stdout=quiet, process_group=0
+            )
+        os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, 0) + self._nice)
+        ours.setblocking(False)
+        return process, ours

@@ -1,0 +1,101 @@
+"""The result of a live run, and the folder that it leaves."""
+
+import shutil
+import time
+from collections import Counter
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from rbfoundry.controller.files import FORMAT
+from rbfoundry.live.audit import Finding
+
+KEPT_RUNS = 100  # of each outcome
+_ABANDONED_SECONDS = 86_400
+
+
+class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
+    """An `unfinished` run says nothing about its protocol, for or against."""
+
+    format: int = FORMAT
+    outcome: Literal["confirmed", "violated", "unfinished"]
+    violation: str | None
+    reason: str
+    findings: list[Finding]
+    checked: str | None = None  # what the checkers said first, if they were asked
+    seed: int
+    n: int
+    fault: str
+    liars: list[int]
+    crashers: list[int]
+    faults: list[str]  # the kinds that were injected
+    drills: int  # single broadcasts that were judged, each with its own faulty nodes
+    broadcasts: int
+    deliveries: int  # by correct nodes
+    messages: int | None  # counted on the wire, for one broadcast with no fault
+    expected_messages: int
+    hosts: int
+    seconds: float
+    folder: str
+
+    def to_json(self) -> dict[str, Any]:
+        fields: dict[str, Any] = msgspec.to_builtins(self)
+        return fields
+
+    def summary(self) -> str:
+        headline = self.outcome if self.violation is None else f"{self.outcome}: {self.violation}"
+        lines = [
+            f"{headline} (n={self.n}, {self.fault}, seed {self.seed}, {self.seconds:.1f} s)",
+            self.reason,
+            *(f"{finding.violation}: {finding.detail}" for finding in self.findings[1:]),
+            f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}",
+        ]
+        if self.checked == "inconclusive":
+            lines.append("neither checker decided it in time, so only blind attacks were tried")
+        if self.messages is not None:
+            lines.append(
+                f"{self.messages} messages on the wire for a broadcast; its cost is {self.expected_messages}"
+            )
+        return "\n".join(lines)
+
+
+def write_folder(
+    result: LiveResult, source: str, timeline: list[tuple[float, str]], files: Mapping[tuple[int, str], bytes]
+) -> None:
+    folder = Path(result.folder)
+    (folder / "protocol.rbp").write_text(source, encoding="utf-8")
+    for (node, name), data in files.items():
+        if data or name == "log":
+            (folder / (f"node-{node}.jsonl" if name == "log" else f"node-{node}.txt")).write_bytes(data)
+    story = "".join(f"{seconds:8.3f}  {text}\n" for seconds, text in timeline)
+    (folder / "report.txt").write_text(f"{result.summary()}\n\n{story}", encoding="utf-8")
+    (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+
+
+class _Outcome(msgspec.Struct):
+    outcome: str
+
+
+def prune_runs(parent: Path, keep: int = KEPT_RUNS) -> None:
+    """Keep the newest runs of each outcome in `parent`, so that confirmed ones never push out a violation.
+
+    A folder without a report may be in use, and is kept for a day. Several processes may call this at once.
+    """
+    runs = []
+    for folder in parent.glob("*/"):
+        with suppress(OSError):
+            runs.append((folder.stat().st_mtime, folder))
+    seen: Counter[str] = Counter()
+    for changed, folder in sorted(runs, reverse=True):
+        try:
+            outcome = msgspec.json.decode((folder / "report.json").read_bytes(), type=_Outcome).outcome
+        except (OSError, msgspec.DecodeError):
+            expired = time.time() - changed > _ABANDONED_SECONDS
+        else:
+            seen[outcome] += 1
+            expired = seen[outcome] > keep
+        if expired:
+            shutil.rmtree(folder, ignore_errors=True)

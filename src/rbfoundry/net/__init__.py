@@ -1,0 +1,1 @@
+"""Transport, credentials and the calls between a cluster's processes."""

@@ -1,0 +1,291 @@
+"""The way to the ledger for every other process.
+
+Owns finding the leader, choosing a replica for bulk, and retrying. A command carries its client's name and a
+number, so the ledger applies it once however often and wherever it is sent. Calls may overlap, and
+overlapping commands are saved in any order.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import shlex
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.disk import REPLICAS
+from rbfoundry.ledger.health import Health, ReplicaStatus, assess
+from rbfoundry.ledger.state import Outcome
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_line import ATTEMPT_SECONDS, Line, locate
+from rbfoundry.net.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
+
+WATCH_SECONDS = 0.12
+"""A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
+SLOW_BULK_SECONDS, MOVING_SHARE = 0.1, 0.25
+"""After this share of its slow saves, bulk goes to another replica. So the faster ones get more of it."""
+LOCATE_SECONDS = 0.6
+INSPECT_SECONDS = 2.0
+MAX_PAUSE_SECONDS = 0.1
+
+
+class LedgerUnavailable(Exception):
+    """The ledger did not answer in the time allowed, or cannot start. A command may yet be saved."""
+
+
+class LedgerClient:
+    def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
+        if len(addresses) != REPLICAS:
+            raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} replicas' addresses")
+        self.channels = [
+            Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
+        ]
+        self._lines = [Line(channel) for channel in self.channels]
+        self._bulk_line = random.choice(self._lines)
+        self._options = (
+            f"--replicas {shlex.quote(','.join(map(str, addresses)))} "
+            f"--credentials {shlex.quote(str(credentials.folder))}"
+        )
+        self._name = os.urandom(16)
+        self._numbers = itertools.count()
+        self._open: dict[int, None] = {}
+        self._target = 0
+        self.leader: int | None = None
+        """The replica that last answered as the leader."""
+        self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
+        self._attempts: set[asyncio.Timeout] = set()
+        self._calls = 0
+        self._answers = 0
+        self._watchdog: asyncio.Task[None] | None = None
+
+    async def submit(self, command: bytes, timeout: float | None = None, *, bulk: bool = False) -> bytes:
+        """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
+
+        `bulk` is for the many that nobody waits for. They go compressed, and by way of any replica.
+        """
+        number = next(self._numbers)
+        self._open[number] = None
+
+        def sender() -> tuple[bytes, int, int]:
+            return self._name, number, next(iter(self._open))
+
+        try:
+            if bulk:
+                packed = wire.Bulk.pack(command)
+                return await self._within(timeout, 0.0, lambda: self._hand_in(wire.Bulk(*sender(), packed)))
+            return await self._within(
+                timeout, 0.0, lambda: self._ask(lambda: wire.Submit(*sender(), command), 0.0)
+            )
+        finally:
+            del self._open[number]
+
+    async def query(self, query: bytes, wait: float = 0.0, timeout: float | None = None) -> bytes:
+        """A linearizable read. If the application has nothing yet, the leader holds it up to `wait` seconds.
+
+        `timeout` is on top of `wait`. Raises Rejected.
+        """
+        clock = asyncio.get_running_loop().time
+        wait = min(max(wait, 0.0), wire.MAX_WAIT_SECONDS)
+        until = clock() + wait
+
+        def request() -> wire.Query:
+            return wire.Query(query, min(max(until - clock(), 0.0), wait))
+
+        return await self._within(timeout, wait, lambda: self._ask(request, wait))
+
+    async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
+        """Ask every replica how it is. This needs no quorum."""
+        statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
+        return assess(statuses, self._options)
+
+    async def ready(self, timeout: float | None = None) -> None:
+        """Wait until the ledger has a leader. If too many disks are lost for that, say so at once."""
+        health = None
+        try:
+            async with asyncio.timeout(timeout):
+                for attempt in itertools.count():
+                    index = self._target
+                    if await self._follow(
+                        index, await locate(self.channels[index], INSPECT_SECONDS), attempt
+                    ):
+                        return
+                    if attempt and (health := await self.health()).lost:
+                        break
+        except TimeoutError:
+            health = await self.health()
+        if health is not None:
+            raise LedgerUnavailable(health.explanation)
+
+    async def settle(self, timeout: float) -> bool:
+        """Wait until all five replicas hold everything saved so far. Returns whether they do."""
+        goal = None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                for attempt in itertools.count():
+                    health = await self.health()
+                    if goal is None and health.leader is not None:
+                        goal = health.replicas[health.leader - 1].head
+                    if goal is not None and all(_holds(r, goal, health) for r in health.replicas):
+                        return True
+                    if health.lost:
+                        break
+                    await _pause(attempt + 2)
+        return False
+
+    def aim(self, index: int) -> None:
+        """Move every open call but bulk to this replica. A wrong hint costs only time."""
+        if index != self._target:
+            self._target = index
+            self._answers += 1
+            while self._attempts:
+                self._attempts.pop().reschedule(0)
+
+    def close(self) -> None:
+        if self._watchdog is not None:
+            self._watchdog.cancel()
+        for line in self._lines:
+            line.close()
+
+    async def _within(
+        self, timeout: float | None, wait: float, call: Callable[[], Awaitable[Outcome]]
+    ) -> bytes:
+        try:
+            async with asyncio.timeout(None if timeout is None else timeout + wait), self._room:
+                return (await call()).unwrap()
+        except Refused as error:
+            raise Rejected(str(error)) from error
+        except TimeoutError:
+            raise LedgerUnavailable(
+                f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
+            ) from None
+
+    async def _hand_in(self, request: wire.Bulk) -> Outcome:
+        attempt = 0
+        while True:
+            if self._bulk_line is self._lines[self._target]:
+                self._move_bulk()
+            line, sent = self._bulk_line, time.monotonic()
+            answer = await line.call(request)
+            slow = time.monotonic() - sent > SLOW_BULK_SECONDS and random.random() < MOVING_SHARE
+            if line is self._bulk_line and (slow or line.grudge):
+                self._move_bulk()
+            if isinstance(answer, Outcome):
+                return answer
+            await _pause(attempt)
+            attempt += 1
+
+    def _move_bulk(self) -> None:
+        """To a replica that has not failed lately, and if possible not the leader, whose core is scarcest."""
+        leader = self._lines[self._target]
+        self._bulk_line = min(self._lines, key=lambda line: (line.grudge, line is leader, random.random()))
+
+    async def _ask(self, request: Callable[[], wire.Submit | wire.Query], wait: float) -> Outcome:
+        self._calls += 1
+        if self._watchdog is None or self._watchdog.done():
+            self._watchdog = asyncio.create_task(self._watch())
+        try:
+            attempt, lost = 0, None
+            while True:
+                index = self._target
+                answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
+                if isinstance(answer, Outcome):
+                    self._answers, self.leader = self._answers + 1, index
+                    return answer
+                if answer is not None and lost is not None and answer.leader == lost:
+                    # It has yet to notice. A dead replica's port may still take connections, and hold them.
+                    answer = await locate(self.channels[index], LOCATE_SECONDS, lost)
+                lost = index if answer is None else None
+                await self._follow(index, answer, attempt)
+                attempt += 1
+        finally:
+            self._calls -= 1
+
+    async def _attempt(
+        self, index: int, request: wire.Submit | wire.Query, timeout: float
+    ) -> wire.Answer | None:
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._attempts.add(interruption)
+                try:
+                    return await self.channels[index].call(request, wire.Answer, timeout)
+                finally:
+                    self._attempts.discard(interruption)
+        except (Unreachable, TimeoutError):
+            return None
+
+    async def _follow(self, asked: int, redirect: wire.Redirect | None, attempt: int) -> bool:
+        """Choose whom to ask next. Returns whether a leader was named."""
+        leader = None if redirect is None else redirect.leader
+        if self._target == asked:  # Otherwise another call has moved on already.
+            self.aim(((asked + 1) if leader is None else leader) % REPLICAS)
+        await _pause(attempt)
+        return leader is not None
+
+    async def _watch(self) -> None:
+        """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
+        while self._calls:
+            answers = self._answers
+            await asyncio.sleep(WATCH_SECONDS)
+            if self._calls and answers == self._answers:
+                await self._doubt(self._target, answers)
+
+    async def _doubt(self, index: int, answers: int) -> None:
+        """Ask the leader only once, since it may be silent because it is busy."""
+        own = asyncio.create_task(locate(self.channels[index], ATTEMPT_SECONDS))
+        try:
+            await asyncio.wait([own], timeout=WATCH_SECONDS)
+            while self._calls and answers == self._answers:
+                if own.done() and (said := own.result()) is not None and said.leader == index:
+                    return
+                if (leader := await self._other_leader(index)) is not None and answers == self._answers:
+                    self.aim(leader)
+                elif own.done():
+                    return
+        finally:
+            own.cancel()
+
+    async def _other_leader(self, suspect: int) -> int | None:
+        """The first other leader that a replica names."""
+        others = [channel for index, channel in enumerate(self.channels) if index != suspect]
+        asking = [asyncio.create_task(locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
+        try:
+            for answer in asyncio.as_completed(asking):
+                if (said := await answer) is not None and said.leader not in (None, suspect):
+                    return said.leader
+        finally:
+            for task in asking:
+                task.cancel()
+        await asyncio.sleep(WATCH_SECONDS / 4)
+        return None
+
+    async def _inspect(self, index: int, timeout: float) -> ReplicaStatus:
+        channel = self.channels[index]
+        try:
+            status: ReplicaStatus = await channel.call(wire.Inspect(), ReplicaStatus, timeout)
+            if status.number != index + 1:
+                raise Refused(f"{channel.address} is replica {status.number}; list the addresses in order")
+        except (Unreachable, Refused) as error:
+            status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
+        return msgspec.structs.replace(status, address=str(channel.address))
+
+
+def _holds(replica: ReplicaStatus, op: int, health: Health) -> bool:
+    leader = None if health.leader is None else health.replicas[health.leader - 1]
+    return (
+        leader is not None
+        and replica.recovered
+        and replica.identity == leader.identity
+        and replica.matched >= op
+    )
+
+
+async def _pause(attempt: int) -> None:
+    if attempt >= 2:
+        await asyncio.sleep(min(0.001 * 2 ** min(attempt - 2, 10), MAX_PAUSE_SECONDS))

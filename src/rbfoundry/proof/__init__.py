@@ -1,0 +1,1 @@
+"""The rule by which two checkers agree."""

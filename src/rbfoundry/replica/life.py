@@ -1,0 +1,383 @@
+"""One life of a replica: performs the machine's effects on real sockets, files and timers.
+
+Owns no rule of the protocol. A disk error ends the life, and `replica.py` starts the next.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from rbfoundry.ledger.application import Application
+from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
+from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
+from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Lag, Machine
+from rbfoundry.ledger.messages import Message, Standing
+from rbfoundry.ledger.service import Read, Service
+from rbfoundry.ledger.state import Command, Outcome, State
+from rbfoundry.ledger.storage.folder import FORMAT_VERSION
+from rbfoundry.ledger.storage.segments import SyncJob
+from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_line import Line
+from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.replica.snapshots import TRANSFER_SECONDS, Lender, download
+from rbfoundry.system.syncer import Syncer
+
+CHECKPOINT_TICKS = 40
+SCRUB_TICKS = 24 * 3600 * 20
+HOLD_SECONDS = 0.25
+"""How long a call waits here for a leader, or for room, before its client is told to try again."""
+IN_TOUCH_TICKS = 8
+"""A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
+MAX_BACKLOG = 20_000
+LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
+"""Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
+MAX_DEFERRED = 16
+
+_log = logging.getLogger(__name__)
+
+
+class Life:
+    def __init__(
+        self,
+        index: int,
+        volume: Volume,
+        addresses: Sequence[Address],
+        credentials: Credentials,
+        application: Application,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._volume = volume
+        self._credentials = credentials
+        self._application = application
+        self._channels = [
+            Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
+        ]
+        self._lines = [Line(channel) for channel in self._channels]
+        state = State(volume.table, application)
+        self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
+        self._service = Service(self.machine, state)
+        self._lender = Lender(volume)
+        self._measure_space()
+        self._ended = False
+        self.failure: asyncio.Future[Exception] = self._loop.create_future()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._turn_due = self._syncing = self._fetching = self._downloading = False
+        self._leader: int | None = None
+        self._leader_changed: asyncio.Future[None] = self._loop.create_future()
+        self._shown: tuple[str, int] | None = None
+        self._syncer = Syncer()
+        self._spawn(self._tick())
+        self._spawn(self._scrub())
+        self._ask_for_turn()
+
+    # Calls from the network
+
+    def receive(self, message: Message) -> None:
+        with self._step():
+            self.machine.receive(message)
+
+    def suspect(self, index: int) -> None:
+        with self._step():
+            self.machine.suspect(index)
+
+    @property
+    def has_room(self) -> bool:
+        if self.machine.leadership is None:
+            return not self.machine.behind
+        return self.machine.has_room and self._service.backlog < MAX_BACKLOG
+
+    async def wait_for_followers(self) -> None:
+        while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
+            await asyncio.sleep(TICK_SECONDS / 2)
+
+    def foresee(self, findings: bytes) -> bytes:
+        try:
+            return findings if self._ended else self._service.state.foresee(findings)
+        except Exception as error:
+            self._fail(error)
+            return findings
+
+    async def save(self, command: Command) -> wire.Answer:
+        return await self._serve(partial(self._service.submit, replace(command, time=time.time())))
+
+    async def forward(self, leader: int, command: Command) -> wire.Answer | None:
+        """Returns None if that leader is silent, or is no longer the leader here."""
+        return await self._lines[leader].call(wire.Forward(command))
+
+    async def query(self, query: wire.Query, role: Role) -> wire.Answer:
+        await self.locate()
+        with contextlib.ExitStack() as timers:
+
+            def begin(respond: Callable[[Outcome | None], None]) -> None:
+                read = Read(query.payload, role, respond, may_wait=query.wait > 0)
+                self._service.query(read)
+                if read.may_wait:
+                    timers.callback(
+                        self._loop.call_later(query.wait, self._service.stop_waiting, read).cancel
+                    )
+
+            return await self._serve(begin)
+
+    async def locate(self, suspect: int | None = None) -> wire.Redirect:
+        until = time.monotonic() + HOLD_SECONDS
+        while self._leader in (None, suspect) and (left := until - time.monotonic()) > 0:
+            await asyncio.wait([self._leader_changed], timeout=left)
+        return self._redirect()
+
+    def attest(self, attest: wire.Attest) -> None:
+        if attest.life != self.machine.life:
+            raise Refused("the replica restarted while it was being attested; run the command again")
+        with self._step():
+            try:
+                self.machine.attest(attest.identity)
+                _log.warning("replica %d was attested into %s", self.machine.index + 1, attest.identity)
+                return
+            except ValueError as error:
+                problem = str(error)
+        raise Refused(problem if not self.failure.done() else "the replica's disk failed")
+
+    async def lend(self, borrow: wire.Borrow) -> wire.Loan:
+        if borrow.format < FORMAT_VERSION:
+            raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
+        # Making the copy stops this loop until the table is flushed, so most of that is done beforehand.
+        with self._step():
+            self._volume.table.flush(wait=False)
+        while not self._ended and self._volume.table.flushing:
+            await asyncio.sleep(TICK_SECONDS / 5)
+        identity, applied = self._volume.meta.identity, self._service.state.applied
+        if identity is not None and applied.op >= borrow.through and not self.failure.done():
+            with self._step():
+                return self._lender.lend(identity, applied)
+        raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
+
+    async def read_loan(self, fetch: wire.Fetch) -> bytes:
+        return await self._lender.read(fetch)
+
+    def status(self, problem: str | None) -> ReplicaStatus:
+        machine, meta = self.machine, self._volume.meta
+        return ReplicaStatus(
+            machine.index + 1,
+            self._state_name(),
+            life=machine.life,
+            identity=meta.identity,
+            blank=meta.blank,
+            view=meta.view,
+            head=machine.log.last.op,
+            matched=machine.held,
+            commit=machine.commit,
+            applied=self._service.state.applied.op,
+            free_bytes=self._free_bytes,
+            holds_writes=not machine.has_room,
+            problem=problem if machine.standing is not Standing.RECOVERED else None,
+        )
+
+    async def close(self) -> None:
+        self._ended = True
+        self._syncer.stop()
+        self._service.dismiss()
+        for line in self._lines:
+            line.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._lender.close()
+        self._volume.close()
+
+    # Effects
+
+    @contextlib.contextmanager
+    def _step(self) -> Iterator[None]:
+        """Give the machine an input. Its effects wait for the next turn, so that inputs share a batch."""
+        try:
+            yield
+        except Exception as error:
+            self._fail(error)
+        self._ask_for_turn()
+
+    def _fail(self, error: Exception) -> None:
+        """After an error nothing more leaves this life, since its memory and its disk may disagree."""
+        self._ended = True
+        if not self.failure.done():
+            self.failure.set_result(error)
+
+    def _ask_for_turn(self) -> None:
+        if not self._turn_due:
+            self._turn_due = True
+            self._loop.call_soon(self._turn)
+
+    def _turn(self) -> None:
+        self._turn_due = False
+        if self._ended:
+            return
+        machine = self.machine
+        try:
+            messages = machine.flush()
+            for receiver, message in messages:
+                self._channels[receiver].send(message)
+            if not self._syncing and machine.log.synced < machine.log.last.op:
+                self._syncing = True
+                job = self._volume.log.begin_sync()
+                self._syncer.start(job.run, partial(self._synced, job))
+            if not self._fetching and machine.snapshot_source is not None:
+                self._fetching = True
+                self._spawn(self._fetch_snapshot(machine.snapshot_source))
+            self._volume.note_commit(machine.commit)
+            # Applying is the slow part, so it waits until the messages and the sync are on their way.
+            if messages:
+                self._loop.call_soon(self._apply)
+            else:
+                self._apply()
+        except Exception as error:
+            self._fail(error)
+        in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
+        if (leader := machine.leader if in_touch else None) != self._leader:
+            if self._leader is not None:
+                self._lines[self._leader].give_up()
+            self._leader = leader
+            self._leader_changed.set_result(None)
+            self._leader_changed = self._loop.create_future()
+        if (shown := (self._state_name(), machine.view)) != self._shown:
+            self._shown = shown
+            _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
+
+    def _apply(self) -> None:
+        """The leader waits for a follower's acknowledgement, and nobody for its state, which comes second."""
+        behind = self.machine.commit - self._service.state.applied.op
+        if self._syncing and self.machine.leader not in (None, self.machine.index) and behind < MAX_DEFERRED:
+            return
+        if self._downloading and None not in (self.machine.snapshot_source, self.machine.leader):
+            return  # This state is about to be replaced.
+        try:
+            if not self._ended and self._service.advance():
+                self._ask_for_turn()
+        except Exception as error:
+            self._fail(error)
+
+    async def _serve(self, begin: Callable[[Callable[[Outcome | None], None]], None]) -> wire.Answer:
+        answer: asyncio.Future[Outcome | None] = self._loop.create_future()
+
+        def respond(outcome: Outcome | None) -> None:
+            if not answer.done():
+                answer.set_result(outcome)
+
+        if not self._ended:
+            with self._step():
+                begin(respond)
+        if self._ended:
+            respond(None)
+        return await answer or self._redirect()
+
+    def _synced(self, job: SyncJob, error: Exception | None) -> None:
+        if error is not None:
+            self._fail(error)
+            return
+        self._syncing = False
+        self._volume.log.end_sync(job)
+        self._turn()
+
+    async def _tick(self) -> None:
+        ticks = 0
+        while not self._ended:
+            ticks += 1
+            await asyncio.sleep(TICK_SECONDS)
+            with self._step():
+                self.machine.lag = self._lag()
+                self.machine.tick()
+                if ticks % SCRUB_TICKS == 0:
+                    self._volume.scrub(restart=True)
+                if ticks % 4 == 0:
+                    self._measure_space()
+                # Replicas that share a disk take turns.
+                if (ticks + self.machine.index * CHECKPOINT_TICKS // REPLICAS) % CHECKPOINT_TICKS == 0:
+                    self._checkpoint()
+
+    async def _scrub(self) -> None:
+        while not self._ended:
+            await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
+
+    def _lag(self) -> Lag:
+        log = self._volume.log
+        backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
+        if backlog < LAG_BYTES[Lag.MUCH]:
+            return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
+        size = self._volume.table.size_bytes
+        has_room = self._free_bytes > 2 * (size + backlog)
+        return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
+
+    def _measure_space(self) -> None:
+        self._free_bytes = shutil.disk_usage(self._volume.folder).free
+        self.machine.cramped = self._free_bytes < RESERVE_BYTES
+
+    def _checkpoint(self) -> None:
+        needed = applied = self._service.state.applied.op
+        if self.machine.leadership is not None:
+            needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
+        self._volume.checkpoint(applied, self._lender.oldest_needed(needed))
+
+    async def _fetch_snapshot(self, source: int) -> None:
+        # A connection of its own keeps heartbeats from queueing behind the files.
+        channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA)
+        try:
+            borrow = wire.Borrow(self._service.state.applied.op + 1, FORMAT_VERSION)
+            loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
+            folder = self._volume.incoming_folder()
+            self._downloading = True
+            try:
+                await download(channel, loan, folder)
+            finally:
+                self._downloading = False
+            table = RocksTable(folder)
+            with contextlib.ExitStack() as unused:
+                unused.callback(table.close)
+                table.verify(b"", VERIFIED_AT_OPEN)
+                applied = self._service.state.applied.op
+                if not self._ended and self.machine.accepts_snapshot(
+                    loan.identity, loan.position.op, applied
+                ):
+                    unused.pop_all()
+                    self._install(table)
+        except (Unreachable, Refused, DiskUnusable) as error:
+            _log.warning("no snapshot from replica %d: %s", source + 1, error)
+            await asyncio.sleep(HOLD_SECONDS)
+        finally:
+            channel.close()
+            self._fetching = False
+
+    def _install(self, table: RocksTable) -> None:
+        with self._step():
+            position = self._volume.install(table)
+            self._service.state = State(table, self._application)
+            self.machine.restored(position.op)
+            _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        def finished(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and isinstance(error := task.exception(), Exception):
+                self._fail(error)
+
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(finished)
+
+    def _redirect(self) -> wire.Redirect:
+        identity = self._volume.meta.identity
+        leader = None if self._ended or self._leader is None else self.machine.leader
+        return wire.Redirect(leader, self.machine.view, identity.era if identity else 0)
+
+    def _state_name(self) -> str:
+        if self.machine.standing is Standing.RECOVERED:
+            return "follower" if self.machine.leadership is None else "leader"
+        return "recovering" if self.machine.standing is Standing.DOUBTFUL else "catching up"

@@ -1,0 +1,101 @@
+"""Copying a replica's state over the network, for a replica that is far behind or for a backup.
+
+Owns both ends of the transfer. A snapshot holds committed entries only, so any replica may lend one.
+"""
+
+import asyncio
+import os
+import shutil
+import time
+from collections import deque
+from dataclasses import dataclass
+from pathlib import Path
+
+from rbfoundry.ledger.disk import Identity, Position
+from rbfoundry.ledger.storage.segments import sync_path
+from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_wire import Fetch, Loan
+from rbfoundry.net.transport import Channel, Refused
+
+CHUNK_BYTES = 1 << 20
+CHUNKS_IN_FLIGHT = 4
+TRANSFER_SECONDS = 30.0
+IDLE_LOAN_SECONDS = 60.0
+MAX_LOANS = 8
+
+
+@dataclass
+class _Lent:
+    loan: Loan
+    used_at: float
+
+
+class Lender:
+    def __init__(self, volume: Volume) -> None:
+        self._volume = volume
+        self._lent: dict[str, _Lent] = {}
+
+    def lend(self, identity: Identity, applied: Position) -> Loan:
+        if len(self._lent) >= MAX_LOANS:
+            self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
+        folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
+        self._volume.table.copy_to(folder)
+        self._volume.scrub(restart=True)  # If the borrower finds damage, so will this replica.
+        loan = Loan(folder.name, identity, applied, {f.name: f.stat().st_size for f in folder.iterdir()})
+        self._lent[loan.name] = _Lent(loan, time.monotonic())
+        return loan
+
+    async def read(self, fetch: Fetch) -> bytes:
+        lent = self._lent.get(fetch.loan)
+        if lent is None or fetch.file not in lent.loan.files:
+            raise Refused("that snapshot is no longer on loan")
+        lent.used_at = time.monotonic()
+        try:
+            return await asyncio.to_thread(
+                _chunk, self._volume.folder / fetch.loan / fetch.file, fetch.offset
+            )
+        except OSError as error:
+            raise Refused(f"cannot read the snapshot: {error}") from error
+
+    def oldest_needed(self, default: int) -> int:
+        """End idle loans. Returns the op after which the remaining borrowers will need the log."""
+        now = time.monotonic()
+        for name in [name for name, lent in self._lent.items() if now - lent.used_at > IDLE_LOAN_SECONDS]:
+            self._end(name)
+        return min([default, *(lent.loan.position.op for lent in self._lent.values())])
+
+    def close(self) -> None:
+        for name in list(self._lent):
+            self._end(name)
+
+    def _end(self, name: str) -> None:
+        del self._lent[name]
+        shutil.rmtree(self._volume.folder / name, ignore_errors=True)
+
+
+def _chunk(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(CHUNK_BYTES)
+
+
+async def download(channel: Channel, loan: Loan, folder: Path) -> None:
+    """Copy a loan's files into `folder` and sync them. Raises Unreachable or Refused."""
+    asked: deque[asyncio.Task[bytes]] = deque()
+    try:
+        for name, size in loan.files.items():
+            offsets = deque(range(0, size, CHUNK_BYTES))
+            with (folder / name).open("wb") as file:
+                while offsets or asked:
+                    while offsets and len(asked) < CHUNKS_IN_FLIGHT:
+                        fetch = Fetch(loan.name, name, offsets.popleft())
+                        asked.append(asyncio.create_task(channel.call(fetch, bytes, TRANSFER_SECONDS)))
+                    await asyncio.to_thread(file.write, await asked.popleft())
+                if file.tell() != size:
+                    raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
+            await asyncio.to_thread(sync_path, folder / name)
+        await asyncio.to_thread(sync_path, folder)
+    finally:
+        for task in asked:
+            task.cancel()
+        await asyncio.gather(*asked, return_exceptions=True)

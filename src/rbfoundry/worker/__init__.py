@@ -1,0 +1,1 @@
+"""The worker process: it searches, proves, audits and does live runs."""

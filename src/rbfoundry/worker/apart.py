@@ -1,0 +1,100 @@
+"""Computing off a worker's loop: short work on a thread, and long work in a child that can be killed."""
+
+import asyncio
+import os
+import signal
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.system.processes import Child, fork
+
+R = TypeVar("R")
+
+
+class ChildFailed(Exception):
+    """The computation raised, crashed or was killed."""
+
+
+class NoChild(ChildFailed):
+    """This machine could not start a process."""
+
+
+class Apart:
+    """Never forks while one of its threads runs: a lock that the thread held would stay held in the child."""
+
+    def __init__(self) -> None:
+        self._threads: set[asyncio.Future[Any]] = set()
+        self._turn = asyncio.Lock()
+
+    async def on_thread(self, compute: Callable[[], R], urgent: bool = False) -> R:
+        """Nothing else starts while `urgent` work runs."""
+        async with self._turn:
+            running = asyncio.get_running_loop().run_in_executor(None, compute)
+            self._threads.add(running)
+            running.add_done_callback(self._threads.discard)
+            if urgent:
+                await asyncio.wait([running])
+        return await asyncio.shield(running)
+
+    async def in_child(self, name: str, compute: Callable[[], R], kind: type[R] | Any, nice: int = 0) -> R:
+        """The result of `compute`, which msgspec carries as a `kind`. Cancelling kills the child."""
+        async with self._turn:
+            if self._threads:
+                await asyncio.wait(self._threads)
+            pid, reading = _start(name, compute, nice)
+        try:
+            output = await _read_all(reading)
+        finally:
+            os.close(reading)
+            os.kill(pid, signal.SIGKILL)
+            asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0)
+        try:
+            problem, result = msgspec.msgpack.decode(output, type=tuple[str | None, msgspec.Raw])
+        except msgspec.DecodeError:
+            problem = f"the {name} ended without a result: it crashed, was killed or ran out of memory"
+        if problem is not None:
+            raise ChildFailed(problem)
+        return msgspec.msgpack.decode(result, type=kind)
+
+
+def _start(name: str, compute: Callable[[], object], nice: int) -> tuple[int, int]:
+    """Returns the child's process id, and the pipe on which its answer comes."""
+    reading, writing = os.pipe()
+
+    def run() -> None:
+        os.nice(nice)
+        answer: tuple[str | None, object]
+        try:
+            answer = None, compute()
+        except InputError as error:
+            answer = str(error), None
+        with open(writing, "wb") as pipe:
+            pipe.write(msgspec.msgpack.encode(answer))
+
+    try:
+        return fork(Child(name, run, keep=[writing])), reading
+    except OSError as error:
+        os.close(reading)
+        raise NoChild(f"the {name} could not start: {error}") from error
+    finally:
+        os.close(writing)
+
+
+async def _read_all(pipe: int) -> bytes:
+    loop, closed = asyncio.get_running_loop(), asyncio.Event()
+    chunks: list[bytes] = []
+
+    def read() -> None:
+        chunks.append(os.read(pipe, 1 << 20))
+        if not chunks[-1]:
+            closed.set()
+
+    loop.add_reader(pipe, read)
+    try:
+        await closed.wait()
+    finally:
+        loop.remove_reader(pipe)
+    return b"".join(chunks)

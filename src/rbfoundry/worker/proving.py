@@ -1,0 +1,177 @@
+"""Gathering the evidence on one text: the exhaustive check, here or on shards, then the re-check.
+
+It decides nothing. The ledger compares the two results, and only it can call the text proven.
+"""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+from typing import Any
+
+from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body, unpack_body
+from rbfoundry.check import check
+from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.verdict import Outcome, Reason, Verdict
+from rbfoundry.language.canonical import canonical
+from rbfoundry.language.parse import parse
+from rbfoundry.net.clients import CoordinatorClient
+from rbfoundry.net.messages import BorrowHosts
+from rbfoundry.net.transport import Unreachable
+from rbfoundry.recheck import recheck
+from rbfoundry.worker.apart import Apart
+from rbfoundry.worker.shards.host import ShardHost
+
+LOCAL_STATES = 4_000_000
+LOCAL_BYTES = 512 << 20
+"""A check that passes either limit moves to shards."""
+RECHECK_SECONDS = 600.0
+QUICK_SECONDS = 0.1
+"""A find is first re-checked for this long in the worker itself: a fork takes longer than most re-checks."""
+SHARDED_ATTEMPTS = 3
+RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
+ALL_HOSTS = 4096
+
+
+def record_of(source: str, verdict: Verdict, note: bytes | None) -> VerdictRecord:
+    outcome: Any = verdict.outcome.value
+    return VerdictRecord(
+        verdict.key, verdict.model, source, outcome, verdict.build, pack_body(verdict.to_json()), note
+    )
+
+
+def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
+    model = record.model
+    result = recheck(record.source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
+    detail = result.violation or result.reason
+    return RecheckRecord(
+        record.key, record.source, result.outcome, result.build, result.messages, result.steps, detail
+    )
+
+
+def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
+    """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
+    if verdict.outcome is Outcome.VERIFIED:
+        record = record_of(source, verdict, note)
+        return Evidence(record, recheck_of(record))
+    form = canonical(parse(source, verdict.model))
+    if verdict.trace is not None:
+        verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
+    return Evidence(record_of(form.text, verdict, note), None)
+
+
+class Witness:
+    """The checker as the search gets it. What it has seen pass need not be checked again for a proof.
+
+    A text is matched by all that it parses to but its name, so nothing rests on the search or on keys.
+    """
+
+    def __init__(self) -> None:
+        self._passes: list[tuple[Protocol, Verdict]] = []
+
+    def check(
+        self, protocol: Protocol, model: Model, *, max_states: int, seconds: float, key: str
+    ) -> Verdict:
+        verdict = check(protocol, model, max_states=max_states, seconds=seconds, key=key)
+        if verdict.outcome is Outcome.VERIFIED:
+            self._passes.append((protocol, verdict))
+        return verdict
+
+    def pass_of(self, source: str, model: Model) -> Verdict | None:
+        read = parse(source, model)
+        for protocol, verdict in self._passes:
+            if verdict.model == model and protocol == replace(read, name=protocol.name):
+                return verdict
+        return None
+
+    def forget(self) -> None:
+        self._passes.clear()
+
+
+class Prover:
+    """Proves texts for one worker. `progress` describes the sharded check that it directs, if any."""
+
+    def __init__(self, worker: str, host: ShardHost, coordinator: CoordinatorClient, apart: Apart) -> None:
+        self.apart = apart
+        self.progress: dict[str, Any] = {}
+        self._worker, self._host, self._coordinator = worker, host, coordinator
+        self._directing = asyncio.Lock()
+
+    async def confirm(self, record: VerdictRecord) -> Evidence:
+        """Re-check a pass of the search's. Raises ChildFailed if the re-checker crashes."""
+        second = await self.apart.on_thread(lambda: recheck_of(record, QUICK_SECONDS), urgent=True)
+        if second.outcome == "inconclusive":
+            second = await self.apart.in_child("recheck", lambda: recheck_of(record), RecheckRecord)
+        return Evidence(record, second)
+
+    async def evidence(
+        self,
+        source: str,
+        model: Model,
+        note: bytes | None,
+        reduce: Reduction = Reduction.FULL,
+        max_states: int | None = None,
+        shards: int | None = None,
+    ) -> Evidence:
+        """Raises ChildFailed if the checker or the re-checker crashes."""
+
+        def locally() -> Evidence:
+            most = min(max_states or LOCAL_STATES, LOCAL_STATES)
+            protocol = parse(source, model)
+            verdict = check(protocol, model, reduce=reduce, max_states=most, max_bytes=LOCAL_BYTES)
+            return evidence_of(source, verdict, note)
+
+        if shards is None:
+            evidence = await self.apart.in_child("check", locally, Evidence)
+            reason = unpack_body(evidence.verdict.body)["reason"]
+            capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
+            if not capped and reason not in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT):
+                return evidence
+        async with self._directing:
+            verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
+        return await self.apart.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
+
+    async def _on_shards(
+        self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
+    ) -> Verdict:
+        hosts = await self._borrow(most)
+
+        async def renew() -> None:
+            while True:
+                await asyncio.sleep(1)
+                hosts[:] = await self._borrow(most)
+
+        renewing = asyncio.create_task(renew())
+        try:
+            losses, pause = 0, RETRY_SECONDS
+            while True:
+                verdict = await self._host.check(
+                    lambda: list(hosts),
+                    parse(source, model),
+                    model,
+                    reduce=reduce,
+                    max_states=max_states,
+                    progress=lambda progress: self.progress.update(progress.to_json()),
+                )
+                losses += verdict.reason is Reason.LOST
+                if verdict.reason not in (Reason.LOST, Reason.CANCELLED) or losses == SHARDED_ATTEMPTS:
+                    return verdict
+                # Being displaced by another director says nothing of the protocol. Whichever of the two no
+                # longer holds the job is told so meanwhile, and the other carries on with the same shards.
+                await asyncio.sleep(pause)
+                pause = min(2 * pause, LONGEST_RETRY_SECONDS)
+        finally:
+            renewing.cancel()
+            self.progress.clear()
+
+    async def _borrow(self, most: int) -> list[str]:
+        """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
+        while True:
+            with contextlib.suppress(Unreachable):
+                hosts: list[str] = await self._coordinator.call(
+                    BorrowHosts(self._worker, most), list[str], 2.0
+                )
+                if hosts:
+                    return hosts
+                await asyncio.sleep(0.5)

@@ -1,0 +1,76 @@
+"""When a standby takes the lead, on a made-up clock."""
+
+import pytest
+
+from rbfoundry.catalog.records import Leader
+from rbfoundry.coordinator import succession
+from rbfoundry.coordinator.succession import LOOK_SECONDS, Succession
+
+OTHER = Leader(1, 1, 7)
+
+
+def seconds_to_lead(standby, start, leader=lambda now: OTHER, read_seconds=LOOK_SECONDS):
+    for step in range(1, 1000):
+        now = start + step * read_seconds
+        standby.saw(leader(now), now - read_seconds, now)
+        if standby.is_due(now):
+            return now - start
+    return None
+
+
+def test_a_silent_leader_is_replaced_and_one_that_writes_is_not():
+    assert seconds_to_lead(Succession(2, 0), 0) == pytest.approx(succession.TAKEOVER_SECONDS, abs=0.25)
+    assert seconds_to_lead(Succession(2, 0), 0, lambda now: Leader(1, 1, int(now / 0.3))) is None
+
+
+def test_a_slow_ledger_is_no_fault_of_a_leader_that_answers():
+    standby = Succession(2, 0)
+    assert seconds_to_lead(standby, 0, lambda now: standby.greeted(now) or OTHER, read_seconds=1.0) is None
+    assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) == 2.0
+
+
+def test_a_leader_whose_beacon_stops_is_replaced_sooner_unless_it_still_writes():
+    def missed():
+        standby = Succession(2, 0)
+        standby.saw(OTHER, 0, 0)
+        standby.missed(succession.MISSED_SECONDS)
+        return standby
+
+    assert seconds_to_lead(missed(), 0) == pytest.approx(0.3)
+    assert seconds_to_lead(missed(), 0, lambda now: Leader(1, 1, int(now / 0.2))) is None
+
+
+def test_a_beacon_is_not_held_to_have_stopped_because_the_standby_stood_still():
+    standby = Succession(2, 0)
+    standby.saw(OTHER, 0, 0)
+    standby.missed(0.4)
+    assert not standby.is_due(0.4)
+    standby.greeted(0.41)
+    assert not standby.is_due(0.49)
+    standby.saw(Leader(1, 1, 8), 0.5, 0.6)
+    standby.missed(0.7)
+    assert seconds_to_lead(standby, 0.6, lambda now: Leader(1, 1, 8)) >= succession.TAKEOVER_SECONDS - 0.01
+
+
+def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
+    def deposed():
+        standby = Succession(2, 0)
+        standby.saw(Leader(2, 1, 5), 0, 0)
+        standby.saw(Leader(1, 2, 1), 0, 0)
+        return standby
+
+    assert seconds_to_lead(deposed(), 0) > succession.WARY_TAKEOVER_SECONDS
+    assert seconds_to_lead(deposed(), succession.WARY_SECONDS) < succession.WARY_TAKEOVER_SECONDS
+
+
+@pytest.mark.parametrize("active_has_workers", [False, True])
+def test_a_leader_that_no_worker_can_reach_is_replaced(active_has_workers):
+    standby = Succession(2, 0)
+
+    def pulsing(now):
+        standby.polled(now)
+        standby.observed(active_has_workers, now)
+        return Leader(1, 1, round(now * 10))
+
+    expected = None if active_has_workers else pytest.approx(succession.STRANDED_SECONDS, abs=0.5)
+    assert seconds_to_lead(standby, 0, pulsing) == expected

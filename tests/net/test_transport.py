@@ -1,0 +1,146 @@
+"""Calls over mutual TLS, and what the server does with peers and frames that it should not accept."""
+
+import asyncio
+import contextlib
+import gc
+import pickle
+import socket
+import ssl
+import struct
+
+import msgspec
+import pytest
+import uvloop
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.net.frames import MAX_FRAME_BYTES
+from rbfoundry.net.layout import Address, listen
+from rbfoundry.net.transport import Channel, Refused, Server, Unreachable
+
+PATIENCE = 60
+
+
+class Echo(msgspec.Struct, tag=True):
+    text: str
+
+
+async def answer(request: Echo, peer):
+    if request.text == "never":
+        await asyncio.Future()
+    if request.text == "refuse":
+        raise Refused("as asked")
+    return f"{request.text} from a {peer.role}"
+
+
+def served(body):
+    """Make a test of `async def body(folder, channel)`, after which the server must still work."""
+
+    def test(tmp_path):
+        async def main():
+            folder = tmp_path / "credentials"
+            ensure_credentials(folder)
+            listener = listen(Address("127.0.0.1", 0))
+            channel = Channel(Address.of(listener), Credentials(folder, Role.WORKER), Role.COORDINATOR)
+            server = Server(Credentials(folder, Role.COORDINATOR), Echo, answer)
+            await server.start(listener)
+            await body(folder, channel)
+            assert await channel.call(Echo("hello"), str, PATIENCE) == "hello from a worker"
+            channel.close()
+            server.close()
+
+        uvloop.run(main())
+
+    return test
+
+
+@served
+async def test_calls_overlap_and_fail_separately(folder, channel):
+    calls = [
+        channel.call(Echo(text), str, t) for text, t in (("never", 0.2), ("refuse", 60), ("x" * 10**7, 60))
+    ]
+    silent, refused, large = await asyncio.gather(*calls, return_exceptions=True)
+    assert (type(silent), type(refused), len(large)) == (Unreachable, Refused, 10**7 + 14)
+
+
+@served
+async def test_closing_fails_open_calls(folder, channel):
+    waiting = asyncio.create_task(channel.call(Echo("never"), str, 3600))
+    await channel.call(Echo("hello"), str, PATIENCE)
+    channel.close()
+    with pytest.raises(Unreachable):
+        await waiting
+
+
+@served
+async def test_wrong_types_and_sizes_are_refused(folder, channel):
+    for request in ({"type": "Echo", "text": 7}, pickle.dumps(Echo("hello")), Echo("x" * MAX_FRAME_BYTES)):
+        with pytest.raises(Refused):
+            await channel.call(request, str, PATIENCE)
+
+
+async def reply_to(address: Address, context: ssl.SSLContext, frame: bytes) -> bytes:
+    with contextlib.suppress(OSError):
+        reader, writer = await asyncio.open_connection(*address, ssl=context)
+        with contextlib.closing(writer):
+            writer.write(frame)
+            return await reader.read(100)
+    return b""
+
+
+@served
+async def test_a_bad_frame_ends_its_connection(folder, channel):
+    context = Credentials(folder, Role.WORKER).client_context
+    for size, kind, payload in ((MAX_FRAME_BYTES + 1, 2, b""), (0, 99, b""), (1, 1, b"\xc1")):
+        assert await reply_to(channel.address, context, struct.pack("!IBQ", size, kind, 1) + payload) == b""
+
+
+@served
+async def test_both_ends_need_the_right_certificate(folder, channel):
+    ensure_credentials(folder.parent / "other")
+    payload = msgspec.msgpack.encode(Echo("hello"))
+    frame = struct.pack("!IBQ", len(payload), 2, 1) + payload
+    for certificate, accepted in ((None, False), ("other", False), (folder.name, True)):
+        context = ssl.create_default_context(cafile=folder / "authority.pem")
+        if certificate:
+            context.load_cert_chain(folder.parent / certificate / "worker.pem")
+        assert bool(await reply_to(channel.address, context, frame)) == accepted
+
+    expecting_a_replica = Channel(channel.address, Credentials(folder, Role.WORKER), Role.REPLICA)
+    with pytest.raises(Unreachable, match="expected a replica, found a coordinator"):
+        await expecting_a_replica.call(Echo("hello"), str, PATIENCE)
+
+
+def test_credentials_are_private_and_made_once(tmp_path):
+    assert [ensure_credentials(tmp_path / "set") for _ in range(2)] == [True, False]
+    assert {path.stat().st_mode & 0o077 for path in (tmp_path / "set").iterdir()} == {0}
+    with pytest.raises(InputError, match=r"worker\.pem"):
+        _ = Credentials(tmp_path, Role.WORKER).client_context
+
+
+@pytest.mark.parametrize("text", ["", "host", ":1", "host:port", "host:65536", "host:-1", "host:²"])
+def test_bad_addresses(text):
+    with pytest.raises(InputError, match="HOST:PORT"):
+        Address.parse(text)
+
+
+def test_a_connection_given_up_while_its_server_hangs_up_logs_nothing(tmp_path, caplog):
+    ensure_credentials(tmp_path / "credentials")
+    credentials = Credentials(tmp_path / "credentials", Role.WORKER)
+
+    async def give_up_after(turns: int) -> None:
+        with listen(Address("127.0.0.1", 0)) as listener, contextlib.ExitStack() as accepted:
+            listener.setblocking(False)
+            channel = Channel(Address.of(listener), credentials, Role.COORDINATOR)
+            channel.send(Echo("hello"))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+                with contextlib.suppress(BlockingIOError):
+                    accepted.enter_context(listener.accept()[0]).shutdown(socket.SHUT_WR)
+            channel.close()
+            await asyncio.sleep(0.01)
+
+    for turns in range(8):
+        uvloop.run(give_up_after(turns))
+    gc.collect()
+    assert caplog.messages == []

@@ -1,0 +1,45 @@
+"""A check that outgrows its worker, on a whole local cluster."""
+
+import os
+import signal
+
+import pytest
+from tests.launch.test_local_cluster import site, until  # noqa: F401
+
+from rbfoundry import api
+from rbfoundry.check import check
+from rbfoundry.core.accounts import Accounts, Reduction
+from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from tests.known import source
+from tests.shard.storm import totals
+
+MODEL = Model.parse(14, "byzantine:2")
+
+
+@pytest.fixture(scope="module")
+def alone():
+    return check(parse(source("bracha"), MODEL), MODEL, reduce=Reduction.ORDER)
+
+
+def test_it_moves_to_shards_and_outlives_its_coordinator_and_its_director(site, alone):  # noqa: F811
+    with site.up("--no-restart", workers=3) as client:
+        until(lambda: len(client.status().workers) == 3)
+        question = api.CheckQuestion(source("bracha"), MODEL.n, MODEL.fault, "order")
+        check_id = client.submit_check(question, api.new_id()).id
+        until(lambda: client.check(check_id).progress.get("states"))
+
+        status = client.status()
+        assert status.sharded_checks[0]["shards"] == 3
+        director = next(worker.name for worker in status.workers if "check" in worker.doing)
+        active = next(number for number, c in enumerate(status.coordinators, 1) if c.state == "active")
+        os.kill(site.pid(director.replace("local", "worker")), signal.SIGKILL)
+        os.kill(site.pid(f"coordinator-{active}"), signal.SIGKILL)
+
+        search = client.search(api.Question(5, ("crash:1",), 12, first=True))
+        assert search.answer.protocols
+        verdict = until(lambda: client.check(check_id, wait=1).verdict)
+    assert (verdict["verdict"], verdict["rechecked"]) == ("verified", True)
+    accounts = Accounts.from_json(verdict["accounts"])
+    assert totals(accounts) == totals(alone.accounts)
+    assert len(accounts.ranges) == 3 * 16, "the survivors' work was kept, under the first director's ranges"

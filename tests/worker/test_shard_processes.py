@@ -1,0 +1,157 @@
+"""Sharded checks on real processes and sockets, with real signals."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+import uvloop
+
+from rbfoundry.check import check
+from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Outcome, Reason
+from rbfoundry.language.parse import parse
+from rbfoundry.shard.messages import Timing
+from rbfoundry.worker.shards.host import ShardHost
+from rbfoundry.worker.shards.local import check_sharded
+from rbfoundry.worker.shards.pool import local_pool
+from tests.known import DATA, source
+from tests.shard.spaces import hasty
+from tests.shard.storm import totals
+
+TIMING = Timing(silence=2.0, gather=30.0, resend=0.5)
+SMALL = Model.parse(6, "byzantine:1")
+LARGE = Model.parse(13, "byzantine:2")
+
+
+def bracha(model):
+    return parse(source("bracha"), model)
+
+
+@pytest.fixture(scope="module")
+def large_alone():
+    return check(bracha(LARGE), LARGE, reduce=Reduction.ORDER)
+
+
+@pytest.mark.parametrize("shards", [1, 4, 32])
+def test_any_number_of_processes_counts_the_same(shards):
+    alone = check(bracha(SMALL), SMALL, reduce=Reduction.PLACEMENTS)
+    verdict = check_sharded(bracha(SMALL), SMALL, shards=shards, reduce=Reduction.PLACEMENTS)
+    assert verdict.outcome is Outcome.VERIFIED, verdict.detail
+    assert totals(verdict.accounts) == totals(alone.accounts)
+    assert verdict.flaw(bracha(SMALL)) is None
+
+
+def test_a_rare_violation_gives_a_trace_that_replays_on_the_callers_protocol(monkeypatch):
+    monkeypatch.setattr("rbfoundry.worker.shards.host.FIRST_LOOK_STATES", 0)
+    model = Model.parse(5, "byzantine:1")
+    protocol = parse(hasty(5), model)
+    verdict = check_sharded(protocol, model, shards=3, reduce=Reduction.PLACEMENTS)
+    assert verdict.outcome is Outcome.FAILED
+    assert verdict.flaw(protocol) is None
+
+
+def test_a_violation_that_one_process_meets_at_once_costs_shards_no_more_states():
+    model = Model.parse(18, "byzantine:2")
+    protocol = parse(source("wrong-echo-quorum"), model)
+    alone = check(protocol, model, reduce=Reduction.ORDER)
+    assert alone.outcome is Outcome.FAILED
+    assert check_sharded(protocol, model, shards=2, reduce=Reduction.ORDER, max_states=alone.states) == alone
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_killed_or_paused_process_changes_no_tally(fault, large_alone):
+    seen = []
+    with local_pool(4, 1 << 30, TIMING) as pool:
+        victim = list(pool.pids.values())[1]
+
+        def strike_then_wake(progress):
+            if progress.states and not any(earlier.states for earlier in seen):
+                os.kill(victim, fault)
+            if progress.fenced:
+                os.kill(victim, signal.SIGCONT)
+            seen.append(progress)
+
+        verdict = pool.check(bracha(LARGE), LARGE, reduce=Reduction.ORDER, progress=strike_then_wake)
+    assert verdict.outcome is Outcome.VERIFIED, verdict.detail
+    assert totals(verdict.accounts) == totals(large_alone.accounts)
+    assert seen[-1].fenced >= 1
+
+
+def test_a_second_director_finishes_what_a_lost_one_began(large_alone):
+    async def direct(pool, progress):
+        host = ShardHost(pool.credentials, timing=TIMING)
+        await host.start()
+        try:
+            options = {"reduce": Reduction.ORDER, "progress": progress}
+            return await host.check(list(pool.pids), bracha(LARGE), LARGE, **options)
+        finally:
+            host.close()
+
+    async def hand_over(pool):
+        first = asyncio.create_task(direct(pool, lambda progress: progress.states and first.cancel()))
+        await asyncio.wait([first])
+        assert first.cancelled()
+        return await direct(pool, None)
+
+    with local_pool(3, 1 << 30, TIMING) as pool:
+        verdict = uvloop.run(hand_over(pool))
+    assert totals(verdict.accounts) == totals(large_alone.accounts)
+
+
+@pytest.mark.parametrize(
+    ("limit", "reason"),
+    [
+        ({"max_states": 1000}, Reason.STATE_LIMIT),
+        ({"max_bytes": 1 << 20}, Reason.MEMORY_LIMIT),
+        ({"seconds": 0.01}, Reason.TIME_LIMIT),
+    ],
+)
+def test_a_limit_is_inconclusive(limit, reason):
+    assert check_sharded(bracha(LARGE), LARGE, shards=2, reduce=Reduction.ORDER, **limit).reason is reason
+
+
+def test_too_many_local_shards_are_refused():
+    with pytest.raises(InputError, match="--shards is 1000"):
+        check_sharded(bracha(SMALL), SMALL, shards=1000)
+
+
+def command(*options):
+    file = str(DATA / "protocols" / "bracha.rbp")
+    return [sys.executable, "-m", "rbfoundry", "check", file, "--fault", "byzantine:2", "--json", *options]
+
+
+def test_the_command_prints_the_same_count_with_shards():
+    alone, sharded = (
+        json.loads(subprocess.check_output(command("--n", "7", *shards)))
+        for shards in ([], ["--shards", "3"])
+    )
+    assert (sharded["verdict"], sharded["states"], sharded["key"]) == (
+        "verified",
+        alone["states"],
+        alone["key"],
+    )
+
+
+def test_no_shard_outlives_a_killed_command():
+    with subprocess.Popen(command("--n", "16", "--reduce", "order", "--shards", "2")) as caller:
+        while len(children := psutil.Process(caller.pid).children(recursive=True)) < 3:
+            assert caller.poll() is None
+            time.sleep(0.02)
+        caller.kill()
+
+    def is_running(process):
+        try:
+            return process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    while any(map(is_running, children)):
+        time.sleep(0.02)
