@@ -25,7 +25,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.parse import parse
-from tests.known import ANSWERS, load, source
+from testbed.known import ANSWERS, load, source
 
 SPIN_MODEL = Path(__file__).resolve().parent / "peers" / "bracha.pml"
 BRACHA_TARGETS_MS = {7: 0.5, 16: 20.0}

@@ -20,7 +20,6 @@ from typing import NamedTuple
 
 import click
 
-from benchmarks.near_misses import second_opinion, walk
 from rbfoundry.check import check
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
@@ -28,6 +27,7 @@ from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck import Recheck, build_id
+from testbed.near_misses import second_opinion, walk
 
 WALK_LENGTH = 40
 TINY_WALK_EVERY = 25

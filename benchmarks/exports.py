@@ -18,7 +18,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.reader import Faults
-from tests.known import ANSWERS
+from testbed.known import ANSWERS
 
 TIMED_OUT = 124
 

@@ -29,7 +29,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.proof.prove import prove
 
 ROOT = Path(__file__).resolve().parents[1]
-PROTOCOLS = ROOT / "tests" / "data" / "protocols"
+PROTOCOLS = ROOT / "testbed" / "data" / "protocols"
 RBFOUNDRY = Path(sys.executable).with_name("rbfoundry")
 SMALL = api.Question(4, ("crash:1",), 6, first=True)
 LARGE = api.Question(32, ("crash:2", "byzantine:1"), 3000, first=True)

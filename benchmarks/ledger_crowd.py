@@ -33,7 +33,7 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.system.processes import allow_many_files
 from rbfoundry.worker.proving import recheck_of
-from tests.ledger.rig import ALL, Rig, obey_cuts
+from testbed.ledger.rig import ALL, Rig, obey_cuts
 
 JOINING_SECONDS = 4.0
 FAULTS = [f"{how}-{whom}" for whom in ("leader", "follower") for how in ("kill", "freeze", "cut")]

@@ -19,7 +19,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.ledger.state import State
-from tests.ledger.rig import ALL, Rig
+from testbed.ledger.rig import ALL, Rig
 
 WRITERS = 8
 SLOW_BYTES_A_SECOND = 3e6

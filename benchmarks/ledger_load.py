@@ -41,7 +41,7 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
-from tests.ledger.rig import ALL, Rig
+from testbed.ledger.rig import ALL, Rig
 
 SEARCHES = [(7, "byzantine:2", 66), (16, "byzantine:2", 120), (16, "crash:3", 60), (9, "crash:3,uniform", 72)]
 BATCH_SIZES = [16, 32, 64, 128, 128, 256]

@@ -5,7 +5,7 @@ import time
 
 import click
 
-from rbfoundry.ledger.model_check import Bounds, check_model
+from testbed.ledger.model_check import Bounds, check_model
 
 DEFAULT_BOUNDS = ("2,2,0", "3,1,0", "2,1,1")
 

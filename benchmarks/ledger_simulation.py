@@ -9,7 +9,7 @@ from multiprocessing import Pool
 
 import click
 
-from rbfoundry.ledger.simulation.faults import simulate
+from testbed.ledger.faults import simulate
 
 
 def attempt(seed: int, slow_appliers: bool) -> Counter[str] | str:

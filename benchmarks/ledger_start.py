@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 import uvloop
 
-from tests.ledger.rig import ALL, Rig, write
+from testbed.ledger.rig import ALL, Rig, write
 
 
 async def first_write(rig: Rig, key: bytes) -> float:

@@ -24,7 +24,6 @@ from functools import cache
 from itertools import count, islice
 from pathlib import Path
 
-from benchmarks.near_misses import walk
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -33,8 +32,9 @@ from rbfoundry.live.remote import RemoteHost, read_host_key
 from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
+from testbed.near_misses import walk
 
-DATA = Path(__file__).parent.parent / "tests/data"
+DATA = Path(__file__).parent.parent / "testbed/data"
 ANSWERS = DATA / "known-answers.jsonl"
 WRONG = (
     ("wrong-echo-quorum", 5, "byzantine:1"),

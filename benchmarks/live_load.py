@@ -3,7 +3,7 @@
     python -m benchmarks.live_load --rate 500 --seconds 10         delay at a steady rate
     python -m benchmarks.live_load --rate 0 --alarms 100000        the most that the group carries
     python -m benchmarks.live_load --liars restart                 the faulty nodes are killed in turn instead
-    python -m benchmarks.live_load --protocol tests/data/protocols/bracha.rbp ...
+    python -m benchmarks.live_load --protocol testbed/data/protocols/bracha.rbp ...
 
 Half of the alarms come from one node, at random times. A delay runs from when an alarm was due until a node's
 program has it, so it includes the origin's and the receiver's syncs. Every node's deliveries are compared

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import click
 
-from tests.check.plants import PLANTS, Plant
+from testbed.check.plants import PLANTS, Plant
 
 ROOT = Path(__file__).resolve().parent.parent
 _CHECK_TESTS = ("reductions", "store", "limits", "known_answers", "placements", "witness", "literal")
@@ -80,8 +80,8 @@ def ask_for_wrong_protocols() -> None:
     from rbfoundry.check import check
     from rbfoundry.language.canonical import canonical
     from rbfoundry.proof.prove import confirm
-    from tests.check.sharp import SHARP
-    from tests.known import ANSWERS, load
+    from testbed.check.sharp import SHARP
+    from testbed.known import ANSWERS, load
 
     if not Path(rbfoundry.__file__).is_relative_to(ROOT):
         raise RuntimeError(f"{rbfoundry.__file__} is not the copy")

@@ -13,10 +13,10 @@ import time
 import click
 
 from benchmarks.alternatives.recheck_unrolled import recheck_unrolled
-from benchmarks.near_misses import ACKED_RING, COMMITTEE, DATA, found_protocols
 from rbfoundry.core.model import Model
 from rbfoundry.recheck import recheck
 from rbfoundry.recheck.reader import Faults
+from testbed.near_misses import ACKED_RING, COMMITTEE, DATA, found_protocols
 
 IMPORT = "import time; t = time.perf_counter(); import rbfoundry.recheck; print(time.perf_counter() - t)"
 

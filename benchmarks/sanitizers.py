@@ -20,7 +20,7 @@ OVERRUN = """
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room, Store
-from tests.known import ANSWERS, load
+from testbed.known import ANSWERS, load
 store = Store(Space(*load(ANSWERS[0])), Room(1 << 20))
 lib.store_insert(store.native, ffi.new("uint8_t[]", store.space.width), 2)
 """

@@ -13,9 +13,9 @@ from rbfoundry.core.verdict import Outcome
 from rbfoundry.shard.job import split_for
 from rbfoundry.shard.messages import Timing
 from rbfoundry.shard.shard import Shard
-from tests.known import source
-from tests.shard import simulator
-from tests.shard.spaces import job_of
+from testbed.known import source
+from testbed.shard import simulator
+from testbed.shard.spaces import job_of
 
 TURNS_A_SECOND = 0.8 / simulator.STEP_SECONDS
 

@@ -11,8 +11,8 @@ import click
 
 from rbfoundry.check import check
 from rbfoundry.language.parse import parse
-from tests.shard.spaces import GRAPH, RARE, TREE
-from tests.shard.storm import keyed_storm, storm, totals
+from testbed.shard.spaces import GRAPH, RARE, TREE
+from testbed.shard.storm import keyed_storm, storm, totals
 
 JOBS = [TREE, GRAPH, *RARE.values()]
 

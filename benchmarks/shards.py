@@ -28,7 +28,7 @@ from rbfoundry.language.parse import parse, read_source
 from rbfoundry.worker.shards.local import LOCAL_TIMING
 from rbfoundry.worker.shards.pool import local_pool
 
-BRACHA = Path(__file__).parents[1] / "tests" / "data" / "protocols" / "bracha.rbp"
+BRACHA = Path(__file__).parents[1] / "testbed" / "data" / "protocols" / "bracha.rbp"
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 

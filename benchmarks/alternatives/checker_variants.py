@@ -18,7 +18,7 @@ from benchmarks.planted_bugs import copy_project, rebuild, run_in
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from tests.check.plants import DECIDE, SPACE, Plant
+from testbed.check.plants import DECIDE, SPACE, Plant
 
 MAX_STATES = 100_000
 VARIANTS = [

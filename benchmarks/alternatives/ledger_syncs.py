@@ -15,7 +15,7 @@ from functools import partialmethod
 from benchmarks import ledger_load
 from benchmarks.alternatives.live_designs import inline_sync
 from rbfoundry.ledger.storage import segments, table
-from tests.ledger.rig import Rig
+from testbed.ledger.rig import Rig
 
 
 def whole_files():

@@ -13,9 +13,9 @@ from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import split_for
 from rbfoundry.shard.plan import WHOLE_STATE
 from rbfoundry.shard.shard import Shard
-from tests.known import source
-from tests.shard.simulator import World
-from tests.shard.spaces import job_of
+from testbed.known import source
+from testbed.shard.simulator import World
+from testbed.shard.spaces import job_of
 
 WORKERS = 10
 RIGHT = job_of(source("bracha"), 12, "byzantine:2", "order")

@@ -8,8 +8,8 @@ from collections import defaultdict
 
 import pytest
 
+from testbed.known import ANSWERS, DATA
 from tests.acceptance.outsider import IllegalTrace, violations
-from tests.known import ANSWERS, DATA
 
 FOUR = ("--n", 4, "--fault", "byzantine:1")
 SEARCH = ("search", *FOUR, "--data", "my ledger", "--workers", 2)

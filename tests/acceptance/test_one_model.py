@@ -2,7 +2,7 @@ import pytest
 from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
-from tests.known import DATA
+from testbed.known import DATA
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.state import MemoryLedger
 from rbfoundry.worker.proving import evidence_of
-from tests.known import source
+from testbed.known import source
 
 LIAR = Model(7, liars=1)
 CRASH = Model(7, crashes=1)

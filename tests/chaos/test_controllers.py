@@ -13,7 +13,7 @@ from rbfoundry.chaos import history as h
 from rbfoundry.chaos.judge import judge
 from tests.chaos.runs import breaches, rbfoundry_command
 
-BRACHA = Path(__file__).parents[1] / "data" / "protocols" / "bracha.rbp"
+BRACHA = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp"
 
 
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ import uvloop
 from rbfoundry import api
 from rbfoundry.chaos.rig import COORDINATORS, Rig, running
 
-BRACHA = (Path(__file__).parents[1] / "data" / "protocols" / "bracha.rbp").read_text()
+BRACHA = (Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp").read_text()
 
 
 async def director(rig: Rig, other_than: str = "") -> str:

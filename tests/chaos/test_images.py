@@ -13,7 +13,7 @@ from rbfoundry.chaos.images import ImageDisk
 from rbfoundry.core.errors import InputError
 from tests.chaos.runs import rbfoundry_command
 
-RING = Path(__file__).parents[1] / "data" / "protocols" / "ring.rbp"
+RING = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "ring.rbp"
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
 from rbfoundry.language.theorems import impossible
 from rbfoundry.recheck import recheck
-from tests.known import source
+from testbed.known import source
 
 TYPES = ("A", "B", "C", "D", "E")
 MOST_RULES = 12

@@ -4,7 +4,7 @@ from rbfoundry.check import check
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.replay import replay
 from rbfoundry.core.verdict import Reason
-from tests.known import ANSWERS, load
+from testbed.known import ANSWERS, load
 
 
 def assert_known(verdict, case):

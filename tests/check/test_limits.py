@@ -9,7 +9,7 @@ from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
-from tests.known import source
+from testbed.known import source
 
 
 def bracha(n, fault="byzantine:2"):

@@ -18,9 +18,9 @@ from rbfoundry.core.replay import Run
 from rbfoundry.core.trace import Deliver, Receive, Send, TraceError
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
+from testbed.known import source
 from tests.check.doubts import Editor
 from tests.check.tiny import search_on, tiny_protocol
-from tests.known import source
 
 FAULTS = ("crash:0", "crash:1", "crash:1,uniform", "crash:2", "byzantine:1", "byzantine:1,crash:1,uniform")
 

@@ -15,10 +15,10 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from tests.check.plants import PLANTS
-from tests.check.sharp import SHARP
+from testbed.check.plants import PLANTS
+from testbed.check.sharp import SHARP
+from testbed.known import load, source
 from tests.check.tiny import search_on, tiny_protocol
-from tests.known import load, source
 
 # Nodes a and b have one value each to relay. For p and q to disagree, each must send the other's value before
 # it relays its own, and each such send waits for the other's relay.

@@ -13,7 +13,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.shard.books import add_up
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.plan import Epoch, Member, Plan
-from tests.known import source
+from testbed.known import source
 
 
 def space_of(name="bracha", n=7, fault="byzantine:2", reduce=Reduction.ORDER):

@@ -6,7 +6,7 @@ from rbfoundry.check import check, conclude
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Receive, Trace, TraceError
 from rbfoundry.core.verdict import Reason
-from tests.known import ANSWERS, load
+from testbed.known import ANSWERS, load
 
 FAILURES = [case for case in ANSWERS if case["verdict"] == "failed"]
 

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.known import DATA
+from testbed.known import DATA
 
 RIGHT, WRONG, LARGER = (
     DATA / "protocols" / f"{n}.rbp" for n in ("bracha", "wrong-one-witness", "optimistic")

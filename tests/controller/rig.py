@@ -10,7 +10,7 @@ import pytest
 from rbfoundry.controller.bundle import Proof
 from rbfoundry.controller.wire import FIRST_LIFE, TAG_BYTES, Batch, StreamHead, encode
 from rbfoundry.live import Bundle, Controller, Delivery, Limits, Member, Missed, make_group
-from tests.known import source
+from testbed.known import source
 
 PATIENCE_SECONDS = 120
 MODELS = pytest.mark.parametrize(

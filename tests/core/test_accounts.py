@@ -16,7 +16,7 @@ from rbfoundry.core.accounts import (
 )
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from tests.known import source
+from testbed.known import source
 
 MODEL = Model(4, liars=1)
 BRACHA = parse(source("bracha"), MODEL)

@@ -9,7 +9,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.parse import parse
-from tests.known import source
+from testbed.known import source
 
 MODEL = Model(7, liars=2)
 RIGHT, WRONG = (parse(source(name), MODEL) for name in ("bracha", "wrong-one-witness"))

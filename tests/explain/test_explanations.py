@@ -18,7 +18,7 @@ from rbfoundry.explain.story import story
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.explain.words import node_list, protocol_in_words
 from rbfoundry.language.parse import parse
-from tests.known import ANSWERS, source
+from testbed.known import ANSWERS, source
 
 SMALL = [answer for answer in ANSWERS if answer["n"] <= 7 and not answer.get("large")]
 

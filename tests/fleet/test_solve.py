@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import solve
-from tests.known import source
+from testbed.known import source
 from tests.web.staged import found
 
 RING, FLOODING = (found(source(name), 7, "crash:1") for name in ("ring", "eager"))

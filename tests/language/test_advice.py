@@ -6,7 +6,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible, impossible_together
-from tests.known import ANSWERS, load, source
+from testbed.known import ANSWERS, load, source
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from rbfoundry.core.step import Node, Program
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
-from tests.known import ANSWERS, load, source
+from testbed.known import ANSWERS, load, source
 from tests.language.drafts import REWRITINGS, random_draft, respelled
 
 seeds = st.integers(0, 2**32)

@@ -9,7 +9,7 @@ from rbfoundry.core.protocol import Action, mask, ranks
 from rbfoundry.core.step import Node, Program
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from tests.known import ANSWERS, load, source
+from testbed.known import ANSWERS, load, source
 from tests.language.drafts import random_draft
 
 

@@ -13,7 +13,7 @@ from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse, read_source
 from rbfoundry.language.printer import render
 from rbfoundry.language.tokens import KEYWORDS
-from tests.known import ANSWERS, load, source
+from testbed.known import ANSWERS, load, source
 
 MODEL = Model(7, 2)
 

@@ -23,7 +23,7 @@ from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
-from tests.known import source
+from testbed.known import source
 
 EASY = "--n", 5, "--fault", "crash:1", "--budget", 12
 HOPELESS = "--n", 9, "--fault", "byzantine:2", "--budget", 40

@@ -15,7 +15,7 @@ from rbfoundry.net import ledger_line
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.transport import Refused
-from tests.ledger.rig import ALL, obey_cuts, read, write
+from testbed.ledger.rig import ALL, obey_cuts, read, write
 from tests.ledger.test_processes import PATIENCE, rig, start_settled, trial, until
 
 __all__ = ["rig"]

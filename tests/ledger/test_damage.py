@@ -9,11 +9,11 @@ import msgspec
 import pytest
 
 from rbfoundry.ledger.disk import DiskUnusable, Entry
-from rbfoundry.ledger.simulation.promises import Tickets
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.ledger.storage.volume import Volume
-from tests.ledger.rig import spoil
+from testbed.ledger.promises import Tickets
+from testbed.ledger.rig import spoil
 
 ENTRIES = 90
 

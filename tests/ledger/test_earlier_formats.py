@@ -22,8 +22,8 @@ from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Refused
+from testbed.ledger.rig import ALL, Rig
 from tests.catalog.bench import altered
-from tests.ledger.rig import ALL, Rig
 
 DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from rbfoundry.ledger.model_check import PLANTS, Bounds, check_model
+from testbed.ledger.model_check import PLANTS, Bounds, check_model
 
 pytestmark = pytest.mark.skipif(shutil.which("spin") is None, reason="Spin is not installed")
 

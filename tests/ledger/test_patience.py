@@ -3,7 +3,7 @@
 from rbfoundry.ledger.disk import START, Entry, Identity, Meta
 from rbfoundry.ledger.machine import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS, Machine
 from rbfoundry.ledger.messages import Append, Header, Report, Standing
-from rbfoundry.ledger.simulation.memory import MemoryDisk
+from testbed.ledger.memory import MemoryDisk
 
 LEDGER = Identity("test")
 

@@ -29,7 +29,7 @@ from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused
 from rbfoundry.replica import life as replica_life
-from tests.ledger.rig import ALL, Rig, read, spoil, write
+from testbed.ledger.rig import ALL, Rig, read, spoil, write
 
 PATIENCE = 120
 

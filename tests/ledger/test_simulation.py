@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 
 from rbfoundry.ledger.disk import DiskUnusable
-from rbfoundry.ledger.simulation.faults import simulate
-from rbfoundry.ledger.simulation.promises import Violation
+from testbed.ledger.faults import simulate
+from testbed.ledger.promises import Violation
 from tests.ledger import plants
 
 

@@ -12,7 +12,7 @@ from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import life as replica_life
-from tests.ledger.rig import ALL, read, write
+from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]

@@ -5,8 +5,8 @@ import pytest
 
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import Entry
-from rbfoundry.ledger.simulation.promises import Tickets
 from rbfoundry.ledger.state import Command, MemoryLedger, MemoryTable, State
+from testbed.ledger.promises import Tickets
 
 
 def apply(state: State, number: int, oldest_open: int):

@@ -13,13 +13,13 @@ from hypothesis import strategies as st
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
-from rbfoundry.ledger.simulation.memory import MemoryLog
 from rbfoundry.ledger.state import MemoryTable, Transaction
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import segments
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import MEMTABLE_BYTES, RocksTable
 from rbfoundry.ledger.storage.volume import Volume
+from testbed.ledger.memory import MemoryLog
 
 keys = st.lists(st.sampled_from(b"\x00ab\xff"), max_size=3).map(bytes)
 changes = st.dictionaries(keys, st.none() | st.binary(max_size=2))

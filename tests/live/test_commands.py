@@ -13,7 +13,7 @@ from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
 from rbfoundry.live import Group, Keys
-from tests.known import DATA, source
+from testbed.known import DATA, source
 
 BRACHA = DATA / "protocols/bracha.rbp"
 MODEL = ("--n", 4, "--fault", "byzantine:1")

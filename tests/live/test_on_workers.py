@@ -7,7 +7,7 @@ from rbfoundry.live import run_live_async
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.worker.placement import NodeHost, WorkerHost, spread
 from rbfoundry.worker.shards.host import ShardHost
-from tests.known import source
+from testbed.known import source
 
 
 @pytest.mark.parametrize(("role", "outcome"), [(Role.OPERATOR, "confirmed"), (Role.LEARNER, "unfinished")])

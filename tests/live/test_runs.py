@@ -19,7 +19,7 @@ from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
 from rbfoundry.live import LocalHost, hints, prune_runs, run_live, run_live_async
 from rbfoundry.live.remote import RemoteHost, serve_host
-from tests.known import source
+from testbed.known import source
 
 WRONG = [
     ("wrong-echo-quorum", 5, "byzantine:1"),

@@ -10,7 +10,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.proof import prove as proving
 from rbfoundry.proof.prove import confirm, prove
 from rbfoundry.recheck import Recheck, build_id
-from tests.known import source
+from testbed.known import source
 
 MODEL = Model(7, liars=2)
 RIGHT, WRONG = source("bracha"), source("wrong-one-witness")

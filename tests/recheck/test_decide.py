@@ -10,7 +10,6 @@ import pytest
 
 import rbfoundry
 from benchmarks.alternatives.recheck_unrolled import recheck_unrolled
-from benchmarks.near_misses import walk
 from rbfoundry.core.model import Model
 from rbfoundry.recheck import build_id, recheck
 from rbfoundry.recheck.circuit import Circuit
@@ -19,7 +18,8 @@ from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.reader import Faults, read
 from rbfoundry.recheck.run import Adversary, Run
 from rbfoundry.recheck.wiring import Wiring
-from tests.known import ANSWERS, source
+from testbed.known import ANSWERS, source
+from testbed.near_misses import walk
 
 PACKAGE = Path(rbfoundry.__file__).parent
 

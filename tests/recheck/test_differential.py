@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 
 from benchmarks.differential import Case, Limits, compare, make_cases, shortfalls
-from benchmarks.near_misses import second_opinion
 from rbfoundry.core.model import Model
+from testbed.near_misses import second_opinion
 
 LIMITS = Limits(full=30_000, exhaustive=5_000)
 

@@ -14,7 +14,6 @@ import tree_sitter_tlaplus
 from click.testing import CliRunner
 
 from benchmarks.exports import tlc
-from benchmarks.near_misses import ACKED_RING, COMMITTEE
 from rbfoundry import api
 from rbfoundry.cli.commands import export as export_command
 from rbfoundry.cli.main import cli
@@ -26,7 +25,8 @@ from rbfoundry.recheck import build_id
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.reader import Faults
-from tests.known import ANSWERS, DATA, source
+from testbed.known import ANSWERS, DATA, source
+from testbed.near_misses import ACKED_RING, COMMITTEE
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]

@@ -9,7 +9,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck.reader import Faults, UnreadableError, ranks, read
-from tests.known import DATA
+from testbed.known import DATA
 
 ONE_CRASH = Faults(0, 1, False)
 

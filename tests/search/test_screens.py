@@ -15,7 +15,7 @@ from rbfoundry.search._native import ffi
 from rbfoundry.search.rows import ACTION, OFF, Kind
 from tests.search.support import screened, shop_for
 
-DATA = Path(__file__).parents[1] / "data"
+DATA = Path(__file__).parents[2] / "testbed" / "data"
 MODELS = [
     (7, "byzantine:2"),
     (5, "byzantine:1"),

@@ -18,8 +18,8 @@ from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.messages import Assign, Batch, Poll, Report
 from rbfoundry.shard.router import LABEL_BYTES
 from rbfoundry.shard.shard import Shard
-from tests.shard.simulator import World
-from tests.shard.spaces import RARE, key_of, map_of, split
+from testbed.shard.simulator import World
+from testbed.shard.spaces import RARE, key_of, map_of, split
 
 WORKERS = 5
 

@@ -15,9 +15,9 @@ from rbfoundry.shard.messages import Batch, Bundle
 from rbfoundry.shard.plan import WHOLE_STATE, Split
 from rbfoundry.shard.relay import corner
 from rbfoundry.shard.shard import Shard
-from tests.known import source
-from tests.shard.simulator import TIMING, Relaying, World
-from tests.shard.spaces import GRAPH, TREE, job_of, key_of
+from testbed.known import source
+from testbed.shard.simulator import TIMING, Relaying, World
+from testbed.shard.spaces import GRAPH, TREE, job_of, key_of
 from tests.shard.test_simulation import alone, assert_like_one_process, half_way
 
 LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")

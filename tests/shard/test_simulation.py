@@ -11,10 +11,10 @@ from rbfoundry.language.parse import parse
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.job import job_for
 from rbfoundry.shard.messages import Batch
-from tests.known import ANSWERS, load, source
-from tests.shard.simulator import TIMING, World
-from tests.shard.spaces import GRAPH, RARE, TREE, map_of
-from tests.shard.storm import keyed_storm, storm, totals
+from testbed.known import ANSWERS, load, source
+from testbed.shard.simulator import TIMING, World
+from testbed.shard.spaces import GRAPH, RARE, TREE, map_of
+from testbed.shard.storm import keyed_storm, storm, totals
 
 SPACES = pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
 STORMS = pytest.mark.parametrize("weather", [storm, keyed_storm])

@@ -4,7 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 from rbfoundry import api
-from tests.known import source
+from testbed.known import source
 from tests.web.staged import HOSTILE, TOKEN, StagedService, found, serving
 
 

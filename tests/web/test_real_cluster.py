@@ -22,7 +22,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.launch import local
 from rbfoundry.proof.prove import prove
 from rbfoundry.web import routes
-from tests.known import source
+from testbed.known import source
 from tests.web.staged import HOSTILE
 
 ROOT = Path(__file__).parents[2]
@@ -163,7 +163,7 @@ def test_a_saved_failure_is_shown_and_replayed(cluster):
 
 
 def test_replay_refuses_a_trace_of_another_protocol(cluster, tmp_path):
-    protocols = ROOT / "tests" / "data" / "protocols"
+    protocols = ROOT / "testbed" / "data" / "protocols"
     failed = cluster.run(
         "check", protocols / "wrong-echo-quorum.rbp", "--n", 5, "--fault", "byzantine:1", "--json", code=10
     )

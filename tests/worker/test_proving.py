@@ -10,7 +10,7 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.worker import proving
 from rbfoundry.worker.apart import Apart
-from tests.known import source
+from testbed.known import source
 
 
 class Shards:

@@ -4,15 +4,15 @@ import os
 import signal
 
 import pytest
-from tests.launch.test_local_cluster import site, until  # noqa: F401
 
 from rbfoundry import api
 from rbfoundry.check import check
 from rbfoundry.core.accounts import Accounts, Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from tests.known import source
-from tests.shard.storm import totals
+from testbed.known import source
+from testbed.shard.storm import totals
+from tests.launch.test_local_cluster import site, until  # noqa: F401
 
 MODEL = Model.parse(14, "byzantine:2")
 

@@ -22,9 +22,9 @@ from rbfoundry.shard.messages import Timing
 from rbfoundry.worker.shards.host import ShardHost
 from rbfoundry.worker.shards.local import check_sharded
 from rbfoundry.worker.shards.pool import local_pool
-from tests.known import DATA, source
-from tests.shard.spaces import hasty
-from tests.shard.storm import totals
+from testbed.known import DATA, source
+from testbed.shard.spaces import hasty
+from testbed.shard.storm import totals
 
 TIMING = Timing(silence=2.0, gather=30.0, resend=0.5)
 SMALL = Model.parse(6, "byzantine:1")

@@ -9,7 +9,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.shard.job import job_for, open_space
 from rbfoundry.shard.key import key_for, sample_of
-from tests.known import source
+from testbed.known import source
 
 
 def job_of(text, n, fault, reduce):

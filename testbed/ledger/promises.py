@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from rbfoundry.ledger.application import Context, Reader, Store
 from rbfoundry.ledger.disk import QUORUM, Entry, Identity, Position
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.simulation.memory import MemoryDisk
+from testbed.ledger.memory import MemoryDisk
 
 _COUNT = b"count"
 

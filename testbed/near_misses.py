@@ -16,7 +16,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck import Recheck, recheck
 
-DATA = Path(__file__).resolve().parent.parent / "tests" / "data"
+DATA = Path(__file__).resolve().parent / "data"
 SIZES = (4, 4, 4, 5, 5, 5, 6, 6, 7, 7, 7, 8, 8, 9, 9, 10, 11, 12, 13, 14, 15, 16, 16)
 FAULTS = (
     (1, 0),

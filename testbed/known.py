@@ -1,4 +1,4 @@
-"""The protocols and known answers in tests/data."""
+"""The protocols and known answers in testbed/data."""
 
 import json
 from pathlib import Path

@@ -9,9 +9,9 @@ from collections import Counter
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Meta
 from rbfoundry.ledger.machine import PATIENCE_TICKS
 from rbfoundry.ledger.messages import Ack, Elect, Message, Standing, Vote
-from rbfoundry.ledger.simulation.memory import MemoryDisk
-from rbfoundry.ledger.simulation.promises import Violation
-from rbfoundry.ledger.simulation.world import Weather, World
+from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.promises import Violation
+from testbed.ledger.world import Weather, World
 
 STORM_TICKS = 200
 CALM_TICKS = 400

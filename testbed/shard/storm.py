@@ -4,8 +4,8 @@ import random
 
 from rbfoundry.core.accounts import Tally
 from rbfoundry.shard.shard import Shard
-from tests.shard.simulator import Relaying, Weather, World
-from tests.shard.spaces import key_of, map_of
+from testbed.shard.simulator import Relaying, Weather, World
+from testbed.shard.spaces import key_of, map_of
 
 
 def storm(job, seed, key=b""):

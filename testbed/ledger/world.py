@@ -15,9 +15,9 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
-from rbfoundry.ledger.simulation.memory import MemoryDisk
-from rbfoundry.ledger.simulation.promises import Promises, Tickets
 from rbfoundry.ledger.state import Command, MemoryTable, Outcome, State, applied_position
+from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.promises import Promises, Tickets
 
 CLIENTS = 3
 RETRY_TICKS = 6
