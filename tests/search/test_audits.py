@@ -6,7 +6,7 @@ from rbfoundry.search import rows
 from rbfoundry.search.audits import Audits
 from tests.search.support import screened, shop_for
 
-PADDED = (Path(__file__).parents[1] / "data/protocols/bracha.rbp").read_text() + (
+PADDED = (Path(__file__).parents[2] / "testbed/data/protocols/bracha.rbp").read_text() + (
     "on READY from 6 of all: deliver\non ECHO from 7 of all: deliver\n"
     "on ECHO from 6 of all: send READY to all\n"
 )

@@ -14,7 +14,7 @@ from rbfoundry.search.polish import polish
 from rbfoundry.search.searcher import Searcher
 from tests.search.support import gather, goal_for, screened, shop_for
 
-BRACHA = (Path(__file__).parents[1] / "data/protocols/bracha.rbp").read_text()
+BRACHA = (Path(__file__).parents[2] / "testbed/data/protocols/bracha.rbp").read_text()
 FLOOD = """protocol p
 on broadcast: send A to others, deliver
 at others on A from all: send A to others, deliver

@@ -16,7 +16,7 @@ from rbfoundry.search.shelf import Shelf
 from rbfoundry.search.workshop import Workshop
 from tests.search.support import first_found, gather, goal_for, screened, shop_for
 
-BRACHA = (Path(__file__).parents[1] / "data/protocols/bracha.rbp").read_text()
+BRACHA = (Path(__file__).parents[2] / "testbed/data/protocols/bracha.rbp").read_text()
 
 
 def leader(traffic, steps=3):
