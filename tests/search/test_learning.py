@@ -169,7 +169,7 @@ def test_the_policy_learns_a_different_edit_for_each_counterexample():
 
 
 def test_answers_at_one_size_shift_the_rules_drawn_for_another():
-    untimed = Settings(check_share=0.0)
+    untimed = Settings()
     searchers = [Searcher(goal_for(9, "crash:2", 24, 1), seed, settings=untimed) for seed in range(6)]
     feed = [item for searcher in searchers for item in feed_of(searcher, lambda total: total.found)]
     shop = shop_for(15, "crash:2")

@@ -58,9 +58,9 @@ def test_an_answer_is_proven_within_bounds_and_has_no_dead_rule(request_):
 
 def test_every_check_is_of_a_new_key_and_its_evidence_fits_its_text():
     checked = gather(
-        Searcher(goal_for(8, "byzantine:2", 30), 2), lambda total: len(total.checked) >= 150
+        Searcher(goal_for(8, "byzantine:2", 30), 2), lambda total: len(total.checked) >= 12
     ).checked
-    assert len({one.key for one in checked}) == len(checked) >= 150
+    assert len({one.key for one in checked}) == len(checked) >= 12
     assert {one.verdict.outcome for one in checked} == {"verified", "failed"}
     for one in checked:
         protocol = parse(one.source, one.model)
@@ -69,7 +69,7 @@ def test_every_check_is_of_a_new_key_and_its_evidence_fits_its_text():
 
 
 def test_known_keys_get_no_second_verdict():
-    goal, quiet = goal_for(9, "byzantine:1", 24), Settings(check_share=0)
+    goal, quiet = goal_for(9, "byzantine:1", 24), Settings()
     first = gather(Searcher(goal, 3, settings=quiet), lambda total: total.found)
     again = Searcher(goal, 3, settings=quiet)
     again.add_known(verified=first.found[0].keys)

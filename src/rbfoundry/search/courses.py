@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.search import rows
+from rbfoundry.search.goal import Target
 from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.shelf import Shelf
 from rbfoundry.search.workshop import Workshop
@@ -40,6 +41,7 @@ class Planner:
             self._least -= 1
         self._turn = int(self._random.integers(2))
         self._climbs = 0
+        self.targets: list[Target] = []
         self._in_vain: Counter[tuple[int, int]] = Counter()  # hasty climbs in a row, by size and steps
         self._tried = np.zeros(2 * shop.faults + 1)  # climbs in each size, from the smallest up
 
@@ -55,13 +57,13 @@ class Planner:
         if self._climbs > 2 and self._random.random() * (1 + self._in_vain[n, steps]) < settings.haste:
             self._in_vain[n, steps] += 1
             return replace(self.course(n, steps), hasty=True)
-        return self.course(n, self._goal.max_steps)
+        return self.course(n, self._limit(front))
 
     def after(self, climbed: Course, front: list[tuple[int, int]]) -> Course:
         """The terms of a climb's descent. A hasty one keeps its limit only to fill a gap in the front."""
         if climbed.hasty and climbed.step_limit:
             self._in_vain[climbed.n, climbed.step_limit] = 0
-        return climbed if front else self.course(climbed.n, self._goal.max_steps)
+        return climbed if front else self.course(climbed.n, self._limit(front))
 
     def course(self, n: int, step_limit: int | None) -> Course:
         settings = self._shop.settings
@@ -79,6 +81,15 @@ class Planner:
             step_limit = min(place.steps, step_limit or place.steps)
         n, stall = self._goal.n - rows.absent(place.leader), settings.revisit_stall * luby(place.visits)
         return place.leader, Course(n, step_limit, stall, settings.revisit_greed, settings.revisit_passes)
+
+    def _limit(self, front: list[tuple[int, int]]) -> int | None:
+        """The limit on steps of a target that is not met yet."""
+        unmet = [
+            limit
+            for budget, limit in self.targets
+            if not any(messages <= budget and steps <= (limit or steps) for messages, steps in front)
+        ] or [limit for _, limit in self.targets]
+        return unmet[self._random.integers(len(unmet))] if unmet else self._goal.max_steps
 
     def _spare_nodes(self) -> int:
         """How many nodes more than the fewest. Each size gets its turns evenly, and a smaller one more."""

@@ -12,8 +12,6 @@ from rbfoundry.search.niches import Niches, niches_of
 from rbfoundry.search.rows import Entries, Ints
 from rbfoundry.search.workshop import Workshop
 
-_LONGEST_STRAY = 24  # rules, tests and roles
-
 
 class Descent:
     def __init__(self, shop: Workshop, start: Entries, course: Course) -> None:
@@ -22,8 +20,7 @@ class Descent:
         self._niches = Niches(shop)
         self._niches.settle(start, niches_of(start), self.price(start))
         self._leaders = [start[:1].copy()]  # each one cheaper than the last
-        self.children = self._near_misses = rows.blank(0)  # of the last generation
-        self._strays = rows.blank(0)
+        self._near_misses = rows.blank(0)  # of the last generation
         self._seen: set[int] = set()
         self._idle = 0
 
@@ -46,8 +43,7 @@ class Descent:
         """One generation. Returns the new candidates that passed, cheapest first."""
         shop = self._shop
         best = int(self.price(self.leader)[0])
-        self.children, levels_before, digests_before = self._breed()
-        children = self.children
+        children, levels_before, digests_before = self._breed()
         niches = niches_of(children)  # by the steps of a run with no faults, which is all that is known yet
         order = self._rank(children, niches, children["digest"] != digests_before, best)
         tried = order[: shop.screens.attack(children, order, quota=self.course.passes)]
@@ -65,11 +61,6 @@ class Descent:
             self._idle = 0
         return fresh
 
-    def stray_from(self, audited: Entries) -> None:
-        """Breed a few children from a long candidate, so that audits wander off where no other worker is."""
-        if audited["bulk"] < _LONGEST_STRAY:
-            self._strays = rows.take(audited, np.zeros(self._shop.batch // 16, np.intp))
-
     def expel(self, failed: Entries) -> None:
         """Drop a candidate that the checker failed, and any other that its counterexample now fails too."""
         shop, digest = self._shop, int(failed["digest"][0])
@@ -85,7 +76,7 @@ class Descent:
         shop, misses = self._shop, self._near_misses
         repairs = int(shop.batch * shop.settings.repair_share) if len(misses) else 0
         direct = shop.batch - repairs
-        parents = rows.join(self._niches.pick(direct - len(self._strays), self.course.greed), self._strays)
+        parents = self._niches.pick(direct, self.course.greed)
         # A child that is slower than its parent and the limit then fails at once, and can be repaired.
         limit = self.course.step_limit
         rows.set_deadline(parents, np.maximum(parents["steps"].astype(np.intp), limit) if limit else 0)

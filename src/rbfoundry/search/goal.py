@@ -12,7 +12,14 @@ if TYPE_CHECKING:
     from rbfoundry.core.verdict import Verdict
 
 HINT_DIGITS = 9
-"""How much of a key tells whether it was checked. A clash only skips a candidate, or its audit."""
+"""How much of a key tells whether it was checked. A clash only skips a candidate."""
+
+
+UNLIMITED = 1 << 20
+"""A budget that every protocol meets."""
+
+Target = tuple[int, int | None]
+"""A budget, and a limit on steps or None."""
 
 
 class Goal(Struct, frozen=True):
@@ -20,7 +27,7 @@ class Goal(Struct, frozen=True):
 
     n: int
     models: tuple[Model, ...]
-    budget: int
+    budget: int = UNLIMITED
     max_steps: int | None = None
 
     def for_group(self, n: int) -> Goal:

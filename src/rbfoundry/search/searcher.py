@@ -11,11 +11,10 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.search import codec, rows
-from rbfoundry.search.audits import Audits
 from rbfoundry.search.climb import Climb
 from rbfoundry.search.courses import Course, Planner
 from rbfoundry.search.descent import Descent
-from rbfoundry.search.goal import Goal, Harvest
+from rbfoundry.search.goal import Goal, Harvest, Target
 from rbfoundry.search.polish import polish
 from rbfoundry.search.referee import Referee, Ruling
 from rbfoundry.search.rows import Entries
@@ -46,12 +45,15 @@ class Searcher:
         self._descent: Descent | None = None
         self._descended = False
         self._seeds = rows.blank(0)
-        self._audits = Audits(self._shop.screens, self._settings.check_share)
         if weights:
             self.set_weights(weights)
 
     def set_weights(self, weights: bytes) -> None:
         self._shop.adopt(weights)
+
+    def aim(self, targets: Iterable[Target]) -> None:
+        """What open requests want. With none, the whole front is improved, the cheapest end most."""
+        self._planner.targets = list(targets)
 
     def add_known(self, verified: Iterable[str] = (), failed: Iterable[str] = ()) -> None:
         """Keys, or their first `HINT_DIGITS`, that others have checked already."""
@@ -78,19 +80,14 @@ class Searcher:
     def run(self, seconds: float, audits: float = 1.0) -> Harvest:
         """Search for about `seconds`, and at least one generation. Returns at once on a new answer.
 
-        `audits` is the part of their usual time that optional checks get.
+        `audits` is ignored.
         """
         harvest = self._referee.harvest = Harvest()
-        now = time.perf_counter()
-        deadline = now + seconds
+        deadline = time.perf_counter() + seconds
         while True:
             self._advance()
             harvest.screened += self._shop.batch
-            if harvest.found:
-                return harvest
-            self._audit(audits * (time.perf_counter() - now))
-            now = time.perf_counter()
-            if now >= deadline:
+            if harvest.found or time.perf_counter() >= deadline:
                 return harvest
 
     def _advance(self) -> None:
@@ -105,7 +102,6 @@ class Searcher:
             self._end_descent(self._descent)
         else:
             self._consider(self._descent.step())
-            self._audits.offer(self._descent.children)
 
     def _step_climb(self, climb: Climb) -> None:
         """A climb seeks out the screens' blind spots, so it goes on until the checker accepts its result."""
@@ -114,7 +110,7 @@ class Searcher:
         cheapest = rows.take(arrived, climb.course.price(arrived).argsort()[:1])
         if self._referee.wants(cheapest):
             sound = self._propose_answer(cheapest)
-        else:  # Workers' climbs often end alike, so once nobody waits, the descent's audits must do.
+        else:  # Workers' climbs often end alike, so once nobody waits, the screens must do.
             sound = bool(self._referee.front) or self._referee.audit(cheapest) is not Ruling.FAILED
         if sound:
             course = self._planner.after(climb.course, self._referee.front)
@@ -142,7 +138,6 @@ class Searcher:
 
     def _end_descent(self, descent: Descent) -> None:
         self._descent = self._climb = None
-        self._audits.offer(rows.blank(0))
         self._shop.batch = min(self._shop.batch + self._settings.batch_growth, self._settings.largest_batch)
         if len(leader := descent.leader) and rows.absent(leader):
             self._move_to_whole_group(descent)
@@ -204,15 +199,3 @@ class Searcher:
     def _disown(self, entry: Entries) -> None:
         if self._descent is not None:
             self._descent.expel(entry)
-
-    def _audit(self, searched: float) -> None:
-        self._audits.earn(searched * (self._settings.answered_checks if self._referee.front else 1))
-        while True:
-            started = time.perf_counter()
-            chosen = self._audits.take()
-            if chosen is not None and self._descent is not None:
-                failed = self._referee.audit(chosen) is Ruling.FAILED
-                (self._descent.expel if failed else self._descent.stray_from)(chosen)
-            self._audits.spend(time.perf_counter() - started)
-            if chosen is None:
-                return

@@ -36,8 +36,6 @@ class Settings(Struct, frozen=True):
     revisit_passes: int = 8
 
     # Exhaustive checks.
-    check_share: float = 0.2  # of the time, on parents that are not yet answers
-    answered_checks: float = 1.7  # times as many of them, once nobody waits for a first answer
     check_states: int = 20_000
     answer_states: int = 1_000_000
 
