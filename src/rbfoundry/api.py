@@ -28,6 +28,7 @@ PATIENCE_SECONDS = 120.0
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
+Ending = Literal["found", "impossible", "none-found", "cancelled"]
 AlarmKind = Literal["disagreement", "conflict", "audit", "live-violation", "withdrawal"]
 Standing = Literal["verified", "failed", "inconclusive", "unconfirmed", "disputed", "withdrawn"]
 """What a key is worth now. "unconfirmed" is a pass that no re-check backs yet: never call it verified."""
@@ -86,6 +87,18 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
         return _models(self.n, tuple(self.faults))
 
+    def require_askable(self) -> None:
+        """The test of a new question. One that is already in the ledger need only pass `models`."""
+        uniform = [model for model in self.models() if model.uniform]
+        for model in uniform if not any(model.crashes for model in uniform) else ():
+            if model.liars:
+                same, more = Model(self.n, model.liars), f"byzantine:{model.liars},crash:1,uniform"
+                raise InputError(
+                    f"{model.fault} has no node that crashes, so a node could still deliver alone and then "
+                    f"crash. To rule that out, ask for both {same.fault} and crash:{model.liars},uniform, or "
+                    f"for {more} if a node may crash while the others lie. Otherwise ask for {same.fault}"
+                )
+
 
 @lru_cache(maxsize=256, typed=True)
 def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
@@ -125,19 +138,25 @@ class Proof(Struct, frozen=True):
 
 
 class Found(Struct, frozen=True):
-    """A proven protocol, with a proof for each model. `key` is the first model's, and `steps` the worst."""
+    """A proven protocol, with a proof for each model. `key` is the first model's, and `steps` the worst.
+
+    It is `optimal` if its messages equal the lower bound of the request that it is shown for.
+    """
 
     key: str
     messages: int
     steps: int
     source: str
     proofs: tuple[Proof, ...]
+    optimal: bool = False
 
 
 class Answer(Struct, frozen=True):
     """`protocols` is the front of messages against steps, cheapest first. The cheapest is the winner.
 
     `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
+    `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
+    `simplest` is the proven protocol within the request's limits that has the fewest lines.
     """
 
     outcome: Outcome
@@ -145,12 +164,15 @@ class Answer(Struct, frozen=True):
     reason: str | None = None
     cheapest_over_budget: Found | None = None
     retracted: tuple[str, ...] = ()
+    lower_bound: int | None = None
+    simplest: Found | None = None
 
 
 class Request(Struct, frozen=True):
-    """A request as it stands. `answer` is set once it is done; until then `front` is the best so far.
+    """A request as it stands. `answer` is set once it is closed; until then `front` is the best so far.
 
-    `failures` are the keys of a few candidates of its size and model that failed lately.
+    `failures` are the keys of a few candidates of its size and models that failed. `cheaper` is a protocol
+    within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
     """
 
     id: str
@@ -164,10 +186,46 @@ class Request(Struct, frozen=True):
     front: tuple[Found, ...] = ()
     answer: Answer | None = None
     failures: tuple[str, ...] = ()
+    lower_bound: int | None = None
+    cheaper: Found | None = None
 
     @property
     def closed(self) -> bool:
         return self.state in ("done", "cancelled")
+
+
+class Point(Struct, frozen=True):
+    """A protocol on a cell's front. `lower_bound` is that for protocols of no more than its steps."""
+
+    key: str
+    messages: int
+    steps: int
+    lower_bound: int | None = None
+
+
+class Cell(Struct, frozen=True):
+    """What is known of one group size under one set of fault models. `front` comes cheapest first.
+
+    `gap` is how many messages the cheapest takes beyond the lower bound. `effort` is all that has been spent
+    on the cell, and `requests` how often it was asked for. It is `optimal` when no search can improve its
+    front, `searching` while it has workers, and otherwise `open`.
+    """
+
+    n: int
+    faults: tuple[str, ...]
+    lower_bound: int | None
+    front: tuple[Point, ...] = ()
+    gap: int | None = None
+    effort: Effort = Effort()
+    requests: int = 0
+    state: Literal["optimal", "searching", "open"] = "open"
+
+
+class Atlas(Struct, frozen=True):
+    """Cells by fault models and size. If there are more, `next` is the `after` that asks for them."""
+
+    cells: tuple[Cell, ...]
+    next: str | None = None
 
 
 class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):

@@ -62,11 +62,7 @@ def read_question(fields: dict[str, Any]) -> "Question":
 
     fields["label"] = printable(fields["label"])
     question = Question(**fields)
-    for model in question.models():
-        if model.uniform and not model.crashes:
-            from rbfoundry.explain.facts import idle_uniform
-
-            click.echo(f"note: {idle_uniform(model)}", err=True)
+    question.require_askable()
     return question
 
 

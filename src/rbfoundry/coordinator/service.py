@@ -61,6 +61,7 @@ class Service:
     ) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         api.require_name("the request's id", request_id)
+        question.require_askable()
         reason = impossible_together(question.models(), question.budget, question.max_steps)
         command = c.Submit(request_id, engineer.name, question, reason)
 
@@ -87,13 +88,22 @@ class Service:
         open_only: bool = False,
         limit: int = 100,
         before: str | None = None,
+        text: str | None = None,
+        n: int | None = None,
+        outcome: api.Ending | None = None,
     ) -> list[api.Request]:
-        """Newest first. `before` is the id of the last request on the page before."""
+        """Newest first. `before` is the id of the last request on the page before.
+
+        `text` is a part of the label, in either case, or the start of the id.
+        """
         listed = await self._call(c.ListRequests(engineer, open_only, _count(limit), before))
         return [self._with_progress(request) for request in listed]
 
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
+
+    async def atlas(self, after: str | None = None) -> api.Atlas:
+        return api.Atlas(())
 
     async def show(self, key: str) -> api.KeyReport:
         return await self._call(c.ShowKey(key))
