@@ -1,0 +1,101 @@
+"""`rbfoundry chaos controllers` and `rbfoundry chaos member`: the fault tests of a group of controllers."""
+
+from pathlib import Path
+
+import click
+import uvloop
+
+from rbfoundry.chaos.controllers.member import record_member
+from rbfoundry.chaos.controllers.trial import run_group
+from rbfoundry.chaos.history import DiskState
+from rbfoundry.chaos.record import Load
+from rbfoundry.cli.options import fault_option, json_option, n_option
+from rbfoundry.cli.proofs import prove_bundle
+from rbfoundry.cli.trials import (
+    FILE,
+    folder_option,
+    images_option,
+    load_options,
+    report_on,
+    rounds_option,
+    run_folder,
+)
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.live import Group, Keys
+
+
+@click.command()
+@click.argument("file", type=FILE)
+@n_option
+@fault_option
+@load_options
+@rounds_option
+@folder_option
+@images_option
+@json_option
+def controllers(
+    file: Path,
+    n: int,
+    fault: str,
+    seed: int,
+    rate: int,
+    patience: int,
+    rounds: int,
+    folder: Path | None,
+    images: bool,
+    as_json: bool,
+) -> None:
+    """Test the promises of a group of `rbfoundry node` processes that run the protocol in FILE."""
+
+    model = Model.parse(n, fault)
+    if model.f == 0:
+        raise InputError(f"--fault is {fault!r}: expected a model with at least one faulty node")
+    prove_bundle(file, [model])
+    with run_folder(folder) as place:
+        report_on(
+            [uvloop.run(run_group(place, file, model, Load(seed, None, rate, patience), rounds, images))],
+            as_json,
+        )
+
+
+@click.command()
+@click.argument("file", type=FILE)
+@click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE)
+@click.argument("group", metavar="GROUP.json", type=FILE)
+@click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file.")
+@click.option("--data", metavar="DIR", required=True, help="This member's own folder.")
+@click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file.")
+@click.option(
+    "--disk",
+    type=click.Choice(["new", "kept", "old", "empty"]),
+    default="kept",
+    show_default=True,
+    help="What that folder is at this start: never used, as it was left, an earlier copy, or lost.",
+)
+@load_options
+def member(
+    file: Path,
+    protocol: Path,
+    group: Path,
+    keys: Path,
+    data: str,
+    listen: str | None,
+    disk: DiskState,
+    seed: int,
+    rate: int,
+    patience: int,
+) -> None:
+    """Run one controller under load, and add its history to FILE. Strike the faults yourself.
+
+    Run one on each machine of a group, with FILE on a disk that is not struck. SIGHUP is passed on. When all
+    are up, send each a SIGTERM: they stop the load, wait for each other's lines, and exit.
+    """
+
+    name, members = Keys.load(keys).member, len(Group.load(group).members)
+    arguments = [str(protocol), str(group), f"--keys={keys}", f"--data={data}"]
+    arguments += [f"--listen={listen}"] if listen else []
+    uvloop.run(record_member(file, name, members, arguments, disk, Load(seed, None, rate, patience)))
+
+
+COMMANDS = (controllers, member)

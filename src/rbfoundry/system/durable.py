@@ -1,0 +1,79 @@
+"""The one way to put a file or a folder on disk so that it survives a power cut.
+
+A sync that fails is never tried again on the same data. Linux marks the pages clean when it reports the
+error, so a second sync succeeds without writing them. Each function here writes to a draft, and discards the
+draft on any error. An `OSError` means that nothing may count as saved, and that the caller must write anew.
+"""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+def sync_path(path: Path) -> None:
+    """Sync a file's content, or the names in a folder."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path, *, secret: bool = False) -> None:
+    """Make `folder` and any parents that it lacks. A `secret` one is for its user alone."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(0o700 if secret else 0o777, exist_ok=True)
+        sync_path(folder.parent)
+
+
+def write_file(path: Path, data: bytes, *, secret: bool = False, replace: bool = True) -> None:
+    """Give `path` this content. After a crash it has either the old content or the new.
+
+    A `secret` file is never readable by another user. Without `replace`, an existing file is left as it is
+    and `FileExistsError` is raised.
+    """
+    make_folder(path.parent)
+    draft = path.with_name(f".{path.name}.{os.urandom(4).hex()}.tmp")
+    descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if secret else 0o666)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(descriptor)
+        (os.replace if replace else os.link)(draft, path)
+    finally:
+        draft.unlink(missing_ok=True)
+    sync_path(path.parent)
+
+
+def sync_tree(folder: Path) -> None:
+    """Sync everything in `folder`, and the folder itself."""
+    for path in (*folder.rglob("*"), folder):
+        sync_path(path)
+
+
+def move(source: Path, destination: Path) -> None:
+    """Rename a file or folder whose content has been synced."""
+    source.rename(destination)
+    for folder in {source.parent, destination.parent}:
+        sync_path(folder)
+
+
+@contextmanager
+def new_folder(folder: Path) -> Iterator[Path]:
+    """Yield a draft to fill, which then becomes `folder` as a whole. It is for its user alone.
+
+    Raises `OSError` if `folder` exists and is not empty.
+    """
+    make_folder(folder.parent)
+    draft = Path(tempfile.mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
+    try:
+        yield draft
+        sync_tree(draft)
+        move(draft, folder)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
