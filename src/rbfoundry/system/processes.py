@@ -1,20 +1,25 @@
-"""Forking, and the limits that a process runs under.
+"""The one way to start a process of rbfoundry's own, and the limits that a process runs under.
 
-Roles are forked rather than started afresh, so that each library is imported once. The kernel kills a child
-when its parent dies, so no way of ending a command leaves an orphan. A command forks before it has read its
-options, so what only the child needs is imported there.
+Children are forked rather than started afresh, so that each library is imported once. The kernel kills a
+child when its parent dies, so no way of ending a command leaves an orphan. A process with threads must not
+fork, since a lock that one of them holds would stay held in the child. It calls `spawn` instead, and the new
+interpreter forks on its behalf.
 """
 
 import contextlib
+import ctypes
 import gc
+import logging
 import os
 import resource
 import signal
+import subprocess
 import sys
 from collections.abc import Callable, Collection
 from pathlib import Path
 
 from msgspec import Struct
+from setproctitle import setproctitle
 
 from rbfoundry.core.errors import InputError
 
@@ -39,7 +44,10 @@ class Child(Struct, frozen=True):
 
 
 def fork(child: Child, *, outlives_parent: bool = False) -> int:
-    """Call from the main thread: the kernel ties a child to the thread that forked it."""
+    """Returns the child's process id. It exits with 0 if `run` returns, or logs why not and exits with 1.
+
+    Call from the main thread: the kernel ties a child to the thread that forked it.
+    """
     parent = os.getpid()
     sys.stdout.flush()
     sys.stderr.flush()
@@ -60,8 +68,6 @@ def fork(child: Child, *, outlives_parent: bool = False) -> int:
             child.run()
             status = 0
     except BaseException as error:
-        import logging
-
         if isinstance(error, InputError):
             logging.getLogger(__name__).error(str(error))
         else:
@@ -70,11 +76,28 @@ def fork(child: Child, *, outlives_parent: bool = False) -> int:
         os._exit(status)
 
 
+def spawn(run: Callable[..., object], *arguments: str, keep: Collection[int] = ()) -> subprocess.Popen[bytes]:
+    """Call `run(*arguments)`, a function at the top of its module, in a new interpreter. Raises OSError.
+
+    It inherits standard error and the file descriptors in `keep`, and leads its own process group, out of the
+    reach of Ctrl-C. Keep one end of a socket pair, and let `run` return when the other end closes. Then it
+    ends with the caller, however that ends, and what it has forked ends with it.
+    """
+    program = (
+        f"import sys; sys.path[:] = {sys.path!r}; "
+        f"from {run.__module__} import {run.__name__} as run; run(*sys.argv[1:])"
+    )
+    return subprocess.Popen(
+        [sys.executable, "-P", "-c", program, *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        pass_fds=tuple(keep),
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        process_group=0,
+    )
+
+
 def _become(child: Child) -> None:
-    import logging
-
-    from setproctitle import setproctitle
-
     gc.freeze()  # The parent's objects stay on shared pages, and none is collected to close a reused file.
     signal.set_wakeup_fd(-1)
     for number in (*STOP_SIGNALS, signal.SIGCHLD):
@@ -95,8 +118,6 @@ def adopt_orphans() -> None:
 
 
 def _prctl(option: int, value: int) -> None:
-    import ctypes
-
     if sys.platform == "linux":
         ctypes.pythonapi.prctl(option, ctypes.c_ulong(value), 0, 0, 0)
 
