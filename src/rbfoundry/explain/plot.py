@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 from rbfoundry.api import Found, Question
 from rbfoundry.explain.textbook import textbook
-from rbfoundry.language.theorems import least_messages
+from rbfoundry.language.theorems import lower_bound
 
 WIDTH, HEIGHT = 640, 300
 LEFT, RIGHT, TOP, BOTTOM = 56, 628, 14, 258
@@ -47,7 +47,7 @@ def plot(question: Question, found: Sequence[Found], over_budget: Found | None =
         marks.append(("over", f"{over_budget.messages}", over_budget.messages, over_budget.steps))
     marks += [("textbook", f"{t.name} {t.messages:,}", t.messages, t.steps) for t in textbook(models)]
 
-    floor = max(map(least_messages, models))
+    floor = lower_bound(models) or 0
     highest = max(floor, 1, *(messages for _, _, messages, _ in marks))
     shows_budget = question.budget <= 3 * highest
     highest = max(highest, question.budget * shows_budget)

@@ -1,70 +1,169 @@
-"""The requests that no protocol can meet. Each reason is proved in docs/language.md.
+"""What no protocol can do: the lower bound on messages, and the requests that are impossible.
 
-These only refuse requests. The search does not consult them about a candidate.
+docs/bounds.md proves each theorem under the name that it has here. They describe requests, never protocols,
+so they hold nothing that a search could copy.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import NamedTuple
 
-from rbfoundry.core.model import Model
-
-
-def least_messages(model: Model) -> int:
-    """No verified protocol sends fewer."""
-    return (model.n - 1) * min(model.f + 1, model.n - 1)
+from rbfoundry.core.model import MAX_NODES, Model
 
 
-def impossible(model: Model, budget: int | None = None, max_steps: int | None = None) -> str | None:
-    """Why no protocol can be verified under `model` within these bounds, or None if no theorem says so."""
-    n, liars, crashes = model.n, model.liars, model.crashes
-    if liars and 3 <= n <= 3 * liars + 2 * crashes:
-        bound = "3B + 2C" if crashes else "3B"
-        return (
-            f"n = {n} <= {bound} = {3 * liars + 2 * crashes} under {model.fault}: the liars can lead "
-            "two parts of the group to different values, as each must deliver without hearing from the other"
-        )
-    if model.uniform and crashes and 2 <= n <= 2 * model.f:
-        return (
-            f"n = {n} <= 2f = {2 * model.f} under {model.fault}: one half of the group must deliver without "
-            "hearing from the other, and can then fail before the other half hears anything"
-        )
-    if budget is not None and budget < n - 1:
-        return (
-            f"a budget of {budget} is below n-1 = {n - 1}: every node but the origin must be sent a message"
-        )
-    if budget is not None and budget < (least := least_messages(model)):
-        return (
-            f"a budget of {budget} is below {least} under {model.fault}: each of the {n - 1} nodes besides "
-            f"the origin must hear from {least // (n - 1)} others, or only faulty nodes might write to it"
-        )
-    if max_steps is not None and max_steps < 1 and n >= 2:
-        return "0 steps are too few: no message has arrived by then"
-    if max_steps is not None and max_steps < 2 and n >= 3:
-        if liars:
-            return f"1 step is too few under {model.fault}: nodes would deliver on the word of a lying origin"
-        if model.uniform and crashes:
-            return f"1 step is too few under {model.fault}: the origin would deliver unheard, and could crash"
-    return None
+class Bound(NamedTuple):
+    """`messages` is None if the theorem allows no protocol at all."""
+
+    theorem: str
+    messages: int | None
+    why: str
+
+
+def lower_bound(models: Sequence[Model], max_steps: int | None = None) -> int | None:
+    """The fewest messages of one protocol verified under each of `models`, or None if there is none."""
+    return strongest_bound(models, max_steps).messages
+
+
+def strongest_bound(models: Sequence[Model], max_steps: int | None = None) -> Bound:
+    """The theorem that says most. `models` share their `n`."""
+    if models[0].n == 1:
+        return Bound("1", 0, "one node needs no message")
+    return next(_impossibilities(models, max_steps), None) or max(
+        _floors(models, max_steps), key=lambda bound: bound.messages or 0
+    )
 
 
 def impossible_together(
     models: Sequence[Model], budget: int | None = None, max_steps: int | None = None
 ) -> str | None:
-    """The same for one protocol that must be verified under each of `models`, which share their `n`."""
-    for model in models:
-        if reason := impossible(model, budget, max_steps):
-            return reason
-    lying, silent = max(models, key=lambda model: model.liars), max(models, key=lambda model: model.f)
-    if lying.liars and 3 <= lying.n <= (bound := lying.liars + 2 * silent.f):
-        return (
-            f"n = {lying.n} <= B + 2f = {bound}: {silent.fault} makes each of two parts of the group deliver "
-            f"without hearing from the other, and under {lying.fault} the liars can lead them to different "
-            f"values. One protocol for both needs at least {bound + 1} nodes"
+    """Why no protocol meets this request, and what to ask for instead. None if no theorem rules it out."""
+    theorem, least, why = strongest_bound(models, max_steps)
+    if least is not None and (budget is None or budget >= least):
+        return None
+    if least is not None:
+        within = "" if max_steps is None else f" within {_count(max_steps, 'step')}"
+        why = (
+            f"a budget of {budget} is below {least}, the fewest messages that {models[0].n} nodes can use "
+            f"under {_named(models)}{within}: {why}"
         )
-    for uniform in models:
-        if uniform.uniform and uniform.crashes and 2 <= uniform.n <= (bound := uniform.f + silent.f):
-            return (
-                f"n = {uniform.n} <= {uniform.f} + {silent.f}: {silent.fault} makes one part of the group "
-                f"deliver without hearing from the rest, and under {uniform.fault} it can then fail before "
-                f"the rest hears anything. One protocol for both needs at least {bound + 1} nodes"
-            )
-    return None
+    reason = f"{why} (theorem {theorem})"
+    if nearest := "; or ".join(_nearest_requests(models, budget, max_steps)):
+        reason += f". The nearest request that no theorem rules out: {nearest}"
+    return reason
+
+
+def impossible(model: Model, budget: int | None = None, max_steps: int | None = None) -> str | None:
+    return impossible_together([model], budget, max_steps)
+
+
+def _impossibilities(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
+    n, (f, liars) = models[0].n, _largest(models)
+    uniform = [model for model in models if _is_uniform(model)]
+    small = f"a group of {n} is too small for {_named(models)}"
+    too_small = []
+    if liars and 3 <= n <= (largest := liars + 2 * f):
+        why = (
+            "two parts of it must each deliver without hearing from the other, "
+            "and the liars can lead them to different values"
+        )
+        too_small.append((largest, "A", why))
+    if uniform and n <= (largest := max(model.f for model in uniform) + f):
+        why = (
+            "one part of it must deliver without hearing from the rest, "
+            "and can then fail before the rest hears anything"
+        )
+        too_small.append((largest, "B", why))
+    for largest, theorem, why in sorted(too_small, reverse=True):
+        yield Bound(theorem, None, f"{small}, which needs at least {largest + 1} nodes: {why}")
+    if max_steps is None:
+        return
+    few = f"{_count(max_steps, 'step')} {'is' if max_steps == 1 else 'are'} too few"
+    if max_steps == 0:
+        yield Bound("C", None, f"{few}: no message has arrived by then")
+    if max_steps == 1 and n >= 3 and liars:
+        yield Bound("C", None, f"{few} against liars: nodes would deliver on the word of a lying origin")
+    if max_steps == 1 and n >= 3 and uniform:
+        yield Bound("C", None, f"{few} for uniformity: the origin would deliver unheard, and could crash")
+    if max_steps == 2 and liars >= 2 and 4 <= n < 2 * liars + 2 * f:
+        why = "the liars can make two nodes deliver different values on the first echoes"
+        yield Bound("5", None, f"{few} for {n} nodes under {_named(models)}: {why}")
+
+
+def _floors(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
+    """These rely on `_impossibilities` having found nothing."""
+    n, (f, liars) = models[0].n, _largest(models)
+    writers = min(f + liars + 1, n - 1)
+    each = f"each node besides the origin must hear from {_count(writers, 'other')}"
+    yield Bound("1", (n - 1) * writers, each + (", or faulty ones could decide for it" if f else ""))
+    if liars >= 2 and n >= 4 and max_steps == 2:
+        why = f"nearly every node besides the origin accounts for {2 * f + 3} messages, to outvote the liars"
+        yield Bound("6", (2 * f + 3) * (n - 1) - 1, why)
+    for model in filter(_is_uniform, models):
+        if n >= f + 2:
+            own = f + model.liars + 1
+            why = f"{each}, and the origin from {own}, since it may not deliver alone"
+            yield Bound("2", (n - 1) * (f + liars + 1) + own, why)
+        if model.liars:
+            continue
+        crashes = model.crashes
+        why = f"no node may deliver while the only {_count(crashes, 'node')} with the message could crash"
+        yield Bound("3", (crashes + 1) * (n + min(crashes - 1, 2)), why)
+        if max_steps == 2:
+            yield Bound("4", 2 * crashes * n, why)
+        if crashes == 3 and max_steps is not None and max_steps <= 3:
+            yield Bound("4b", 4 * n + 9, why)
+
+
+def _nearest_requests(models: Sequence[Model], budget: int | None, max_steps: int | None) -> Iterator[str]:
+    """Small changes after which no theorem refuses the request."""
+
+    def with_budget(change: str, least: int) -> str:
+        return change if budget is None or least <= budget else f"{change} and a budget of {least} or more"
+
+    if (least := lower_bound(models, max_steps)) is not None:
+        yield f"a budget of {least} or more"
+    else:
+        for n in range(models[0].n + 1, MAX_NODES + 1):
+            if (least := lower_bound([replace(model, n=n) for model in models], max_steps)) is not None:
+                yield with_budget(f"a group of {n}", least)
+                break
+    if max_steps is not None:
+        now = lower_bound(models, max_steps)
+        for steps in range(max_steps + 1, 5):  # No theorem tells 4 steps from more.
+            least = lower_bound(models, steps)
+            if least is not None and (now is None or budget is None or least <= budget):
+                yield with_budget(_count(steps, "step"), least)
+                break
+    for fewer in _with_fewer_faults(models):
+        least = lower_bound(fewer, max_steps)
+        if least is not None and (budget is None or least <= budget):
+            yield f"fewer faults, {_named(fewer)}"
+            break
+
+
+def _with_fewer_faults(models: Sequence[Model]) -> Iterator[list[Model]]:
+    """Take one fault at a time from the model that has most, down to one fault each."""
+    fewer = list(models)
+    while (most := max(fewer, key=lambda model: model.f)).f > 1:
+        spare_crash = most.crashes > (1 if most.uniform and most.liars else 0)
+        less = replace(most, crashes=most.crashes - 1) if spare_crash else replace(most, liars=most.liars - 1)
+        fewer = list(dict.fromkeys(less if model == most else model for model in fewer))
+        yield fewer
+
+
+def _largest(models: Sequence[Model]) -> tuple[int, int]:
+    """The most faults and the most liars, which may be those of different models."""
+    return max(model.f for model in models), max(model.liars for model in models)
+
+
+def _is_uniform(model: Model) -> bool:
+    """Without a crasher, the word changes nothing."""
+    return model.uniform and model.crashes > 0
+
+
+def _named(models: Sequence[Model]) -> str:
+    return " and ".join(model.fault for model in models)
+
+
+def _count(number: int, noun: str) -> str:
+    return f"{number} {noun}{'' if number == 1 else 's'}"
