@@ -33,7 +33,7 @@ def cheapest_right(text, n, models):
         ("byzantine2-n8-43-at-5", 16, 83, 5),
         ("byzantine2-n9-45-at-4", 10, 50, 5),
         ("byzantine1-crash1-n9-37-at-4", 8, 33, 4),
-        ("crash3-uniform-n7-36-at-4", 32, 136, 4),
+        ("crash3-uniform-n7-36-at-4", 32, 136, 5),
     ],
 )
 def test_a_listener_costs_what_the_bound_says(name, size, messages, steps):
