@@ -20,6 +20,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.live import LocalHost, hints, prune_runs, run_live, run_live_async
 from rbfoundry.live.remote import RemoteHost, serve_host
 from testbed.known import source
+from tests.live.planted import plant
 
 WRONG = [
     ("wrong-echo-quorum", 5, "byzantine:1"),
@@ -230,7 +231,7 @@ Engine.send = lambda self, stream, seq, kind, value, ranks: honest(self, stream,
 @pytest.mark.parametrize("bug", BUGS)
 def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     expected, code = BUGS[bug]
-    monkeypatch.setattr(LocalHost, "forker_code", code + LocalHost.forker_code)
+    plant(monkeypatch, code)
     names = ["arx-4f"] if bug == "sends a message too many" else ["bracha"]  # Bracha's all go to all already
     for name in names + ["arx-4f"] * (bug == "goes quiet after delivery"):
         result = run_live(source(name), Model.parse(4, "byzantine:1"), folder=tmp_path, blind=True)
@@ -251,7 +252,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ],
 )
 def test_a_run_that_does_not_finish_is_not_confirmed(tmp_path, monkeypatch, code, seconds, reason):
-    monkeypatch.setattr(LocalHost, "forker_code", code + LocalHost.forker_code)
+    plant(monkeypatch, code)
     before = set(psutil.Process().children(recursive=True))
     result = run_live(source("bracha"), Model.parse(4, "byzantine:1"), folder=tmp_path, seconds=seconds)
     assert (result.outcome, result.violation) == ("unfinished", None)
@@ -261,7 +262,7 @@ def test_a_run_that_does_not_finish_is_not_confirmed(tmp_path, monkeypatch, code
 
 def test_a_node_whose_folder_is_gone_ends_without_a_word(tmp_path, monkeypatch, capfd):
     code = f"import os, shutil; os.register_at_fork(before=lambda: shutil.rmtree('{tmp_path}/nodes'))\n"
-    monkeypatch.setattr(LocalHost, "forker_code", code + LocalHost.forker_code)
+    plant(monkeypatch, code)
     assert run_live(source("eager"), Model.parse(1, "crash:0"), folder=tmp_path).outcome == "unfinished"
     assert capfd.readouterr().err == ""
 

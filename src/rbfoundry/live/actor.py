@@ -1,14 +1,19 @@
 """One node of a live run: a real controller, a program that logs its deliveries, and the orders it obeys."""
 
 import asyncio
+import gc
+import hmac
 import os
 import shutil
 import socket
 import sys
+import traceback
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+import uvloop
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.channel import framed
@@ -21,7 +26,7 @@ from rbfoundry.controller.wire import encode
 from rbfoundry.core.protocol import mask
 from rbfoundry.language.parse import parse
 from rbfoundry.live import orders
-from rbfoundry.live.drilling import DrilledEngine
+from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.faults import DisturbedRuntime
 from rbfoundry.live.liar import LyingRuntime
 from rbfoundry.live.orders import Delivered, Line, Reply, Setup, Status, fingerprint
@@ -48,7 +53,7 @@ class Actor(Controller):
             folder / DATA,
             first_start=setup.first_start,
             listening=listening,
-            on_alarm=lambda text: print("alarm:", text, file=sys.stderr, flush=True),
+            on_alarm=lambda text: print("alarm:", text, file=sys.__stderr__, flush=True),
         )
 
     def _configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
@@ -102,12 +107,12 @@ class Actor(Controller):
             runtime.park(order)
         elif isinstance(order, orders.Cut):
             runtime.cut(order)
-        elif isinstance(order, orders.Drills) and isinstance(runtime.engine, DrilledEngine):
-            runtime.engine.begin(order)
-        elif isinstance(order, orders.NextPhase) and isinstance(runtime.engine, DrilledEngine):
-            if drilled := runtime.engine.next_phase():
-                self._record(drilled)
-            runtime.flush_soon()
+        elif isinstance(order, orders.Drills):
+            runtime.begin_drills(order)
+        elif isinstance(order, orders.Phase):
+            runtime.enter_phase(order.number)
+        elif isinstance(order, orders.EndDrills):
+            self._record(orders.Drilled(*map(pack, runtime.player.deliver())))
         elif isinstance(order, orders.Attack) and isinstance(runtime, LyingRuntime):
             runtime.attack(order)
         elif isinstance(order, orders.Step) and isinstance(runtime, LyingRuntime):
@@ -159,3 +164,24 @@ async def act(folder: Path, control: socket.socket, listening: socket.socket) ->
             except ConnectionError:
                 os._exit(0)
             writer.write(framed(encode(reply)))
+
+
+def warm_up() -> None:
+    """Each library sets itself up once, before the nodes are forked."""
+    AESGCM(hmac.digest(b"", b"", "sha256")).encrypt(bytes(12), b"", None)
+    "".encode("idna")
+
+
+def be_node(folder: Path, control: int, listening: int) -> None:
+    try:
+        errors = os.open(folder / ERRORS, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    except FileNotFoundError:
+        return  # its run was cancelled while it was being started
+    os.dup2(errors, 1)
+    os.dup2(errors, 2)
+    gc.set_threshold(50_000)
+    try:
+        # The host sees the end only when `control` itself closes, which is after any traceback is written.
+        uvloop.run(act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
+    except BaseException:
+        os.write(errors, traceback.format_exc().encode(errors="replace"))

@@ -3,12 +3,13 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import starmap
 
 from msgspec import Struct
 
 from rbfoundry.core.properties import PROPERTIES, violations
-from rbfoundry.core.protocol import ranks
-from rbfoundry.live.drills import Drill
+from rbfoundry.live.drills.judge import broken_drills
+from rbfoundry.live.drills.placements import Placements
 from rbfoundry.live.orders import Decided, Delivered, Drilled, Line
 
 _RANKING = (*PROPERTIES, "duplicate", "order", "catch-up", "cost")
@@ -32,7 +33,7 @@ class Record:
     uniform: bool = False
     restarted: frozenset[int] = frozenset()  # faulty nodes that are running again, and must have caught up
     lost_disk: frozenset[int] = frozenset()
-    drills: Sequence[Drill] = ()
+    drills: Placements | None = None
 
     @property
     def correct(self) -> list[int]:
@@ -50,21 +51,10 @@ def audit(record: Record) -> list[Finding]:
 
 def _audit_drills(record: Record) -> Iterator[Finding]:
     """Only if every node lived to the end of them: a lost one would be a fault too many."""
-    marks = [line.delivered for log in record.logs for line in log if isinstance(line, Drilled)]
-    for number, drill in enumerate(record.drills if len(marks) == len(record.names) else ()):
-        outcome = {
-            node: marks[node][number] for node in range(len(record.names)) if not drill.liars >> node & 1
-        }
-        delivered = {node: None if mark == "-" else int(mark) for node, mark in outcome.items()}
-        crashers = ranks(drill.crashers)
-        for violation in violations(delivered, frozenset(crashers), uniform=record.uniform, final=True):
-            seen = (
-                f"nodes {nodes} delivered {what}"
-                for mark, what in (("0", "value 0"), ("1", "value 1"), ("-", "nothing"))
-                if (nodes := [node for node in outcome if outcome[node] == mark])
-            )
-            faulty = f"origin 0, liars {ranks(drill.liars)}, crashers {crashers}"
-            yield Finding(violation, f"in drill {number} ({faulty}), {', and '.join(seen)}")
+    lines = [line for log in record.logs for line in log if isinstance(line, Drilled)]
+    if record.drills is not None and len(lines) == len(record.names):
+        delivered = [(int.from_bytes(line.zero), int.from_bytes(line.one)) for line in lines]
+        yield from starmap(Finding, broken_drills(record.drills, delivered, record.uniform))
 
 
 def _audit_instances(record: Record) -> Iterator[Finding]:

@@ -6,13 +6,14 @@ import signal
 from collections import defaultdict
 from collections.abc import Callable
 
-from rbfoundry.controller.engine import Engine
 from rbfoundry.controller.instances import Instance, Stream
 from rbfoundry.controller.runtime import Runtime
 from rbfoundry.controller.wire import TAG_BYTES, Batch, Message, Section, read_head
 from rbfoundry.core.protocol import mask, ranks
-from rbfoundry.live.drilling import DrilledEngine
-from rbfoundry.live.orders import Cut, Decided, Disturb, Park, fingerprint
+from rbfoundry.live.drills.plans import draw_part
+from rbfoundry.live.drills.player import Player
+from rbfoundry.live.drills.wire import MARK, frame_of, messages_in
+from rbfoundry.live.orders import Cut, Decided, Disturb, Drills, Park, fingerprint
 
 _RELEASE_SECONDS = 0.002
 _PARKED_SHARE = 0.15  # of the instances, at each node
@@ -22,7 +23,6 @@ _RELEASE_SHARE = 0.35  # of the held messages, each time
 class DisturbedRuntime(Runtime):
     """Behaves exactly like a Runtime until it is given orders."""
 
-    engine_class: type[Engine] = DrilledEngine
     rng: random.Random
     record: Callable[[Decided], None]
     before_death: Callable[[], None]
@@ -36,10 +36,37 @@ class DisturbedRuntime(Runtime):
         self._parked: list[tuple[int, bytes, Message]] = []
         self._slow_senders: dict[tuple[bytes, int], int] = {}  # by instance
         self._cut: set[int] = set()
+        self._drills_due = False
 
     @property
     def busy(self) -> bool:
-        return super().busy or bool(self._held) or bool(self._cut)
+        return super().busy or bool(self._held) or bool(self._cut) or self._drills_due
+
+    def begin_drills(self, order: Drills) -> None:
+        protocol, me = self.config.protocol, self.config.me
+        lying, crashing = (list(map(int.from_bytes, sets)) for sets in (order.lying, order.crashing))
+        self.player = Player(
+            protocol, me, draw_part(protocol, me, self.seed, order.count, lying, crashing), order.count
+        )
+
+    def enter_phase(self, number: int) -> None:
+        self.player.enter(number)
+        self._play()
+
+    def on_body(self, peer: int, body: memoryview) -> None:
+        if body[:1] != MARK:
+            super().on_body(peer, body)
+            return
+        for message in messages_in(body):
+            self.player.receive(peer, message)
+        if not self._drills_due:
+            self._drills_due = True
+            self._loop.call_soon(self._guarded, self._play)
+
+    def _play(self) -> None:
+        self._drills_due = False
+        for peer, messages in self.player.run().items():
+            self.links.send(peer, frame_of(messages))
 
     def disturb(self, order: Disturb) -> None:
         self._disturbance = order

@@ -1,13 +1,10 @@
 """Runs the node processes of live runs on one machine. Knows nothing of faults or audits."""
 
 import asyncio
-import os
 import random
 import shutil
 import signal
 import socket
-import subprocess
-import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -24,6 +21,7 @@ from rbfoundry.controller.wire import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
 from rbfoundry.live.actor import DATA, ERRORS, LOG, OLD_DATA
+from rbfoundry.live.forker import Forker
 from rbfoundry.live.orders import Reply, read_framed
 
 _SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
@@ -58,8 +56,6 @@ class LocalHost:
     lowers their priority.
     """
 
-    forker_code = "import sys; from rbfoundry.live.forker import serve; serve(int(sys.argv[1]))"
-
     def __init__(
         self,
         folder: Path,
@@ -71,10 +67,17 @@ class LocalHost:
         self._interface, self._ports, self._nice = interface or address, ports, nice
         self._folder, self._address = Path(folder).absolute(), address
         self._nodes: dict[tuple[str, int], _Node] = {}
-        self._forker: tuple[subprocess.Popen[bytes], socket.socket] | None = None
-        self._forking = asyncio.Lock()
+        self._forker: Forker | None = None
         self._closed = False
         self._expiries: set[asyncio.Task[None]] = set()
+
+    def forker(self) -> Forker:
+        """Started at the first call, which is quickest while this process has no other thread."""
+        if self._closed:
+            raise ConnectionError("the host is closed")
+        if self._forker is None or self._forker.ended:
+            self._forker = Forker(self._nice)
+        return self._forker
 
     async def call(self, request: bytes) -> bytes:
         # A request that is cancelled half way would leave the next one with the wrong answer.
@@ -82,11 +85,9 @@ class LocalHost:
 
     async def close(self) -> None:
         self._closed = True
-        async with self._forking:
-            forker, self._forker = self._forker, None
-            if forker is not None:
-                forker[1].close()
-                await asyncio.to_thread(forker[0].wait)
+        forker, self._forker = self._forker, None
+        if forker is not None:
+            await forker.close()
         for run, index in list(self._nodes):
             await self._finish(run, index)
         with suppress(OSError):
@@ -114,7 +115,7 @@ class LocalHost:
             await (
                 self._kill(node)
                 if request.action == "kill"
-                else self._fork(node.pid, _SIGNALS[request.action])
+                else self.forker().signal(node.pid, _SIGNALS[request.action])
             )
         elif isinstance(request, orders.CopyDisk):
             shutil.copytree(folder / DATA, folder / OLD_DATA, copy_function=_copy_durably)
@@ -161,7 +162,7 @@ class LocalHost:
                 control = await asyncio.open_unix_connection(sock=ours)
                 try:
                     folder = self._folder_of(request.run, request.node)
-                    node.pid = await self._fork(folder=folder, sockets=(theirs, node.listening))
+                    node.pid = await self.forker().start_node(folder, theirs, node.listening)
                 except OSError:
                     control[1].close()
                     raise
@@ -184,7 +185,7 @@ class LocalHost:
             (reader, writer), node.control = node.control, None
             with suppress(OSError):
                 if self._forker is not None:
-                    await self._fork(node.pid, signal.SIGKILL)
+                    await self._forker.signal(node.pid, signal.SIGKILL)
                     async with node.turn:
                         await reader.read()
             writer.close()
@@ -195,34 +196,3 @@ class LocalHost:
             await self._kill(node)
             node.listening.close()
         shutil.rmtree(self._folder_of(run, index), ignore_errors=True)
-
-    async def _fork(
-        self, pid: int = 0, number: int = 0, folder: Path = Path(), sockets: tuple[socket.socket, ...] = ()
-    ) -> int:
-        """Ask the forker for a new node, or to send a signal to one."""
-        async with self._forking:
-            if self._closed:
-                raise ConnectionError("the host is closed")
-            if self._forker is None or self._forker[0].poll() is not None:
-                self._forker = self._start_forker()
-            line = self._forker[1]
-            socket.send_fds(
-                line, [encode((os.fsencode(folder), pid, int(number)))], [s.fileno() for s in sockets]
-            )
-            answer = await asyncio.get_running_loop().sock_recv(line, 64)
-        if not answer:
-            raise ConnectionError("the process that starts nodes has ended")
-        return msgspec.msgpack.decode(answer, type=int)
-
-    def _start_forker(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
-        ours, theirs = socket.socketpair()
-        with theirs:
-            command = [sys.executable, "-P", "-c", self.forker_code, str(theirs.fileno())]
-            quiet = subprocess.DEVNULL
-            # In a group of its own, out of the reach of Ctrl-C. It ends when its socket does.
-            process = subprocess.Popen(
-                command, pass_fds=[theirs.fileno()], stdin=quiet, stdout=quiet, process_group=0
-            )
-        os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, 0) + self._nice)
-        ours.setblocking(False)
-        return process, ours

@@ -24,7 +24,6 @@ from rbfoundry.controller.wire import (
     stream_id,
 )
 from rbfoundry.core.protocol import Action, mask, ranks
-from rbfoundry.live.drilling import DrilledEngine
 from rbfoundry.live.faults import DisturbedRuntime
 from rbfoundry.live.orders import Attack
 
@@ -35,7 +34,6 @@ _EQUIVOCATIONS = 24
 
 
 class LyingRuntime(DisturbedRuntime):
-    engine: DrilledEngine
     deaf = False  # it no longer follows the protocol
 
     def prepare(self, seed: int) -> None:
@@ -45,11 +43,7 @@ class LyingRuntime(DisturbedRuntime):
         self._impostor: asyncio.Task[None] | None = None
 
     def on_section(self, peer: int, section: Section) -> None:
-        if (
-            isinstance(section, Batch)
-            and peer not in self._liars
-            and section.stream != self.engine.order.stream
-        ):
+        if isinstance(section, Batch) and peer not in self._liars:
             for seq, _, value in section.items:
                 if (section.stream, seq) not in self._seen:
                     self._seen[section.stream, seq] = value

@@ -9,7 +9,6 @@ from msgspec import Meta, Struct
 
 from rbfoundry.controller.events import Health
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.live.drills import Drill
 
 Disk = Literal["current", "old", "empty"]
 
@@ -58,11 +57,18 @@ class Cut(Struct, tag=True):
 
 
 class Drills(Struct, tag=True):
-    stream: bytes
-    drills: list[Drill]
+    """Draw the plans, but send nothing yet. There is a set of drills for each node."""
+
+    count: int
+    lying: list[bytes]
+    crashing: list[bytes]
 
 
-class NextPhase(Struct, tag=True):
+class Phase(Struct, tag=True):
+    number: int
+
+
+class EndDrills(Struct, tag=True):
     pass
 
 
@@ -80,7 +86,7 @@ class Step(Struct, tag=True):
     nodes: int = 0  # the sender, the receivers, or at the release the crashers, as a set
 
 
-Order = Look | Broadcast | Disturb | Park | Cut | Drills | NextPhase | Attack | Step
+Order = Look | Broadcast | Disturb | Park | Cut | Drills | Phase | EndDrills | Attack | Step
 
 
 class Status(Struct):
@@ -170,7 +176,10 @@ class Delivered(Struct, tag="delivered", tag_field="event"):
 
 
 class Drilled(Struct, tag="drilled", tag_field="event"):
-    delivered: str  # in each drill: "0", "1", or "-" for nothing
+    """The sets of drills in which it delivered each value."""
+
+    zero: bytes
+    one: bytes
 
 
 Line = Started | Decided | Delivered | Drilled

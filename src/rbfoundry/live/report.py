@@ -33,6 +33,8 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     crashers: list[int]
     faults: list[str]  # the kinds that were injected
     drills: int  # single broadcasts that were judged, each with its own faulty nodes
+    placements: int = 0  # ways in which to choose the model's faulty nodes
+    placements_covered: int = 0  # by those drills
     broadcasts: int
     deliveries: int  # by correct nodes
     messages: int | None  # counted on the wire, for one broadcast with no fault
@@ -53,6 +55,11 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
             *(f"{finding.violation}: {finding.detail}" for finding in self.findings[1:]),
             f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}",
         ]
+        if self.placements:
+            lines.append(
+                f"{self.drills:,} drills covered {self.placements_covered:,} of the {self.placements:,} "
+                "placements of the faulty nodes"
+            )
         if self.checked == "inconclusive":
             lines.append("neither checker decided it in time, so only blind attacks were tried")
         if self.messages is not None:

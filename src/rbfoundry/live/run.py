@@ -15,6 +15,7 @@ from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
+from rbfoundry.live.hints import find_hint
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import Script
@@ -65,12 +66,16 @@ async def run_live_async(
     except OSError as error:
         raise InputError(f"{folder}: cannot make the run's folder: {error.strerror}") from None
     began, checked = time.monotonic(), None
-    if trace is None and not blind:
-        from rbfoundry.live.hints import find_hint  # nodes import this module, and never check
-
-        checked, trace = await find_hint(text, protocol, model, seconds)
-    shown = replay(protocol, model, trace) if trace is not None else ()
     local = LocalHost(folder / "nodes", nice=nice)
+    try:
+        if not hosts:
+            local.forker()  # before the checkers' threads
+        if trace is None and not blind:
+            checked, trace = await find_hint(text, protocol, model, seconds)
+        shown = replay(protocol, model, trace) if trace is not None else ()
+    except BaseException:
+        await local.close()
+        raise
     stage = Stage(text, model, seed, hosts or [local], seconds)
     script, unfinished = Script(stage, protocol, seed, expected), ""
     try:
@@ -112,6 +117,8 @@ async def run_live_async(
         crashers=stage.crashers,
         faults=sorted(script.faults | ({"lost machine"} if stage.lost_machine else set())),
         drills=script.drills,
+        placements=script.placements,
+        placements_covered=script.placements_covered,
         broadcasts=sum(map(len, script.broadcast.values())),
         deliveries=script.deliveries,
         messages=script.messages,

@@ -12,7 +12,9 @@ from rbfoundry.core.protocol import Protocol, mask
 from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live import orders
 from rbfoundry.live.audit import Finding, Record, audit
-from rbfoundry.live.drills import PHASES, Drill, plan_drills
+from rbfoundry.live.drills.placements import Placements, place
+from rbfoundry.live.drills.player import PHASES
+from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.orders import Disk, fingerprint, read_log
 from rbfoundry.live.stage import NodeLost, Stage, name_of, together
 
@@ -29,7 +31,7 @@ class Script:
         self.timeline: list[tuple[float, str]] = []
         self.faults: set[str] = set()
         self.messages: int | None = None
-        self.deliveries = self.drills = 0
+        self.deliveries = self.drills = self.placements = self.placements_covered = 0
         self.broadcast: defaultdict[int, list[str]] = defaultdict(list)
         self._stage, self._protocol, self._expected = stage, protocol, expected_messages
         self._rng, self._began = random.Random(seed), time.monotonic()
@@ -53,7 +55,7 @@ class Script:
         await self._stage.settle()
         await self._tell_all(orders.Park("none"))
 
-    async def _audit(self, *, calm: bool = False, drills: Sequence[Drill] = ()) -> bool:
+    async def _audit(self, *, calm: bool = False, drills: Placements | None = None) -> bool:
         """In the `calm`, the nodes that will be faulty are still held to everything, unless they are gone."""
         stage = self._stage
         await stage.settle()
@@ -111,16 +113,21 @@ class Script:
     async def _drill(self) -> bool:
         """Single broadcasts, each with its own faulty nodes. Every node must live to play its parts."""
         stage = self._stage
-        drills = plan_drills(self._protocol, stage.model, self._rng.getrandbits(64), self._expected)
-        await self._tell_all(orders.Drills(self._stream_of_node_0(b"drills"), drills))
-        for _ in range(PHASES):
-            await self._tell_all(orders.NextPhase())
-            await stage.settle()
-        await self._tell_all(orders.NextPhase())
+        placed = place(self._protocol, stage.model, self._rng)
+        self.placements = placed.possible
+        await self._tell_all(
+            orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
+        )
+        for number, value in enumerate(PHASES):
+            if value == 0 or stage.model.liars:  # only a liar brings in another value
+                await self._tell_all(orders.Phase(number))
+                await stage.settle()
+        await self._tell_all(orders.EndDrills())
         await stage.settle()
-        self.drills = len(drills) if len(stage.alive) == len(stage.nodes) else 0
-        self._note(f"ran {len(drills)} drills" if self.drills else "no drill was run to its end")
-        return await self._audit(calm=True, drills=drills)
+        if len(stage.alive) == len(stage.nodes):
+            self.drills, self.placements_covered = placed.drills, placed.covered
+        self._note(f"ran {self.drills} drills" if self.drills else "no drill was run to its end")
+        return await self._audit(calm=True, drills=placed)
 
     def _stream_of_node_0(self, nonce: bytes) -> bytes:
         stage = self._stage

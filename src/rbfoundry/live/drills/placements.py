@@ -1,0 +1,81 @@
+"""Which nodes are faulty in each drill: every placement there is, and the likeliest to hurt many times."""
+
+from collections.abc import Iterator, Sequence
+from functools import reduce
+from itertools import combinations
+from math import comb
+from operator import or_
+from random import Random
+from typing import NamedTuple
+
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, mask, ranks
+
+MAX_COVERED = 50_000  # past this many placements, a run draws some
+_COVERING_DRILLS = 4096  # at least; they are shared equally by all placements
+_DRAWN, _DRILLS_PER_DRAW = 128, 32
+
+Faulty = Sequence[int]  # liars first
+
+
+class Placements(NamedTuple):
+    """`lying` and `crashing` have a set of drills for each node."""
+
+    drills: int
+    lying: list[int]
+    crashing: list[int]
+    covered: int  # different placements
+    possible: int
+
+
+def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
+    """One node at least stays correct, or there would be nothing to judge."""
+    n, faults = model.n, min(model.f, model.n - 1)
+    liars = min(model.liars, faults)
+    possible = comb(n, liars) * comb(n - liars, faults - liars)
+    drawn = list(_draw(protocol, faults, rng))
+    if possible <= MAX_COVERED:
+        covering, covered = list(_every(n, liars, faults - liars)), possible
+    else:
+        covering = [rng.sample(range(n), faults) for _ in range(_COVERING_DRILLS)]
+        covered = len({(mask(faulty[:liars]), mask(faulty)) for faulty in (*covering, *drawn)})
+    drills, lying, crashing = 0, [0] * n, [0] * n
+    for block, times in (covering, -(-_COVERING_DRILLS // len(covering))), (drawn, _DRILLS_PER_DRAW):
+        for sets, chosen in (lying, slice(liars)), (crashing, slice(liars, None)):
+            digits = [bytearray(b"0" * len(block)) for _ in range(n)]
+            for drill, faulty in enumerate(block):
+                for node in faulty[chosen]:
+                    digits[node][drill] = ord("1")
+            for node in range(n):
+                sets[node] |= int(digits[node] * times, 2) << drills
+        drills += len(block) * times
+    return Placements(drills, lying, crashing, covered, possible)
+
+
+def _every(n: int, liars: int, crashers: int) -> Iterator[Faulty]:
+    for lying in combinations(range(n), liars):
+        for crashing in combinations([node for node in range(n) if node not in lying], crashers):
+            yield lying + crashing
+
+
+def _draw(protocol: Protocol, faults: int, rng: Random) -> Iterator[Faulty]:
+    """The worst hold the origin, and are all in one set, all senders to one node, or a chain of senders."""
+    nodes, everyone = range(protocol.n), protocol.everyone
+    sending = [rule for rule in protocol.rules if rule.action is not Action.DELIVER]
+    sends_to = [
+        reduce(or_, (rule.targets(node) for rule in sending if rule.at >> node & 1), 0) for node in nodes
+    ]
+    senders_to = [mask(sender for sender in nodes if sends_to[sender] >> node & 1) for node in nodes]
+    tested = sorted({test.senders for rule in protocol.rules for test in rule.tests} - {ORIGIN} | {everyone})
+    for _ in range(_DRAWN):
+        faulty = [0] if faults and rng.random() < 0.85 else []
+        style = rng.choice(("set", "senders", "chain"))
+        crowd = rng.choice(tested if style == "set" else senders_to)
+        while len(faulty) < faults:
+            if style == "chain":
+                crowd = sends_to[faulty[-1] if faulty else 0]
+            free = everyone & ~mask(faulty) & ~ORIGIN
+            faulty.append(rng.choice(ranks(crowd & free or free)))
+        if rng.random() < 0.2:
+            rng.shuffle(faulty)
+        yield faulty
