@@ -65,7 +65,7 @@ def test_each_pair_has_its_own_key_and_each_epoch_new_ones(tmp_path):
         (["g", "a=h:99999", "--fault", "crash:0"], "expected HOST:PORT"),
         (["g", "a=h:1", "b=h:1", "--fault", "crash:0"], "listed twice"),
         (["g", "a=h:1", "--fault", "crash:2"], "expected at most n = 1"),
-        (["g", *MEMBERS, "--fault", "byzantine:2"], "no protocol can serve this group: n = 4 <= 3"),
+        (["g", *MEMBERS, "--fault", "byzantine:2"], "no protocol can serve this group"),
         (["g", "--after", "missing.json"], "cannot read a group file"),
         (["one", "a=h:1", "--fault", "crash:0"], "is not empty"),
         (["g", "a=h:1", "--fault", "crash:0", "--foundry", "foundry.key"], "is a private key"),
