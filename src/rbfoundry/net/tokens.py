@@ -2,11 +2,14 @@
 
 A token is signed, not stored, so a coordinator can accept it while the ledger has no quorum, which is when
 `status` is needed most. The key comes from the coordinators' certificate file, which only they hold.
+A token states when it was issued, because a restored ledger has forgotten the latest revocations and must
+refuse every token from before the restore.
 """
 
 import hashlib
 import hmac
 import os
+import time
 from collections.abc import Container
 from pathlib import Path
 
@@ -14,9 +17,9 @@ from rbfoundry.api import Engineer, Unauthorized, require_name
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role
 
-_FORMAT = "rbf1"
+_FORMAT = "rbf2"
+"""A token of the first format states no time, and counts as older than any restore."""
 _ID_BYTES = 6
-
 
 REVOCATION_SECONDS = 1.0
 """A coordinator serves a call only if it read the revocations at most this long before the call came."""
@@ -33,18 +36,22 @@ class Tokens:
     def issue(self, engineer: Engineer) -> str:
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
-        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}"
+        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}~{time.time_ns() // 1000}"
         return f"{claim}~{self._signature(claim)}"
 
-    def holder(self, token: str, revoked: Container[str] = ()) -> Engineer:
+    def holder(self, token: str, revoked: Container[str] = (), restored_at: float = 0.0) -> Engineer:
         claim, _, signature = token.strip().rpartition("~")
         if not token.isascii() or not hmac.compare_digest(signature, self._signature(claim)):
             raise Unauthorized(
                 "the token is not one of this cluster's: ask its operator for `rbfoundry token`"
             )
-        _, name, kind, identity = claim.split("~")
+        _, name, kind, identity, *issued = claim.split("~")
         if identity in revoked:
             raise Unauthorized(f"this token of {name} has been revoked")
+        if (int(issued[0]) / 1e6 if issued else 0.0) < restored_at:
+            raise Unauthorized(
+                f"this token of {name} is from before the ledger was restored: ask the operator for a new one"
+            )
         return Engineer(name, operator=kind == "operator")
 
     def _signature(self, claim: str) -> str:
@@ -54,7 +61,7 @@ class Tokens:
 def token_id(text: str) -> str:
     """The id under which a token is revoked, from the token or from the id itself."""
     parts = text.strip().split("~")
-    identity = parts[3] if len(parts) == 5 else text
+    identity = parts[3] if len(parts) in (5, 6) else text
     if len(identity) != 2 * _ID_BYTES or not set(identity) <= set("0123456789abcdef"):
         raise InputError(f"expected a token, or its id of {2 * _ID_BYTES} hexadecimal digits")
     return identity
