@@ -209,6 +209,9 @@ def _from_coordinator(tables: Tables, command: c.CoordinatorCommand) -> object:
         case c.Revoke():
             tables.meta.revoked = sorted({*tables.meta.revoked, command.token_id})
             tables.touch("cluster")
+        case c.Restored():
+            tables.meta.restored_at = tables.now
+            tables.touch("cluster")
         case _:
             assert_never(command)
     return None
@@ -280,6 +283,7 @@ def _changes(tables: Tables, requests: Requests, after: int | None) -> c.Changes
         leader=meta.leader,
         counts=meta.counts,
         generation=meta.generation,
+        restored_at=meta.restored_at,
         withdrawn=tuple(meta.withdrawn),
         revoked=tuple(meta.revoked),
         requests=views,

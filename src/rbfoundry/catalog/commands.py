@@ -178,10 +178,23 @@ class Revoke(Command[None], frozen=True):
     token_id: str
 
 
+class Restored(Command[None], frozen=True):
+    """The first command of a ledger made from a backup. What was proved before it must be proved again."""
+
+
 AnyWrite = SaveVerdicts | Offer | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
 CoordinatorCommand = (
-    TakeLead | Supervise | Submit | Cancel | SubmitCheck | CancelCheck | StartAudit | Withdraw | Revoke
+    TakeLead
+    | Supervise
+    | Submit
+    | Cancel
+    | SubmitCheck
+    | CancelCheck
+    | StartAudit
+    | Withdraw
+    | Revoke
+    | Restored
 )
 
 
@@ -309,6 +322,7 @@ class Changes(Record, frozen=True):
     jobs: dict[str, AnyJob | None]
     audits: list[api.Audit]
     leases: list[Stamp]
+    restored_at: float = 0.0
 
 
 class GetChanges(Query[Changes], frozen=True):

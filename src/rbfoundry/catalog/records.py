@@ -198,6 +198,7 @@ class Meta(Struct):
     withdrawn: list[str] = []
     revoked: list[str] = []
     born: float = 0.0
+    restored_at: float = 0.0
 
     @property
     def lineage(self) -> str:
