@@ -208,7 +208,13 @@ def test_a_fleet_with_bad_groups_and_hostile_names(cluster, tmp_path, page):
     assert "would overwrite" in cluster.call("fleet", tmp_path / "answers.csv", "--out", tmp_path, code=2)
 
     page.goto((tmp_path / "report.html").as_uri())
-    for words in ("2 of 4", HOSTILE, "a group of 3 is too small", 'row 5: the failure kind "some trouble"', "Easy to miss"):
+    for words in (
+        "2 of 4",
+        HOSTILE,
+        "a group of 3 is too small",
+        'row 5: the failure kind "some trouble"',
+        "Easy to miss",
+    ):
         expect(page.locator("main")).to_contain_text(words)
     expect(page.locator("img, script, link")).to_have_count(0)
 
