@@ -21,7 +21,7 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
-from rbfoundry.language.theorems import impossible
+from rbfoundry.language.theorems import impossible_together
 from rbfoundry.recheck import recheck
 from testbed.known import source
 
@@ -196,7 +196,7 @@ def walk(doubt, seed, length=150, seconds=2):
         outcomes[answer.outcome if got else "undecided"] += 1
         if answer.outcome == "verified":
             current = mutant
-            if reason := impossible(model, answer.messages, answer.steps):
+            if reason := impossible_together([model], answer.messages, answer.steps):
                 problems.append(f"{model}: verified, yet {reason}\n{text}")
     return outcomes, problems
 

@@ -7,17 +7,21 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Action, mask, ranks
 from rbfoundry.core.replay import replay
 from rbfoundry.core.step import Node, Program
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import MAX_WORK, canonical
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
+from testbed.check.sharp import hard_case
 from testbed.known import ANSWERS, load, source
 from tests.language.drafts import REWRITINGS, random_draft, respelled
 
 seeds = st.integers(0, 2**32)
+
+CYCLES = (0, 1, 3, 2, 5, 6, 4, 8, 9, 10, 7, 12, 11)
 
 
 def key(text, model):
@@ -113,6 +117,39 @@ def test_symmetric_protocols_are_labelled_alike(cycles):
 
     orders = [random.Random(seed).sample(range(30), 30) for seed in range(3)]
     assert len({key(text(order), Model(31, 0, 1)) for order in orders}) == 1
+
+
+def test_almost_symmetric_roles_and_types_keep_their_key_within_a_fifth_of_the_bound(monkeypatch):
+    """Without pruning, this file has 50,400 labellings to compare."""
+    monkeypatch.setattr("rbfoundry.language.canonical.MAX_WORK", MAX_WORK // 5)
+    assert key(hard_case("slow-key-n11"), Model(11, 0, 1)) == (
+        "d4194d7aff22a3a6bde41c1d63734eaef27a4f8106dbb48b3689881d72aa528d"
+    )
+
+
+def test_a_key_that_takes_too_much_work_is_refused():
+    lines, start = ["protocol p", *(f"role g{i} = 1" for i in range(31))], 0
+    for length in (2, 3, 4, 4, 5, 6, 7):
+        for i in range(length):
+            lines.append(f"on M from g{start + i} and N from g{start + (i + 1) % length}: deliver")
+        start += length
+    lines += [f"on M from all and T{i} from all: send T{image} to all" for i, image in enumerate(CYCLES)]
+    with pytest.raises(InputError, match="more than the limit of 4,000,000 steps"):
+        key("\n".join(lines), Model(32, 0, 1))
+
+
+def test_a_canonical_form_says_whether_it_can_be_read_back():
+    model = Model(17, 0, 1)
+    form = canonical(parse(hard_case("wide-n17"), model))
+    assert len(form.protocol.rules) > 128 and form.readable
+    assert key(form.text, model) == form.key(model)
+
+    head, rules = hard_case("wide-n17").split("on broadcast: send A to all\n")
+    wider = head + "".join(rules.replace("A from origin", f"A from r{rank}") for rank in range(1, 5))
+    form = canonical(parse(wider, model))
+    assert not form.readable
+    with pytest.raises(InputError, match="at most 512 actions"):
+        parse(form.text, model)
 
 
 def test_keys_do_not_drift():

@@ -51,7 +51,7 @@ def test_roles_counts_and_rings():
         ("on broadcast: deliver,", "found the end of the line"),
         ("on M from " + "(" * 5000 + "1 of all: deliver", "nested at most"),
         ("on M from " + "9" * 5000 + " of all: deliver", "past the limit"),
-        ("on broadcast: deliver\n" * 129, "at most 128 actions"),
+        ("on broadcast: deliver\n" * 513, "at most 512 actions"),
         ("".join(f"on T{i} from all: deliver\n" for i in range(17)), "at most 16 message types"),
         ("on " + " and ".join(["M from all"] * 9) + ": deliver", "at most 8 tests"),
         ("#" * 300_000, "longer than the limit"),
@@ -62,6 +62,12 @@ def test_errors_give_place_and_cause(body, message):
     with pytest.raises(InputError) as error:
         parse(f"protocol p\n{body}", MODEL)
     assert message in str(error.value) and len(str(error.value)) < 400
+
+
+@pytest.mark.parametrize("roles", ["role a = 3\nrole b = 2", "role a = 5\nrole b = 3"])
+def test_a_file_for_another_size_says_how_to_get_one_that_fits(roles):
+    with pytest.raises(InputError, match=r"rbfoundry search --n 7 --fault .*role NAME = remaining"):
+        parse(f"protocol p\n{roles}", MODEL)
 
 
 @pytest.mark.parametrize("text", ["", "# nothing", "protocol", "protocol a b", "on broadcast: deliver"])

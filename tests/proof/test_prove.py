@@ -8,6 +8,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.proof import prove as proving
+from rbfoundry.proof.agreement import agree, conflict
 from rbfoundry.proof.prove import confirm, prove
 from rbfoundry.recheck import Recheck, build_id
 from testbed.known import source
@@ -63,6 +64,13 @@ def test_without_the_recheckers_answer_only_a_failure_stands(monkeypatch):
     monkeypatch.setattr(proving, "recheck", lambda *_: silence)
     assert prove(RIGHT, MODEL).reason is Reason.NOT_RECHECKED
     assert prove(WRONG, MODEL) == FAILURE
+
+
+def test_two_undecided_results_neither_agree_nor_conflict():
+    undecided = PASS.doubted(Reason.TIME_LIMIT, "")
+    second = Recheck("inconclusive", None, PASS.messages, PASS.steps, "", build_id())
+    assert not agree(undecided, second) and not conflict(undecided, second)
+    assert not agree(PASS, second) and not conflict(PASS, second)
 
 
 def test_the_rechecker_never_makes_a_pass_by_itself():

@@ -9,7 +9,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 MAX_TYPES = 16
-MAX_RULES = 128  # counted with one action each
+MAX_RULES = 512  # counted with one action each
 MAX_TESTS = 8  # in one trigger
 
 ORIGIN = 1  # the set that holds rank 0 alone

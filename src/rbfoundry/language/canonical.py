@@ -3,17 +3,22 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import groupby
+from itertools import groupby, takewhile
 from string import ascii_uppercase
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Role, Rule, Test, mask, ranks, split
+from rbfoundry.core.protocol import MAX_RULES, ORIGIN, Action, Protocol, Role, Rule, Test, mask, ranks, split
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
 from rbfoundry.language.labelling import Colours, canonical_labels, numbered
 from rbfoundry.language.normal import normal_rules
+from rbfoundry.language.parse import MAX_SOURCE
 from rbfoundry.language.printer import render
 
 SEMANTICS = 1
+MAX_WORK = 4_000_000
+"""In steps, so that every machine refuses the same files. A step is one look at a role or type in a rule."""
+_STEPS_A_RULE = 20  # what a look at a rule costs, apart from its roles and types
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +29,11 @@ class Canonical:
     text: str
     old_ranks: tuple[int, ...]
     old_types: tuple[str, ...]
+
+    @property
+    def readable(self) -> bool:
+        """Whether `text` is within the parser's limits. A canonical form can be far longer than its file."""
+        return len(self.protocol.rules) <= MAX_RULES and len(self.text) <= MAX_SOURCE
 
     def key(self, model: Model) -> str:
         head = f"rbfoundry semantics {SEMANTICS}\nn {model.n}\nfault {model.fault}\n"
@@ -39,8 +49,9 @@ class Canonical:
 
 
 def canonical(protocol: Protocol) -> Canonical:
+    """Raises InputError if that takes more than MAX_WORK."""
     graph = _Graph(protocol.n, normal_rules(protocol))
-    labels = canonical_labels(graph.first_colours(), graph.signatures, graph.relabelled)
+    labels = canonical_labels(graph)
     order = sorted(range(len(labels)), key=labels.__getitem__)
     parts = [graph.parts[vertex] for vertex in order[: len(graph.parts)]]
     kinds = [graph.kinds[vertex - len(parts)] for vertex in order[len(parts) :]]
@@ -50,7 +61,7 @@ def canonical(protocol: Protocol) -> Canonical:
         members = ((1 << part.bit_count()) - 1) << roles[-1].members.bit_length()
         roles.append(Role("others" if len(parts) == 2 else f"r{number}", members))
     types = tuple(ascii_uppercase[: len(kinds)])
-    form = Protocol("canonical", protocol.n, types, tuple(roles), graph.relabelled(labels))
+    form = Protocol("canonical", protocol.n, types, tuple(roles), graph.certificate(labels))
     old_ranks = tuple(rank for part in parts for rank in ranks(part))
     return Canonical(form, render(form), old_ranks, tuple(protocol.types[kind] for kind in kinds))
 
@@ -78,6 +89,18 @@ class _Graph:
             for rule in rules
             for test in rule.tests
         }
+        self.work = 0
+        self.size = sum(
+            _STEPS_A_RULE + len(self.inside[rule.at]) + len(self.inside[rule.to]) for rule in rules
+        ) + sum(len(self.tests[test]) for rule in rules for test in rule.tests)
+
+    def _count_a_pass(self) -> None:
+        self.work += self.size + _STEPS_A_RULE * (len(self.parts) + len(self.kinds))
+        if self.work > MAX_WORK:
+            raise InputError(
+                f"finding this protocol's key takes more than the limit of {MAX_WORK:,} steps, because too "
+                "many of its roles or message types are almost interchangeable: use fewer of them"
+            )
 
     def first_colours(self) -> list[tuple[int, int]]:
         """The origin, then parts by size, then types in the order in which a broadcast can reach them."""
@@ -97,6 +120,7 @@ class _Graph:
 
     def signatures(self, colours: Colours) -> list[tuple[int, ...]]:
         """For each vertex, the rules that it appears in, and where. Numbers stand in for nested tuples."""
+        self._count_a_pass()
         shades = numbered([tuple(sorted([colours[v] for v in inside])) for inside in self.inside.values()])
         seen = dict(zip(self.inside, shades, strict=True))
         shades = numbered(
@@ -127,28 +151,40 @@ class _Graph:
     def _sent(self, rule: Rule) -> list[int]:
         return [] if rule.action is Action.DELIVER else [self.vertex[rule.type]]
 
-    def relabelled(self, labels: Colours) -> tuple[Rule, ...]:
-        """The rules with parts and types in the order of `labels`, sorted."""
-        moved = [0] * len(self.parts)
+    def certificate(self, colours: Colours) -> tuple[Rule, ...]:
+        """The rules with parts and types in the order of `colours`, sorted.
+
+        Where colours are tied, each rule is written at its lowest, and the list ends before the first rule
+        that could be otherwise. Breaking the ties only moves such rules further back.
+        """
+        self._count_a_pass()
+        cells: dict[int, list[int]] = {}  # by colour: the ranks of its first part, of its first two, ...
         rank = 0
-        for vertex in sorted(range(len(self.parts)), key=labels.__getitem__):
-            size = self.parts[vertex].bit_count()
-            moved[vertex] = ((1 << size) - 1) << rank
+        for vertex in sorted(range(len(self.parts)), key=colours.__getitem__):
+            size, cell = self.parts[vertex].bit_count(), cells.setdefault(colours[vertex], [0])
+            cell.append(cell[-1] | ((1 << size) - 1) << rank)
             rank += size
-        sets = {nodes: sum(moved[vertex] for vertex in inside) for nodes, inside in self.inside.items()}
-        kinds = {kind: labels[vertex] - len(self.parts) for kind, vertex in self.vertex.items()}
-        rules = [
-            Rule(
-                sets[rule.at],
-                tuple(sorted(Test(kinds[kind], count, sets[senders]) for kind, count, senders in rule.tests)),
-                rule.action,
-                0 if rule.action is Action.DELIVER else kinds[rule.type],
-                sets[rule.to],
-                rule.next,
-            )
-            for rule in self.rules
-        ]
-        return tuple(sorted(rules, key=lambda rule: (rule.tests, rule)))
+        sets, open_sets = {}, set()
+        for nodes, inside in self.inside.items():
+            taken = dict.fromkeys(cells, 0)
+            for vertex in inside:
+                taken[colours[vertex]] += 1
+            sets[nodes] = sum(cells[colour][count] for colour, count in taken.items())
+            if any(0 < count < len(cells[colour]) - 1 for colour, count in taken.items()):
+                open_sets.add(nodes)
+        in_order = sorted(colours[len(self.parts) :])
+        kinds = {kind: in_order.index(colours[vertex]) for kind, vertex in self.vertex.items()}
+        open_kinds = {kind for kind, vertex in self.vertex.items() if in_order.count(colours[vertex]) > 1}
+
+        written = []
+        for at, tests, action, kind, to, ring in self.rules:
+            sends = action is not Action.DELIVER
+            is_open = at in open_sets or to in open_sets or (sends and kind in open_kinds)
+            is_open = is_open or any(test.type in open_kinds or test.senders in open_sets for test in tests)
+            trigger = tuple(sorted(Test(kinds[test.type], test.count, sets[test.senders]) for test in tests))
+            rule = Rule(sets[at], trigger, action, kinds[kind] if sends else 0, sets[to], ring)
+            written.append((trigger, rule, is_open))
+        return tuple(rule for _, rule, _ in takewhile(lambda entry: not entry[2], sorted(written)))
 
 
 def _translate(trace: Trace, nodes: Mapping[int, int], types: Mapping[str, str]) -> Trace:

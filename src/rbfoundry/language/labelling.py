@@ -4,36 +4,53 @@ Knows nothing of protocols. Keys depend on the labelling chosen, so it is ours a
 choice could change with its version.
 """
 
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, Protocol
 
 Colours = list[int]
-Signatures = Callable[[Colours], Sequence[Any]]
-Certificate = Callable[[Colours], Any]
 
 
-def canonical_labels(first: Sequence[Any], signatures: Signatures, certificate: Certificate) -> Colours:
-    """Number the vertices so that isomorphic structures get the same certificate.
+class Structure(Protocol):
+    def first_colours(self) -> Sequence[Any]:
+        """A sortable colour for each vertex. The labels keep that order."""
 
-    `first` has a sortable colour for each vertex, and the numbers keep that order. `signatures` describes
-    each vertex in terms of colours alone. `certificate` writes the whole structure under a numbering.
+    def signatures(self, colours: Colours) -> Sequence[Any]:
+        """Each vertex, described in terms of colours alone."""
+
+    def certificate(self, colours: Colours) -> tuple[Any, ...]:
+        """The whole structure, written under a labelling.
+
+        While colours are tied, only its beginning: as much as is the same however the ties are broken.
+        """
+
+
+def canonical_labels(structure: Structure) -> Colours:
+    """The labelling with the least certificate, which is the same for isomorphic structures.
+
+    The search skips a branch that mirrors a finished one, and one whose certificates all begin too high.
     """
-    refined = _refine(numbered(first), signatures)
+    refined = _refine(numbered(structure.first_colours()), structure)
     if max(refined) == len(refined) - 1:  # The usual case: no ties, so nothing to compare.
         return refined
     leaves: dict[Any, tuple[list[int], Colours]] = {}
     automorphisms: list[list[int]] = []
+    least: tuple[Any, ...] = ()
 
     def visit(colours: Colours, path: list[int]) -> int:
         """Returns the depth at which the search goes on."""
-        colours = _refine(colours, signatures)
+        nonlocal least
+        colours = _refine(colours, structure)
+        certificate = structure.certificate(colours)
         if max(colours) == len(colours) - 1:
-            earlier_path, earlier = leaves.setdefault(certificate(colours), (path, colours))
+            least = min(least, certificate) if leaves else certificate
+            earlier_path, earlier = leaves.setdefault(certificate, (path, colours))
             if earlier_path == path:
                 return len(path)
             automorphisms.append([earlier.index(colour) for colour in colours])
             # This branch mirrors one that is finished, from where the two paths part.
             return next(depth for depth, vertex in enumerate(path) if vertex != earlier_path[depth])
+        if leaves and certificate > least[: len(certificate)]:
+            return len(path)
         tied = min(colour for colour in colours if colours.count(colour) > 1)
         tried: set[int] = set()
         for vertex, colour in enumerate(colours):
@@ -46,7 +63,7 @@ def canonical_labels(first: Sequence[Any], signatures: Signatures, certificate: 
         return len(path)
 
     visit(refined, [])
-    return leaves[min(leaves)][1]
+    return leaves[least][1]
 
 
 def numbered(colours: Sequence[Any]) -> Colours:
@@ -55,9 +72,9 @@ def numbered(colours: Sequence[Any]) -> Colours:
     return [numbers[colour] for colour in colours]
 
 
-def _refine(colours: Colours, signatures: Signatures) -> Colours:
+def _refine(colours: Colours, structure: Structure) -> Colours:
     while max(colours) < len(colours) - 1:
-        finer = numbered(list(zip(colours, signatures(colours), strict=True)))
+        finer = numbered(list(zip(colours, structure.signatures(colours), strict=True)))
         if finer == colours:
             break
         colours = finer

@@ -89,12 +89,14 @@ class _Reader:
                 size = self._sum(line)
             line.end()
             if not 0 <= size <= n - rank:
-                line.fail(f"the size is {size} {self._when()}: expected 0 to {n - rank}", start)
+                cause = f"the size is {size} {self._when()}: expected 0 to {n - rank}"
+                line.fail(cause, start, advice=self._misfit() if size > 0 else "")
             self.sets[name] = ((1 << size) - 1) << rank
             roles.append(Role(name, self.sets[name]))
             rank += size
         if rank != n:
-            lines[-1].fail(f"the roles' sizes add up to {rank - 1} {self._when()}: expected n-1 = {n - 1}", 3)
+            cause = f"the roles' sizes add up to {rank - 1} {self._when()}: expected n-1 = {n - 1}"
+            lines[-1].fail(cause, 3, advice=self._misfit())
         return tuple(roles)
 
     def read_rule(self, line: Line) -> None:
@@ -207,6 +209,14 @@ class _Reader:
         value = self._sum(line, depth + 1)
         line.expect(")")
         return value
+
+    def _misfit(self) -> str:
+        n, fault = self.model.n, self.model.fault
+        return (
+            f"This file is written for another group size. To get one for {n} nodes, run "
+            f"`rbfoundry search --n {n} --fault {fault} --budget M`, which carries saved protocols to other "
+            "sizes. Or give the spare nodes to the last role, with `role NAME = remaining`, and check that."
+        )
 
     def _when(self) -> str:
         return f"when n = {self.model.n} and f = {self.model.f}"

@@ -67,12 +67,11 @@ class Line:
         found = repr(self.token[:40]) if self.token else "the end of the line"
         self.fail(f"expected {wanted}, found {found}")
 
-    def fail(self, cause: str, position: int | None = None) -> NoReturn:
+    def fail(self, cause: str, position: int | None = None, advice: str = "") -> NoReturn:
         """Raise an error at the token with this index, by default the next one."""
         starts = [match.start() for match in _TOKEN.finditer(self.text)] + [len(self.text)]
         column = starts[self.position if position is None else position]
         first = max(0, column - _EXCERPT // 2)
         excerpt = "".join(c if c.isprintable() else " " for c in self.text[first : first + _EXCERPT])
-        raise SourceError(
-            f"line {self.number}, column {column + 1}: {cause}\n    {excerpt}\n    {' ' * (column - first)}^"
-        )
+        place = f"    {excerpt}\n    {' ' * (column - first)}^"
+        raise SourceError(f"line {self.number}, column {column + 1}: {cause}\n{place}\n{advice}".rstrip())

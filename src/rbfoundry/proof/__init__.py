@@ -1,1 +1,1 @@
-"""The rule by which two checkers agree."""
+"""The one rule by which two checkers agree, and in `trusted.json` the list of trusted code."""

@@ -3,7 +3,7 @@
 import json
 import logging
 import os
-import tempfile
+import secrets
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -13,7 +13,9 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.parse import parse
+from rbfoundry.proof.agreement import agree, conflict
 from rbfoundry.recheck import Recheck, recheck
+from rbfoundry.system.durable import write_file
 
 DEFAULT_SECONDS = 600.0
 SECONDS_FOR_A_FAILURE = 5.0  # its trace has been replayed, so it stands without a second opinion
@@ -27,14 +29,9 @@ _log = logging.getLogger(__name__)
 def save_disagreement(record: dict[str, Any]) -> Path:
     """Write a new file in the user's state folder, and sync it."""
     state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
-    folder = state / "rbfoundry/disagreements"
-    folder.mkdir(parents=True, exist_ok=True)
-    descriptor, path = tempfile.mkstemp(".json", f"{record['checker']['key'][:16]}-", folder)
-    with open(descriptor, "w", encoding="utf-8") as file:
-        json.dump(record, file)
-        file.flush()
-        os.fsync(descriptor)
-    return Path(path)
+    path = state / f"rbfoundry/disagreements/{record['checker']['key'][:16]}-{secrets.token_hex(4)}.json"
+    write_file(path, json.dumps(record).encode(), replace=False)
+    return path
 
 
 def prove(
@@ -81,18 +78,10 @@ def confirm(
 
 def judge(verdict: Verdict, second: Recheck) -> Verdict:
     """What follows from both results for one text. The caller saves a disagreement and raises the alarm."""
-    if verdict.outcome is Outcome.INCONCLUSIVE:
-        return verdict
-    if second.outcome == "inconclusive":
-        if verdict.outcome is Outcome.FAILED:
-            return verdict
-        return verdict.doubted(Reason.NOT_RECHECKED, f"the checker found no violation, but {second.reason}")
-    first = (str(verdict.outcome), verdict.messages, verdict.steps)
-    if first == (second.outcome, second.messages, second.steps):
+    if agree(verdict, second):
         return replace(verdict, recheck_build=second.build)
-    return verdict.doubted(
-        Reason.DISAGREEMENT,
-        f"the checker ({verdict.build}) says {verdict.outcome} with {verdict.messages} messages and "
-        f"{verdict.steps} steps, but the re-checker ({second.build}) says {second.outcome} with "
-        f"{second.messages} messages and {second.steps} steps",
-    )
+    if detail := conflict(verdict, second):
+        return verdict.doubted(Reason.DISAGREEMENT, detail)
+    if verdict.outcome is Outcome.VERIFIED:
+        return verdict.doubted(Reason.NOT_RECHECKED, f"the checker found no violation, but {second.reason}")
+    return verdict

@@ -1,0 +1,39 @@
+"""The one rule by which the checker and the re-checker agree. A command and the ledger both apply it."""
+
+from typing import Protocol
+
+from rbfoundry.core.verdict import Outcome, Verdict
+
+
+class Opinion(Protocol):
+    """What the re-checker said of a text, whether fresh or as the ledger stores it."""
+
+    @property
+    def outcome(self) -> str: ...
+    @property
+    def messages(self) -> int | None: ...
+    @property
+    def steps(self) -> int | None: ...
+    @property
+    def build(self) -> str: ...
+
+
+def agree(verdict: Verdict, second: Opinion) -> bool:
+    """Whether both decided one text, and alike: the same outcome, messages and steps."""
+    first = (verdict.outcome, verdict.messages, verdict.steps)
+    return _both_decided(verdict, second) and first == (second.outcome, second.messages, second.steps)
+
+
+def conflict(verdict: Verdict, second: Opinion) -> str | None:
+    """How the two contradict each other. None if they agree, and also if either did not decide."""
+    if agree(verdict, second) or not _both_decided(verdict, second):
+        return None
+    return (
+        f"the checker ({verdict.build}) says {verdict.outcome} with {verdict.messages} messages and "
+        f"{verdict.steps} steps, but the re-checker ({second.build}) says {second.outcome} with "
+        f"{second.messages} messages and {second.steps} steps"
+    )
+
+
+def _both_decided(verdict: Verdict, second: Opinion) -> bool:
+    return Outcome.INCONCLUSIVE not in (verdict.outcome, second.outcome)
