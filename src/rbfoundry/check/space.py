@@ -9,7 +9,7 @@ from rbfoundry.check.placements import TooLargeError, placements
 from rbfoundry.check.relevance import relevant, upstream_first
 from rbfoundry.core.accounts import Reduction, weight
 from rbfoundry.core.model import MAX_NODES, Model
-from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, MAX_TYPES, ORIGIN, Action, Protocol, Rule
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule
 
 __all__ = ["Space", "TooLargeError"]
 
@@ -63,10 +63,10 @@ class Space:
 def _require_in_bounds(protocol: Protocol, model: Model) -> None:
     """The parser never makes such a protocol, but code may, and the kernel's arrays have fixed sizes."""
     types, outside = len(protocol.types), ~protocol.everyone
-    if protocol.n != model.n or types > MAX_TYPES or len(protocol.rules) > MAX_RULES:
+    if protocol.n != model.n or types > lib.MAX_TYPES or len(protocol.rules) > lib.MAX_RULES:
         raise ValueError(f"the protocol is not for n = {model.n}, or has too many types or rules")
     for rule in protocol.rules:
-        fits = len(rule.tests) <= MAX_TESTS and not (rule.at | rule.to) & outside and rule.next >= 0
+        fits = len(rule.tests) <= lib.MAX_TESTS and not (rule.at | rule.to) & outside and rule.next >= 0
         fits = fits and 0 <= rule.type < max(types, 1) and (bool(rule.tests) or rule.at <= ORIGIN)
         fits = fits and (rule.action is not Action.DELIVER or not (rule.type or rule.to or rule.next))
         for kind, count, senders in rule.tests:

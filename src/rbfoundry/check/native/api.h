@@ -2,10 +2,10 @@
 
 #define MAX_NODES 32
 #define MAX_TYPES 16
-#define MAX_RULES 128
+#define MAX_RULES 512
 #define MAX_TESTS 8
 #define MAX_CHANNELS 512
-#define MAX_FIRINGS 8192
+#define MAX_FIRINGS 32768
 
 typedef uint32_t Nodes; /* bit i is rank i */
 typedef struct Space Space;
@@ -48,7 +48,7 @@ typedef struct {
 typedef struct { Buffer made; Router *router; int status; } Sink;
 
 /* A violating run in outline. `help` bounds the faulty messages with value 0 that each node takes. */
-typedef struct { uint8_t value, rule; Nodes nodes; } Firing;
+typedef struct { uint8_t value; uint16_t rule; Nodes nodes; } Firing;
 typedef struct {
     int goal, firings, channels;
     Placement faulty;

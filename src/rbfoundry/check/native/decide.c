@@ -100,7 +100,7 @@ static void draw_consequences(Outlook *look) {
     }
     for (int index = 0; index < space->rules; index++) {
         const Rule *rule = &space->rule[index];
-        for (const uint8_t *other = rule->implies.index; other < rule->implies.index + rule->implies.count; other++) {
+        for (const uint16_t *other = rule->implies.index; other < rule->implies.index + rule->implies.count; other++) {
             look->assumed[*other] |= promised[rule->effect] & rule->alone;
             look->barred[index] |= look->bound[*other];
         }

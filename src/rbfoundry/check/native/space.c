@@ -52,7 +52,7 @@ static void add_effect(Space *space, int index, uint32_t *used) {
     Nodes at = 0;
     for (Rule *rule = space->rule; rule < end; rule++) {
         if (!adds_nothing(first, rule)) continue;
-        rule->covers.index[rule->covers.count++] = (uint8_t)index;
+        rule->covers.index[rule->covers.count++] = (uint16_t)index;
         if (rule->action == first->action && adds_nothing(rule, first)) rule->effect = index, at |= rule->at;
     }
     first->fate = new_field(used, space->stage == LITERAL ? 0 : at, 2);
@@ -74,7 +74,7 @@ static void add_implications(Space *space, Rule *rule) {
     rule->alone = rule->at;
     for (const Rule *other = space->rule; other < space->rule + space->rules; other++) {
         if (other == rule || !(other->at & rule->at)) continue;
-        if (implies(rule, other)) rule->implies.index[rule->implies.count++] = (uint8_t)(other - space->rule);
+        if (implies(rule, other)) rule->implies.index[rule->implies.count++] = (uint16_t)(other - space->rule);
         if (other->effect == rule->effect && !implies(other, rule)) rule->alone &= ~other->at;
     }
 }

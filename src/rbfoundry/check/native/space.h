@@ -35,7 +35,7 @@ typedef struct { int type, cap; Nodes senders; Field given, withheld; } Channel;
 
 typedef struct { int type, count; Nodes senders; uint32_t channels; /* a subset of its type's */ } Test;
 
-typedef struct { int count; uint8_t index[MAX_RULES]; } Rules;
+typedef struct { int count; uint16_t index[MAX_RULES]; } Rules;
 
 typedef struct {
     Nodes at, to, targets[MAX_NODES];

@@ -92,7 +92,7 @@ static bool run_spread(const Space *space, const Choices *choices, Limits limits
             }
             for (int index = 0; index < rule->covers.count; index++) spread->fired[rule->covers.index[index]] |= firing;
             grew = true;
-            Firing entry = {(uint8_t)spread->value, (uint8_t)(rule - space->rule), firing};
+            Firing entry = {(uint8_t)spread->value, (uint16_t)(rule - space->rule), firing};
             if (limits.log) limits.log->firing[limits.log->firings++] = entry;
         }
     }
