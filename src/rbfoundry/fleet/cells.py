@@ -72,7 +72,7 @@ class Kind:
 
 _WORDS = {
     "crash": r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
-    r"|stop(?:s|ped)?|power (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)",
+    r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)",
     "byzantine": r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
     r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?",
     "uniform": "uniform",
@@ -81,7 +81,8 @@ _WORDS = {
     "and": "and|&|both",
     "number": r"(?:n )?\d{1,6}|" + "|".join(_NUMBER_WORDS),
     "filler": r"up to|at most|max|must|tolerates?|toleran(?:t|ce)|survives?|withstands?|only|any|of|with|x|f"
-    r"|faults?|faulty|failures?|controllers?|nodes?|devices?|units?|messages?|contingency|delivery",
+    r"|faults?|faulty|failures?|controllers?|nodes?|devices?|units?|messages?|contingency|delivery"
+    r"|msgs?|ctrls?|ctlrs?|ctrlrs?|ieds?|rtus?|plcs?|relays?|devs?|flts?|fails?|tol|maximum|upto",
 }
 _WORD = re.compile("|".join(f"(?P<{name}>(?:{pattern})(?= |$))" for name, pattern in _WORDS.items()))
 _INDEFINITE = re.compile(r"\d[.,]\d|(?<![a-z ]) ?-\d|[?>≥%~≈±¬!]|<(?!=)|\d\+ ?\D*$")

@@ -56,7 +56,10 @@ _NAMES = {
         rf"{_MESSAGE}( per (broadcast|alarm))?",
     ),
     "steps": (r"(max|maximum|most|allowed) (steps|rounds)|(steps?|rounds?) (limit|budget|cap|max|allowed)",),
-    "status": ("(controller |service )?status",),
+    "status": (
+        rf"({_UNIT} |service |operational |life ?cycle )?status|life ?cycle"
+        rf"|({_UNIT}|service|operational|life ?cycle) state|(is )?(active|in service|in use)",
+    ),
     "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
 }
 ROLES = tuple(_NAMES)
@@ -95,6 +98,11 @@ class Layout:
     def chosen(self) -> dict[str, str]:
         """The title of each role's column."""
         return {role: self.header.cell(self.column(role)) for role in ROLES if role in self.candidates}
+
+    @cached_property
+    def valued(self) -> set[int]:
+        """The columns that name a group or give one of its values."""
+        return {columns[0] for role, columns in self.candidates.items() if role != "status"}
 
     @property
     def coverage(self) -> int:

@@ -3,20 +3,24 @@
 A value that the file does not settle is None, with a problem that names the row. Nothing is guessed.
 """
 
+import re
+import shlex
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
 
+from rbfoundry.api import Question
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells, members
 from rbfoundry.fleet.cells import Both, Kind, Unreadable
 from rbfoundry.fleet.columns import ROLES, Layout, find_layout
 from rbfoundry.fleet.doubts import cast_doubts
 from rbfoundry.fleet.entries import Entry, Listing, Unsettled, sort_rows
-from rbfoundry.fleet.sheets import fold, read_sheets
+from rbfoundry.fleet.inactive import Inactive, set_aside
+from rbfoundry.fleet.sheets import fold, read_sheets, tidy
 
 T = TypeVar("T")
 
@@ -32,6 +36,11 @@ class ReadOptions:
     sheets: tuple[str, ...] = ()
     meanings: Mapping[str, str] = field(default_factory=dict)
     both: Both | None = None
+    inactive: Inactive | None = None
+
+    @property
+    def folded_meanings(self) -> dict[str, str]:
+        return {fold(tidy(words)): meaning for words, meaning in self.meanings.items()}
 
 
 @dataclass(frozen=True)
@@ -70,7 +79,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
     notes: list[str] = []
     layouts = _choose_layouts(path, options, notes)
-    listings = sort_rows(layouts, notes)
+    listings = set_aside(sort_rows(layouts, notes), options.inactive, options.folded_meanings, notes)
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
     cast_doubts(listings, notes)
@@ -114,7 +123,7 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
 class _GroupReader:
     def __init__(self, options: ReadOptions, notes: list[str]) -> None:
         self._both = options.both
-        self._meanings = {fold(words): meaning for words, meaning in options.meanings.items()}
+        self._meanings = options.folded_meanings
         self._notes = notes
         self._settled_faults: dict[object, tuple[str, ...]] = {}
 
@@ -138,8 +147,8 @@ class _GroupReader:
             try:
                 if not 2 <= n <= MAX_NODES:
                     raise InputError(f"a group has 2 to {MAX_NODES} controllers, and this one has {n:,}")
-                for fault in faults:
-                    Model.parse(n, fault)
+                if faults:
+                    Question(n, faults, 0).require_askable()
             except InputError as error:
                 problems.append(f"{entries[0].place}: {error}")
         problem = "; ".join(problems) or None
@@ -173,10 +182,19 @@ class _GroupReader:
             return False
 
     def _kind(self, cell: str) -> Kind:
+        """A meaning may be given for the whole cell, or for some of its words."""
+        text = self._meanings.get(fold(cell))
+        if text is None:
+            text = fold(cell)
+            for words, meaning in self._meanings.items():
+                text = meaning.join(re.split(rf"(?<!\w){re.escape(words)}(?!\w)", text))
         try:
-            return cells.failure_kind(self._meanings.get(fold(cell), cell))
+            return cells.failure_kind(text)
         except Unreadable as error:
-            raise Unreadable(f'{error}; say what it means with --meaning "{cell}=MODEL"') from error
+            if text != fold(cell):
+                raise Unreadable(f'is taken by --meaning for "{text[:60]}", which {error}') from error
+            example = shlex.quote(f"{cell}=byzantine:2")
+            raise Unreadable(f"{error}; say what it means, for example --meaning {example}") from error
 
     def _faults(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
         """Most groups say the same. A problem is not remembered, since it names its own row."""

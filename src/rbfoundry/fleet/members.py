@@ -6,7 +6,6 @@ from rbfoundry.fleet.cells import whole_number
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing, Unsettled
 from rbfoundry.fleet.sheets import fold
 
-_NOT_IN_SERVICE = re.compile(r"decommission|retired|removed|spare|planned|out of service|inactive")
 _RANGE = re.compile(r"\.\.|\d (to|through) |^(?P<stem>\D+)\d+ ?[-\u2013] ?(?P=stem)\d+$|\(x ?\d+\)|\xd7")
 _JOINT = r"(?: ?[,;/&+] ?| and | )"
 _LIKE_NAMES = re.compile(rf"(?P<stem>[^\W\d][^\d,;/&+]*)\d+(?:{_JOINT}(?P=stem)\d+)+")
@@ -44,8 +43,6 @@ def count_listed(entries: list[Entry], stated: int | None, notes: list[str]) -> 
                     f'{entry.place} shares "{name}" with {first.place}; give each controller its own row'
                 )
             notes.append(f'{entry.place} repeats "{cell}" of {first.place}: counted once')
-        if entry["status"] and _NOT_IN_SERVICE.search(fold(entry["status"])):
-            notes.append(f'{entry.place} is counted, though its status is "{entry["status"]}"')
     return len(first_seen)
 
 

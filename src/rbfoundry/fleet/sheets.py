@@ -5,10 +5,11 @@ import io
 import re
 import unicodedata
 import zipfile
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
+from xml.etree.ElementTree import ParseError
 
 from python_calamine import (
     CalamineError,
@@ -20,6 +21,7 @@ from python_calamine import (
 )
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.marks import Marks, read_marks
 
 MAX_FILE_BYTES = 32 << 20
 MAX_UNPACKED_BYTES = 128 << 20
@@ -53,6 +55,7 @@ class Sheet:
     rows: list[Row]
     hidden: bool = False
     damage: str | None = None
+    marks: Marks = field(default_factory=dict)
 
 
 @lru_cache(maxsize=4096)
@@ -109,25 +112,34 @@ def _split(text: str, separator: str) -> Sheet:
 
 def _worksheets(path: Path, data: bytes) -> list[Sheet]:
     try:
-        if (
-            sum(member.file_size for member in zipfile.ZipFile(io.BytesIO(data)).infolist())
-            > MAX_UNPACKED_BYTES
-        ):
+        archive = zipfile.ZipFile(io.BytesIO(data))
+        if sum(member.file_size for member in archive.infolist()) > MAX_UNPACKED_BYTES:
             raise InputError(f"{path} unpacks to more than the limit of {MAX_UNPACKED_BYTES >> 20} MiB")
         workbook = CalamineWorkbook.from_filelike(io.BytesIO(data))
+        marks = read_marks(archive)
         return [
             _worksheet(
                 workbook.get_sheet_by_name(sheet.name, load_merged_cells=True),
                 sheet.visible != SheetVisibleEnum.Visible,
+                marks[sheet.name],
             )
             for sheet in workbook.sheets_metadata
             if sheet.typ == SheetTypeEnum.WorkSheet
         ]
-    except (zipfile.BadZipFile, NotImplementedError, UnicodeDecodeError, CalamineError) as error:
+    except InputError:
+        raise
+    except (
+        zipfile.BadZipFile,
+        NotImplementedError,
+        ValueError,
+        KeyError,
+        ParseError,
+        CalamineError,
+    ) as error:
         raise InputError(f"{path} cannot be read as an .xlsx workbook: {error}") from error
 
 
-def _worksheet(sheet: CalamineSheet, hidden: bool) -> Sheet:
+def _worksheet(sheet: CalamineSheet, hidden: bool, marks: Marks) -> Sheet:
     last_row, last_column = sheet.end or (0, 0)
     if last_row >= MAX_ROWS or last_column >= MAX_COLUMNS:
         damage = (
@@ -144,7 +156,7 @@ def _worksheet(sheet: CalamineSheet, hidden: bool) -> Sheet:
             if column < len(cells):
                 cells[column] = grid[top][column]
     return Sheet(
-        sheet.name, [Row(number, tuple(cells)) for number, cells in enumerate(grid, 1)], hidden, damage
+        sheet.name, [Row(number, tuple(cells)) for number, cells in enumerate(grid, 1)], hidden, damage, marks
     )
 
 

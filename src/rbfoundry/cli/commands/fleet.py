@@ -16,6 +16,7 @@ from rbfoundry.core.errors import InputError
 
 if TYPE_CHECKING:
     from rbfoundry.fleet.cells import Both
+    from rbfoundry.fleet.inactive import Inactive
     from rbfoundry.fleet.inventory import Inventory
     from rbfoundry.fleet.report import Cell
     from rbfoundry.fleet.solve import Result
@@ -25,7 +26,8 @@ _ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "W
 
 
 def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, str]:
-    pairs = [[part.strip() for part in value.partition("=")] for value in values]
+    split = str.rpartition if option.name == "meanings" else str.partition  # The file's words may hold "=".
+    pairs = [[part.strip() for part in split(value, "=")] for value in values]
     if not all(map(all, pairs)):
         raise click.BadParameter(f"expected {option.metavar}")
     return {name.lower(): value for name, _, value in pairs}
@@ -47,7 +49,7 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     multiple=True,
     callback=_pairs,
     help=(
-        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps or region "
+        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, status or region "
         "from this column: a header, a letter, or none."
     ),
 )
@@ -58,12 +60,17 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     metavar="WORDS=MODEL",
     multiple=True,
     callback=_pairs,
-    help='What a failure kind in the file means, as in "class A=crash:3 or byzantine:2".',
+    help='What a failure kind or status in the file means, as in "class A=crash:3 or byzantine:2".',
 )
 @click.option(
     "--both",
     type=click.Choice(["separately", "together"]),
     help="Whether crashes and liars strike at once, where the file names both and does not say.",
+)
+@click.option(
+    "--inactive",
+    type=click.Choice(["skip", "count"]),
+    help="What to do with rows that are hidden, struck out, or have a status such as retired.",
 )
 @seconds_option
 @seed_option
@@ -78,6 +85,7 @@ def command(
     sheets: tuple[str, ...],
     meanings: dict[str, str],
     both: "Both | None",
+    inactive: "Inactive | None",
     seconds: float | None,
     seed: int | None,
     cluster: str | None,
@@ -92,7 +100,7 @@ def command(
     """
     from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 
-    inventory = read_inventory(file, ReadOptions(columns, sheets, meanings, both))
+    inventory = read_inventory(file, ReadOptions(columns, sheets, meanings, both, inactive))
     reading = {"columns": inventory.columns, "sheets": inventory.sheets, "notes": inventory.notes}
     if not as_json:
         _print_reading(inventory)

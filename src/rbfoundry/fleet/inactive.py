@@ -1,0 +1,75 @@
+"""Finds rows whose controllers may not be in service: retired, spare, hidden or struck out.
+
+Counting one gives a protocol for a larger group than exists, and leaving one out for a smaller. So the group
+waits until the engineer says which is meant.
+"""
+
+import re
+from collections.abc import Mapping
+from typing import Literal
+
+from rbfoundry.fleet.entries import Entry, Listing
+from rbfoundry.fleet.marks import HIDDEN
+from rbfoundry.fleet.sheets import fold
+
+Inactive = Literal["skip", "count"]
+
+_ROWS_NAMED = 8
+_GONE = (
+    r"(?:to be |being )?(?:decom\w*|retire[ds]?|retiring|removed|spare|planned|inactive|disposed|scrapped"
+    r"|obsolete|deleted|disabled|withdrawn|mothballed|(?:out of|not in) (?:service|use)|not installed)\b"
+)
+_SAYS_GONE = re.compile(rf"^\W*{_GONE}|[(\[]{_GONE}|\s\W*{_GONE}\W*$")
+_GONE_TITLE = re.compile(rf"(?:is |date )?{_GONE}(?: (?:on|date))?\W*")
+_IN_SERVICE = re.compile(
+    r"|active|in[ -]?(?:service|use|operation)|ok|good|on[ -]?line|on|live|running|operational|operating|up"
+    r"|commissioned|installed|deployed|energi[sz]ed|healthy|normal|enabled|prod(?:uction)?|yes|y|true|1|x"
+    r"|[\d/. :-]{8,}"  # the date on which it went into service
+)
+_NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
+
+
+def set_aside(
+    listings: list[Listing], choice: Inactive | None, meanings: Mapping[str, str], notes: list[str]
+) -> list[Listing]:
+    """The groups that are left. `meanings` translates house words, folded, for a status."""
+    kept = []
+    for listing in listings:
+        doubtful = {id(entry): why for entry in listing.entries if (why := _why(entry, meanings))}
+        told = [f"{entry.place} {doubtful[id(entry)]}" for entry in listing.entries if id(entry) in doubtful]
+        if choice is not None:
+            notes += [f"{one}: {'counted' if choice == 'count' else 'left out'}" for one in told]
+        elif told:
+            more = f" and {len(told) - _ROWS_NAMED:,} more rows" * (len(told) > _ROWS_NAMED)
+            advice = "pass --inactive skip to leave such rows out, or --inactive count to count them"
+            listing.doubts.append(f"{', '.join(told[:_ROWS_NAMED])}{more}; {advice}")
+        if choice == "skip":
+            listing.entries = [entry for entry in listing.entries if id(entry) not in doubtful]
+        if listing.entries:
+            kept.append(listing)
+        else:
+            notes.insert(0, f'the group "{listing.name}" is left out, as none of its rows is in service')
+    return kept
+
+
+def _why(entry: Entry, meanings: Mapping[str, str]) -> str | None:
+    row, layout = entry.row, entry.layout
+    marks = layout.sheet.marks.get(row.number, ())
+    if HIDDEN in marks:
+        return "is hidden"
+    if any(row.cell(column) for column in marks):
+        return "is struck out"
+    statuses = layout.candidates.get("status", [])
+    for column, cell in enumerate(row.cells):
+        if not cell or (column in layout.valued and column != layout.column("controller")):
+            continue
+        text, title = fold(meanings.get(fold(cell), cell)), layout.header.cell(column)
+        if column in statuses:
+            doubtful = not _IN_SERVICE.fullmatch(text)
+        else:
+            doubtful = bool(
+                _SAYS_GONE.search(text) or (_GONE_TITLE.fullmatch(fold(title)) and not _NO.fullmatch(text))
+            )
+        if doubtful:
+            return f'has "{cell[:40]}" under "{title[:40]}"'
+    return None
