@@ -18,7 +18,7 @@ static inline uint64_t hash_of(const uint8_t *state, const uint8_t *key, size_t 
     return stir(hash ^ (word_at(state + width - 8) & key_word(key, width - 8)));
 }
 
-static inline bool agree(const uint8_t *state, const uint16_t *other, const uint8_t *key, size_t width) {
+static inline bool agree(const uint8_t *state, const uint8_t *other, const uint8_t *key, size_t width) {
     uint64_t differences = (word_at(state + width - 8) ^ word_at(other + width - 8)) & key_word(key, width - 8);
     for (size_t at = 0; at + 8 < width; at += 8)
         differences |= (word_at(state + at) ^ word_at(other + at)) & key_word(key, at);
