@@ -4,6 +4,7 @@ import contextlib
 import ipaddress
 import os
 import re
+import ssl
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -11,8 +12,20 @@ from typing import NamedTuple
 import msgspec
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import make_folder, write_file
 
 _ADDRESS = re.compile(r"(?:(https?)://)?(\[[0-9a-f:.]+\]|[a-z0-9][a-z0-9._-]{0,252}):([0-9]{1,5})/?")
+
+_WRONG_NAME = (
+    "its certificate is for another host name: use a name that was given to `rbfoundry credentials --host` "
+    "or `rbfoundry up --advertise`"
+)
+_BY_OPENSSL_CODE = {
+    9: "its certificate is not valid yet: check this machine's clock, and that of the one that made it",
+    10: "its certificate has expired: check this machine's clock, or have new credentials made",
+    62: _WRONG_NAME,
+    64: _WRONG_NAME,
+}
 
 
 class Endpoint(NamedTuple):
@@ -41,6 +54,13 @@ def is_loopback(host: str) -> bool:
         return False
 
 
+def why_untrusted(error: ssl.SSLCertVerificationError, advice: str = "use one set of credentials") -> str:
+    """Why a server's certificate was refused. `advice` is for one that the known authority did not sign."""
+    return _BY_OPENSSL_CODE.get(
+        error.verify_code, f"its certificate is from another authority ({error.verify_message}): {advice}"
+    )
+
+
 def endpoints(addresses: str | Sequence[str]) -> list[Endpoint]:
     """Reads HOST:PORT or a base URL, or several of them with commas between."""
     found = []
@@ -60,11 +80,8 @@ def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | N
     places = endpoints(addresses)
     login = Login(tuple(map(str, places)), token, str(Path(ca_file).resolve()) if ca_file else None)
     for path in map(_login_file, places):
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        staged = path.with_suffix(f".{os.getpid()}.tmp")
-        with open(os.open(staged, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(msgspec.json.encode(login))
-        staged.replace(path)
+        make_folder(path.parent, secret=True)
+        write_file(path, msgspec.json.encode(login), secret=True)
 
 
 def forget(addresses: str | Sequence[str]) -> None:

@@ -1,6 +1,7 @@
 """The commands, on real processes."""
 
 import contextlib
+import datetime
 import json
 import os
 import resource
@@ -22,7 +23,10 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
+from rbfoundry.net import credentials
+from rbfoundry.net.layout import Address
 from rbfoundry.proof.prove import prove
+from rbfoundry.system.processes import FILES_A_WORKER, LEAST_FILES, allow_many_files
 from testbed.known import source
 
 EASY = "--n", 5, "--fault", "crash:1", "--budget", 12
@@ -35,9 +39,12 @@ class Site:
     def __init__(self, root):
         self.root, self.data = root, root / "data"
         self.environment = os.environ | {"XDG_CONFIG_HOME": str(root)}
+        self.open_files = None
 
     def start(self, *words):
         line = [sys.executable, "-m", "rbfoundry", *map(str, words)]
+        if self.open_files:
+            line = ["sh", "-c", f'ulimit -n {self.open_files} && exec "$@"', "sh", *line]
         return subprocess.Popen(
             line, env=self.environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
@@ -239,7 +246,9 @@ def test_every_role_has_metrics_and_json_logs(site):
         client.search(api.Question(5, ("crash:1",), 12, first=True))
         assert b"rbfoundry_ledger_verdicts_total" in client.metrics()
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for target in json.loads((site.data / "run" / "metrics.json").read_text()):
+    targets = json.loads((site.data / "run" / "metrics.json").read_text())
+    assert {"coordinator-1", "coordinator-2"} <= {target["labels"]["process"] for target in targets}
+    for target in targets:
         role = target["labels"]["process"].split("-")[0]
         assert f"rbfoundry_{role}_".encode() in direct.open(f"http://{target['targets'][0]}/metrics").read()
     for name in ("replica-1", "coordinator-1", "learner", "worker-1"):
@@ -296,7 +305,7 @@ def test_a_damaged_certificate_is_named_before_anything_starts(site):
 
 @pytest.mark.parametrize("command", [("search", *EASY), ("up", "--port", 0)])
 def test_roles_that_cannot_start_are_reported_with_their_cause(site, command):
-    (site.root / "pysat.py").write_text("raise ImportError('a broken installation')")
+    (site.root / "numpy.py").write_text("raise ImportError('a broken installation')")
     site.environment["PYTHONPATH"] = os.pathsep.join([str(site.root), os.environ.get("PYTHONPATH", "")])
     assert "a broken installation" in site.run(*command, "--data", site.data, "--workers", 1, code=2)
     assert site.processes() == []
@@ -308,25 +317,6 @@ def test_a_command_ends_when_its_cluster_is_stopped(site):
         until(client.requests)
     site.run("down", "--data", site.data)
     assert "has stopped" in command.communicate()[1]
-
-
-@pytest.mark.parametrize(
-    ("options", "code"),
-    [(("--n", 4), 2), (("--n", 6, "--fault", "byzantine:2", "--budget", 90), 10), ((*EASY, "--first"), 0)],
-    ids=["bad input", "impossible", "a running cluster"],
-)
-def test_a_supervisor_that_was_not_needed_is_gone_with_its_command(site, options, code):
-    if code == 0:
-        site.up(workers=1).close()
-    program = """
-import os, psutil, rbfoundry.__main__ as entry
-leave = os._exit
-os._exit = lambda status: leave(99 if psutil.Process().children() else status)
-entry.main()
-"""
-    line = [sys.executable, "-c", program, "search", *map(str, options), "--data", site.data]
-    assert subprocess.run(line, env=site.environment, capture_output=True).returncode == code
-    assert site.data.exists() == (code == 0)
 
 
 def test_a_commands_own_cluster_gets_its_standby_and_learner_too(site):
@@ -351,3 +341,40 @@ def test_a_command_needs_none_of_its_standard_streams(site, closed):
     line = ["sh", "-c", f'exec "$@" {closed}', "sh", sys.executable, "-m", "rbfoundry", *map(str, words)]
     assert subprocess.run(line, env=site.environment, capture_output=True).returncode == 0
     assert prove((site.root / "found.rbp").read_text(), Model(5, crashes=1)).outcome == "verified"
+
+
+@pytest.mark.parametrize(
+    ("setting", "words"), [("VALID_FOR", "expired at"), ("CLOCK_ALLOWANCE", "not valid until")]
+)
+def test_credentials_that_are_out_of_date_are_named_before_anything_starts(site, monkeypatch, setting, words):
+    monkeypatch.setattr(credentials, setting, datetime.timedelta(days=-1))
+    credentials.ensure_credentials(site.data / "credentials")
+    assert words in site.run("up", "--data", site.data, "--port", 0, code=2)
+    assert site.processes() == []
+
+
+def test_the_limit_on_open_files_is_either_enough_or_refused(site):
+    site.open_files = 40
+    assert "limit on open files is 40" in site.run("search", *EASY, "--data", site.data, code=2)
+    site.open_files = LEAST_FILES + FILES_A_WORKER
+    assert site.search("--n", 16, "--fault", "crash:1", "--budget", 40)["protocols"][0]["live"] == "confirmed"
+
+
+def test_idle_connections_at_every_port_lock_nobody_out(site):
+    """Each port gets more of them than its process may have files."""
+    allow_many_files()
+    site.open_files = 256
+    with site.up(workers=1) as client, contextlib.ExitStack() as held:
+        client.close()
+        metrics = [
+            target["targets"][0] for target in json.loads((site.data / "run" / "metrics.json").read_text())
+        ]
+        for address in {*site.info["replicas"], *site.info["coordinators"], *metrics}:
+            for _ in range(300):
+                held.enter_context(socket.create_connection(Address.parse(address)))
+        os.kill(site.pid("worker-1"), signal.SIGKILL)  # Its successor must get in too.
+        assert client.search(api.Question(5, ("crash:1",), 12, first=True)).answer.outcome == "found"
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for address in metrics:
+            assert b"rbfoundry_" in direct.open(f"http://{address}/metrics", timeout=60).read()
+    assert not any("Too many open files" in log.read_text() for log in (site.data / "logs").iterdir())

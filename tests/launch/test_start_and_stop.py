@@ -24,14 +24,13 @@ main()
 """
 LOOKS_BEFORE_IT_EXITS = """
 from rbfoundry.__main__ import main
-from rbfoundry.launch import local
-from rbfoundry.launch import supervisor
+from rbfoundry.launch import local, start
 
-def supervise(plan, *rest, real=supervisor.supervise, **options):
+def supervise(plan, *rest, real=start.supervise, **options):
     real(plan, *rest, **options)
     (plan.data / "found").write_text(repr(local.find(plan.data)))
 
-supervisor.supervise = supervise
+start.supervise = supervise
 main()
 """
 

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import datetime
 import gc
+import os
 import pickle
 import socket
 import ssl
 import struct
+from unittest import mock
 
 import msgspec
 import pytest
@@ -144,3 +147,31 @@ def test_a_connection_given_up_while_its_server_hangs_up_logs_nothing(tmp_path, 
         uvloop.run(give_up_after(turns))
     gc.collect()
     assert caplog.messages == []
+
+
+def test_new_credentials_are_synced_with_their_folder_and_its_name(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    ensure_credentials(tmp_path / "new" / "set")
+    assert {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))} <= synced
+
+
+def test_files_from_two_sets_are_refused(tmp_path):
+    for name in "ab":
+        ensure_credentials(tmp_path / name)
+    (tmp_path / "b" / "worker.pem").replace(tmp_path / "a" / "worker.pem")
+    with pytest.raises(InputError, match="one set"):
+        Credentials(tmp_path / "a", Role.WORKER).check()
+
+
+@served
+async def test_a_server_whose_certificate_has_expired_is_reported_as_such(folder, channel):
+    with mock.patch("rbfoundry.net.credentials.VALID_FOR", datetime.timedelta(days=-1)):
+        ensure_credentials(folder.parent / "old")
+    with mock.patch("rbfoundry.net.credentials._require_in_date"):  # Both started before it expired.
+        old, listener = Credentials(folder.parent / "old", Role.WORKER), listen(Address("127.0.0.1", 0))
+        server = Server(old, Echo, answer)
+        await server.start(listener)
+        with pytest.raises(Unreachable, match="has expired: check this machine's clock"):
+            await Channel(Address.of(listener), old, Role.WORKER).call(Echo("hello"), str, PATIENCE)
+    server.close()

@@ -108,16 +108,16 @@ class StagedService:
 
 
 @contextmanager
-def serving(service, ssl_context=None):
+def serving(service, ssl_context=None, host="127.0.0.1"):
     """The real HTTP server, in a thread. Yields its address."""
     loop = asyncio.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
-    sock = socket.create_server(("127.0.0.1", 0))
+    sock = socket.create_server((host, 0))
     served = server.serving(service, sock, ssl_context)
     asyncio.run_coroutine_threadsafe(served.__aenter__(), loop).result()
     try:
-        yield f"127.0.0.1:{sock.getsockname()[1]}"
+        yield f"{host}:{sock.getsockname()[1]}"
     finally:
         asyncio.run_coroutine_threadsafe(served.__aexit__(None, None, None), loop).result()
         loop.call_soon_threadsafe(loop.stop)

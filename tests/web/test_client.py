@@ -1,21 +1,25 @@
 """The client and the server against each other: tokens, bad calls, retries and failing over."""
 
 import asyncio
+import datetime
 import http.client
 import json
 import socket
 import ssl
 import stat
 import threading
-from unittest.mock import Mock
+from contextlib import contextmanager
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rbfoundry import api
 from rbfoundry.client import Client, forget, remember
 from rbfoundry.core.errors import InputError
+from rbfoundry.net import credentials
 from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
-from rbfoundry.web import routes, server, wire
+from rbfoundry.web import routes, server
+from rbfoundry.web.calls import MAX_BODY_BYTES
 from tests.web.staged import TOKEN, serving
 
 QUESTION = api.Question(7, ("byzantine:2",), 90)
@@ -28,6 +32,20 @@ def raw(address, method, path, body=None, token=TOKEN):
     status, reply = response.status, json.loads(response.read())
     connection.close()
     return status, reply
+
+
+@contextmanager
+def replying(reply):
+    """A server that answers one call with these bytes."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+
+        def answer():
+            with server.accept()[0] as connection:
+                connection.recv(4096)
+                connection.sendall(reply)
+
+        threading.Thread(target=answer).start()
+        yield f"127.0.0.1:{server.getsockname()[1]}"
 
 
 @pytest.fixture
@@ -64,7 +82,7 @@ def test_every_call_needs_a_token(address, token):
         ("PUT", "requests/a", '{"n": 7, "faults": ["crash:1"], "budget": 9, "bugdet": 1}', 400, "bugdet"),
         ("PUT", "requests/a", '{"n": 1000, "faults": ["crash:1"], "budget": 9}', 400, "n is 1000"),
         ("PUT", "requests/a%20b", "{}", 400, "expected 1 to 64 letters"),
-        pytest.param("PUT", "requests/a", " " * (wire.MAX_BODY_BYTES + 1), 413, "size", id="too large"),
+        pytest.param("PUT", "requests/a", " " * (MAX_BODY_BYTES + 1), 413, "size", id="too large"),
         ("GET", "requests/a?wait=nan", None, 400, "'wait=nan' is not valid: Expected `float` >= 0"),
         ("GET", "requests?limit=0", None, 400, "'limit=0' is not valid: Expected `int` >= 1"),
         ("GET", "requests?open=maybe", None, 400, "$.open"),
@@ -121,7 +139,7 @@ def test_a_late_reply_is_still_taken_when_the_other_coordinator_is_paused(
 def test_a_submit_that_does_not_wait_is_sent_to_the_other_coordinator_before_the_first_is_given_up(
     address, paused_coordinator, monkeypatch
 ):
-    monkeypatch.setattr("rbfoundry.client.session._FIRST_GRACE_SECONDS", 3600)
+    monkeypatch.setattr("rbfoundry.net.timeouts.FIRST_GRACE", 3600)
     with Client([paused_coordinator, address], TOKEN) as client:
         assert client.submit(QUESTION).question == QUESTION
 
@@ -178,20 +196,26 @@ def test_tokens_never_cross_a_network_in_clear(service):
     ],
 )
 def test_a_broken_reply_is_never_taken_for_an_answer(address, reply):
-    with socket.create_server(("127.0.0.1", 0)) as broken:
+    with replying(reply) as broken:
+        assert Client([broken, address], TOKEN).whoami().name == "engineer"
 
-        def answer():
-            with broken.accept()[0] as connection:
-                connection.recv(4096)
-                connection.sendall(reply)
 
-        threading.Thread(target=answer).start()
-        assert Client([f"127.0.0.1:{broken.getsockname()[1]}", address], TOKEN).whoami().name == "engineer"
+@pytest.mark.parametrize(
+    "reply",
+    [
+        b'HTTP/1.0 200 OK\r\n\r\n{"name": "ada"}',
+        b'HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nf\r\n{"name": "ada"}\r\n0\r\n\r\n',
+    ],
+    ids=["until it closes", "in chunks"],
+)
+def test_a_proxys_reply_needs_no_length(reply):
+    with replying(reply) as proxy:
+        assert Client(proxy, TOKEN, patience=0).whoami().name == "ada"
 
 
 def test_calls_share_one_connection(address, monkeypatch):
-    connect = Mock(wraps=socket.create_connection)
-    monkeypatch.setattr(socket, "create_connection", connect)
+    connect = Mock(wraps=socket.getaddrinfo)
+    monkeypatch.setattr(socket, "getaddrinfo", connect)
     with Client(address, TOKEN) as client:
         client.request(client.submit(QUESTION).id)
     assert connect.call_count == 1
@@ -204,5 +228,50 @@ def test_tls_trusts_only_the_clusters_own_authority(service, tmp_path):
     tls.load_cert_chain(tmp_path / "ours" / "coordinator.pem")
     with serving(service, tls) as address:
         assert Client(address, TOKEN, tmp_path / "ours" / AUTHORITY_FILE).whoami().name == "engineer"
-        with pytest.raises(InputError, match="is not trusted"):
+        with pytest.raises(InputError, match=r"is not trusted.*another authority"):
             Client(address, TOKEN, tmp_path / "theirs" / AUTHORITY_FILE).whoami()
+
+
+@pytest.mark.parametrize(
+    ("setting", "words"), [("VALID_FOR", "has expired"), ("CLOCK_ALLOWANCE", "is not valid yet")]
+)
+def test_a_certificate_that_is_out_of_date_is_named_as_such(service, tmp_path, monkeypatch, setting, words):
+    monkeypatch.setattr(credentials, setting, datetime.timedelta(days=-1))
+    ensure_credentials(tmp_path / "set")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "set" / "coordinator.pem")
+    with (
+        serving(service, tls) as address,
+        pytest.raises(InputError, match=f"{words}: check this machine's clock"),
+    ):
+        Client(address, TOKEN, tmp_path / "set" / AUTHORITY_FILE).whoami()
+
+
+def test_a_certificate_for_another_host_is_not_blamed_on_the_authority(service, tmp_path):
+    ensure_credentials(tmp_path / "set")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "set" / "coordinator.pem")
+    with (
+        serving(service, tls, "127.0.0.2") as address,
+        pytest.raises(InputError, match="another host name") as error,
+    ):
+        Client(address, TOKEN, tmp_path / "set" / AUTHORITY_FILE).whoami()
+    assert "RBFOUNDRY_CA" not in str(error.value)
+
+
+def test_the_atlas_is_joined_from_its_pages(address, service):
+    async def atlas(after):
+        n = int(after or 4)
+        return api.Atlas((api.Cell(n, ("crash:1",), None),), str(n + 1) if n < 6 else None)
+
+    service.atlas = atlas
+    assert [cell.n for cell in Client(address, TOKEN).atlas().cells] == [4, 5, 6]
+
+
+def test_filters_on_requests_reach_the_service(address, service):
+    service.requests = AsyncMock(return_value=[])
+    Client(address, TOKEN).requests(text="Mill & Lane+", n=7, outcome="found")
+    assert (
+        service.requests.call_args.kwargs.items()
+        >= {"text": "Mill & Lane+", "n": 7, "outcome": "found"}.items()
+    )

@@ -3,14 +3,14 @@
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 import click
 
+from rbfoundry.api import Unavailable
+from rbfoundry.cli.web import load_web
+from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.client import Client
 
 Command = TypeVar("Command", bound=Callable[..., object])
 
@@ -44,7 +44,7 @@ def cluster_options(command: Command) -> Command:
 @contextmanager
 def connected(
     cluster: str | None, data: Path | None, workers: int | None = None, *, small: bool = False
-) -> Iterator["Client"]:
+) -> Iterator[Client]:
     """A client of the cluster that the options name. Enter it before starting any thread.
 
     If it starts a `small` one, that has one worker.
@@ -54,15 +54,10 @@ def connected(
     with ExitStack() as stack:
         token, ca_file = None, None
         if cluster is None:
-            from rbfoundry.cli.web import load_web
-            from rbfoundry.launch.local import local_cluster
+            from rbfoundry.launch.local import local_cluster  # With --cluster, this would add 60 ms.
 
             access = stack.enter_context(local_cluster(data, 1 if small else workers, load_web))
             cluster, token, ca_file = ",".join(access.addresses), access.token, access.ca_file
-
-        # Loaded only now, while a local cluster is already starting.
-        from rbfoundry.api import Unavailable
-        from rbfoundry.client import Client
 
         try:
             yield stack.enter_context(Client(cluster, token, ca_file))
@@ -73,7 +68,7 @@ def connected(
 @contextmanager
 def consulted(
     cluster: str | None, data: Path | None, workers: int | None = None, *, small: bool = False
-) -> Iterator["Client"]:
+) -> Iterator[Client]:
     """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
     if cluster is None and data is not None:
         from rbfoundry.launch.local import require_ledger

@@ -3,6 +3,8 @@
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+
 from rbfoundry.cli.terminal import printable
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -31,8 +33,6 @@ def read_protocol(path: Path | str, model: Model) -> tuple[str, Protocol]:
 
 def read_failure(path: Path, model: Model | None = None) -> Failure:
     """`model` stands in if the file names none."""
-    import msgspec
-
     expected = f"{printable(str(path))}: expected the output of a failed `check --json`"
     try:
         with path.open("rb") as file:

@@ -2,18 +2,16 @@
 
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 from click.core import ParameterSource
 
 from rbfoundry.cli.connect import Command, data_option
 from rbfoundry.core.errors import InputError
+from rbfoundry.launch import local
+from rbfoundry.net.layout import Address
 
-if TYPE_CHECKING:
-    from rbfoundry.net.layout import Address
-
-    Addresses = tuple[Address, ...]
+Addresses = tuple[Address, ...]
 
 
 _replicas = partial(
@@ -38,12 +36,8 @@ def ledger_options(command: Command) -> Command:
     return _replicas()(_credentials()(data_option(command)))
 
 
-def find_ledger(
-    replicas: str | None, credentials: Path | None, data: Path | None
-) -> "tuple[Addresses, Path]":
+def find_ledger(replicas: str | None, credentials: Path | None, data: Path | None) -> tuple[Addresses, Path]:
     """The replicas' addresses and the credentials folder: those given, or else the local cluster's."""
-    from rbfoundry.launch import local
-
     source = click.get_current_context().get_parameter_source("replicas")
     if data is not None and source is ParameterSource.COMMANDLINE:
         raise InputError("--data names a local cluster, so it cannot go with --replicas")
@@ -57,7 +51,5 @@ def find_ledger(
     return parse_addresses(",".join(running.replicas)), folder / "credentials"
 
 
-def parse_addresses(text: str) -> "Addresses":
-    from rbfoundry.net.layout import Address
-
+def parse_addresses(text: str) -> Addresses:
     return tuple(Address.parse(part) for part in text.split(","))

@@ -1,19 +1,17 @@
 """The options of the commands that each start one role on one machine."""
 
+import socket
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    import socket
-
-    from rbfoundry.net.layout import Layout
-
+from rbfoundry.ledger.disk import REPLICAS
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Address, Layout, listen
+from rbfoundry.system.processes import allow_many_files
 
 _coordinators_option = click.option(
     "--coordinators",
@@ -30,26 +28,19 @@ def layout_options(command: Command) -> Command:
     return replicas_option(_coordinators_option(credentials_option(command)))
 
 
-def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) -> "Layout":
-    """Also readies this process for the role, so that a missing certificate is reported at once."""
-    from rbfoundry.ledger.disk import REPLICAS
-    from rbfoundry.net.credentials import Credentials, Role
-    from rbfoundry.net.layout import Address, Layout
-    from rbfoundry.system.processes import allow_many_files
-
+def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) -> Layout:
+    """Also readies this process for the role, so that a bad certificate is reported at once."""
     if len(parse_addresses(replicas)) != REPLICAS:
         raise InputError(f"--replicas is {replicas!r}: expected {REPLICAS} addresses with commas between")
     allow_many_files()
-    _ = Credentials(credentials, Role(role)).client_context
+    Credentials(credentials, Role(role)).check()
     return Layout(
         credentials, tuple(parse_addresses(replicas)), tuple(map(Address.parse, coordinators.split(",")))
     )
 
 
-def listen_at(address: str, offset: int = 0) -> "socket.socket":
+def listen_at(address: str, offset: int = 0) -> socket.socket:
     """Listen `offset` ports above the address, or at any free port if its own is 0."""
-    from rbfoundry.net.layout import Address, listen
-
     host, port = Address.parse(address)
     return listen(Address.parse(str(Address(host, port and port + offset))))
 

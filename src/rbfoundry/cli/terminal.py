@@ -1,10 +1,14 @@
 """Plain output for a terminal. Text that came from a user or a file cannot carry control codes through it."""
 
+import json
+import shutil
 import sys
+import textwrap
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 import click
+import msgspec
 
 _WIDEST = 110
 
@@ -17,14 +21,10 @@ def printable(text: str) -> str:
 
 def print_json(value: object) -> None:
     """One line, in ASCII."""
-    import msgspec
-
     with suppress(UnicodeError):
         click.echo(msgspec.json.format(msgspec.json.encode(value), indent=0).decode("ascii"))
         return
-    import json  # It is slower to load, but it can escape.
-
-    click.echo(json.dumps(msgspec.to_builtins(value)))
+    click.echo(json.dumps(msgspec.to_builtins(value)))  # Unlike msgspec, it can escape.
 
 
 @contextmanager
@@ -43,8 +43,6 @@ def status_line() -> Iterator[Callable[[object], None]]:
 
 
 def _columns(otherwise: int) -> int:
-    import shutil
-
     return shutil.get_terminal_size((otherwise, 24)).columns
 
 
@@ -57,8 +55,6 @@ def listing(source: str) -> None:
 
 
 def paragraph(text: str, marker: str = "") -> None:
-    import textwrap
-
     width = min(_WIDEST, _columns(_WIDEST))
     lines = textwrap.wrap(
         printable(text),
@@ -95,6 +91,6 @@ def _aligned(column: Sequence[object]) -> list[str]:
 
 
 def _cell_len(text: str) -> int:
-    from rich.cells import cell_len
+    from rich.cells import cell_len  # Few tables have anything but ASCII.
 
     return cell_len(text)

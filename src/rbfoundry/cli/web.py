@@ -1,4 +1,7 @@
-"""Hands the web server to the coordinators, whose package may not import it."""
+"""Hands the web server to the coordinators, whose package may not import it.
+
+Only their parent loads it, beside the other roles' imports: it takes 0.2 s.
+"""
 
 from typing import TYPE_CHECKING
 

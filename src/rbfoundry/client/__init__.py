@@ -1,7 +1,6 @@
 """The typed Python client of a cluster's HTTP API.
 
-Every call is safe to repeat, so the client retries and moves between coordinators by itself. It imports
-little, because the wait for `rbfoundry search` includes loading it.
+Every call is safe to repeat, so the client retries and moves between coordinators by itself.
 """
 
 from rbfoundry.access import forget, remember

@@ -7,8 +7,8 @@ from urllib.parse import urlencode
 import msgspec
 
 from rbfoundry import api
+from rbfoundry.client.connections import Call
 from rbfoundry.client.session import Session
-from rbfoundry.core.errors import InputError
 
 # A frozen coordinator is noticed only after one of these and a grace have passed.
 FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
@@ -57,11 +57,25 @@ class Client(Session):
         open_only: bool = False,
         limit: int = 100,
         before: str | None = None,
+        text: str | None = None,
+        n: int | None = None,
+        outcome: api.Ending | None = None,
     ) -> list[api.Request]:
-        """Newest first. For the next page, pass the last id as `before`."""
-        given = {"engineer": engineer, "open": open_only and "true", "before": before}
-        query = {name: value for name, value in given.items() if value} | {"limit": str(limit)}
-        return self._call("GET", f"requests?{urlencode(query)}", list[api.Request])
+        """Newest first. For the next page, pass the last id as `before`.
+
+        `text` is a part of the label, or the start of the id.
+        """
+        query = _query(
+            engineer=engineer, open=open_only, limit=limit, before=before, text=text, n=n, outcome=outcome
+        )
+        return self._call("GET", f"requests?{query}", list[api.Request])
+
+    def atlas(self) -> api.Atlas:
+        """Every cell: the best protocols known for each size and set of fault models, and the lower bound."""
+        pages = [self._call("GET", "atlas", api.Atlas)]
+        while pages[-1].next is not None:
+            pages.append(self._call("GET", f"atlas?{_query(after=pages[-1].next)}", api.Atlas))
+        return api.Atlas(tuple(cell for page in pages for cell in page.cells))
 
     def cancel(self, request_id: str) -> api.Request:
         return self._call("POST", f"requests/{_part(request_id)}/cancel", api.Request)
@@ -97,15 +111,16 @@ class Client(Session):
         return self._call("GET" if dry_run else "PUT", f"withdrawals/{_part(build)}", api.Withdrawal)
 
     def metrics(self) -> bytes:
-        return self._send("GET", "/metrics", None, 0)
+        return self._send(Call("GET", "/metrics"), bytes)
 
     def _call(self, method: str, path: str, reply: type[T], body: object = None, wait: float = 0) -> T:
         target = f"/api/v1/{path}?wait={wait}" if wait else f"/api/v1/{path}"
-        data = self._send(method, target, None if body is None else msgspec.json.encode(body), wait)
-        try:
-            return msgspec.json.decode(data, type=reply)
-        except msgspec.DecodeError as error:
-            raise InputError(f"the reply is not from this version of rbfoundry: {error}") from error
+        call = Call(method, target, None if body is None else msgspec.json.encode(body), wait)
+        return self._send(call, lambda data: msgspec.json.decode(data, type=reply))
+
+
+def _query(**given: object) -> str:
+    return urlencode({name: value for name, value in given.items() if value not in (None, "")})
 
 
 def _part(name: str) -> str:

@@ -1,25 +1,26 @@
 """Finds a user's token, and repeats a call until a coordinator serves it. Knows no call by name."""
 
 import os
+import queue
+import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Self, TypeVar
 
 import msgspec
 
 from rbfoundry import api
 from rbfoundry.access import Endpoint, endpoints, is_loopback, recall
-from rbfoundry.client.connection import Connection, tls_context
+from rbfoundry.client.connections import Call, Connections, Failure, Reply, tls_context
 from rbfoundry.core.errors import InputError
+from rbfoundry.net import timeouts
 
-# How long a reply may take beyond the wait that was asked for. It doubles after each round of silence.
-_FIRST_GRACE_SECONDS = 3.0
-# A call that submits or waits has little to do, so its silence says more. The others are then asked as well.
-_LATE_SECONDS = 0.2
-_LONGEST_GRACE_SECONDS = 30.0
 # An address that has never answered and refuses connections is more likely a slip than a restart.
-_STRANGER_PATIENCE_SECONDS = 1.0
+_UNKNOWN_ADDRESS_SECONDS = 1.0
+
+T = TypeVar("T")
 
 _ERRORS: dict[int, type[InputError]] = {
     401: api.Unauthorized,
@@ -34,15 +35,6 @@ class _Refusal(msgspec.Struct):
     error: str
 
 
-class _Call(NamedTuple):
-    method: str
-    target: str
-    body: bytes
-
-
-_Reply = tuple[int, bytes] | OSError
-
-
 class Session:
     def __init__(
         self,
@@ -50,7 +42,7 @@ class Session:
         token: str | None = None,
         ca_file: Path | str | None = None,
         *,
-        patience: float = 120.0,
+        patience: float = timeouts.PATIENCE,
     ) -> None:
         places = endpoints(address)
         token = token or os.environ.get("RBFOUNDRY_TOKEN")
@@ -73,11 +65,11 @@ class Session:
         if not (self.token.isascii() and self.token.isprintable()):
             raise api.Unauthorized("the token holds characters that no token has: copy it again")
         self.endpoints = [_with_scheme(place, has_authority=bool(ca_file)) for place in places]
-        self._tls = tls_context(ca_file) if any(place.scheme == "https" for place in self.endpoints) else None
+        tls = tls_context(ca_file) if any(place.scheme == "https" for place in self.endpoints) else None
         self.patience = patience
         self._preferred = 0
         self._has_answered = False
-        self._idle: list[list[Connection]] = [[] for _ in self.endpoints]
+        self._connections = Connections(self.token, tls)
 
     def __enter__(self) -> Self:
         return self
@@ -86,117 +78,81 @@ class Session:
         self.close()
 
     def close(self) -> None:
-        for connections in self._idle:
-            while connections:
-                connections.pop().close()
+        self._connections.close()
 
     @property
     def endpoint(self) -> Endpoint:
         """The coordinator that answered last."""
         return self.endpoints[self._preferred]
 
-    def _send(self, method: str, target: str, body: bytes | None, wait: float) -> bytes:
-        started = time.monotonic()
-        call, grace, pause = _Call(method, target, body or b""), _FIRST_GRACE_SECONDS, 0.01
+    def _send(self, call: Call, read: Callable[[bytes], T]) -> T:
+        """Ask the coordinators in rounds, until one serves the call or patience runs out."""
+        started, grace, pause = time.monotonic(), timeouts.FIRST_GRACE, 0.01
         while True:
-            only_refused = True
-            causes = []
-            for index, reply in self._replies(call, wait, grace):
-                if isinstance(reply, OSError):
-                    only_refused &= not isinstance(reply, TimeoutError | ConnectionResetError)
-                    causes.append(f"{self.endpoints[index]}: {reply.strerror or reply}")
+            all_refused, causes = True, []
+            for index, reply in self._round(call, grace):
+                where = self.endpoints[index]
+                if isinstance(reply, Failure):
+                    all_refused &= reply.nobody_listens
+                    causes.append(f"{where}: {reply.cause}")
                     continue
-                status, data = reply
                 self._has_answered = True
-                if status < 500:
-                    self._preferred = index
-                    if status >= 300:
-                        raise _ERRORS.get(status, InputError)(_reason(status, data))
-                    return data
-                if status == 500:  # a bug, which trying again would only repeat
-                    raise api.Unavailable(f"{self.endpoints[index]}: {_reason(status, data)}")
-                causes.append(f"{self.endpoints[index]}: {_reason(status, data)}")
-            stranger = only_refused and not self._has_answered
-            patience = min(self.patience, _STRANGER_PATIENCE_SECONDS) if stranger else self.patience
+                if reply.status == 500:  # a bug, which trying again would only repeat
+                    raise api.Unavailable(f"{where}: {_reason(reply)}")
+                if reply.status > 500 or reply.status == 408:
+                    causes.append(f"{where}: {_reason(reply)}")
+                    continue
+                self._preferred = index
+                if reply.status >= 300:
+                    raise _ERRORS.get(reply.status, InputError)(_reason(reply))
+                try:
+                    return read(reply.body)
+                except msgspec.DecodeError as error:
+                    if reply.is_whole:
+                        raise InputError(
+                            f"the reply is not from this version of rbfoundry: {error}"
+                        ) from error
+                    causes.append(f"{where}: the reply was cut short")
+            unknown = all_refused and not self._has_answered
+            patience = min(self.patience, _UNKNOWN_ADDRESS_SECONDS) if unknown else self.patience
             if time.monotonic() - started >= patience:
                 raise api.Unavailable(f"the cluster does not answer ({'; '.join(causes)})")
             time.sleep(pause)
-            grace, pause = min(2 * grace, _LONGEST_GRACE_SECONDS), min(2 * pause, 0.5)
+            grace, pause = min(2 * grace, timeouts.LONGEST_GRACE), min(2 * pause, 0.5)
 
-    def _replies(self, call: _Call, wait: float, grace: float) -> Iterator[tuple[int, _Reply]]:
-        """Each coordinator's reply to one round. If the first is late, all are asked side by side."""
-        order = [*range(self._preferred, len(self.endpoints)), *range(self._preferred)]
-        sent = None
-        if (wait or call.body) and len(order) > 1:
-            late = wait + _LATE_SECONDS
+    def _round(self, call: Call, grace: float) -> Iterator[tuple[int, Reply | Failure]]:
+        """Each coordinator's reply, one after another.
+
+        A call that submits or waits has little to do, so lateness suggests a frozen coordinator. The others
+        are then asked as well, and the replies come in the order of their arrival.
+        """
+        unasked = deque(range(len(self.endpoints)))
+        unasked.rotate(-self._preferred)
+        if len(unasked) == 1 or not (call.wait or call.body):
+            yield from (
+                (index, self._connections.send(self.endpoints[index], call, grace)) for index in unasked
+            )
+            return
+        replies: queue.SimpleQueue[tuple[int, Reply | Failure | Exception]] = queue.SimpleQueue()
+
+        def ask(index: int) -> None:
             try:
-                sent = self._begin(order[0], call, late)
-                is_late = not sent.answers_within(late)
-            except BaseException as error:
-                if sent:
-                    sent.close()
-                if not isinstance(error, OSError):
-                    raise
-                sent, is_late = None, isinstance(error, TimeoutError)
-            if is_late:
-                yield from self._race(order, call, wait + grace, sent)
-                return
-        for index in order:
-            yield index, self._exchange(index, call, wait + grace, sent, keep=True)
-            sent = None
-
-    def _race(
-        self, order: list[int], call: _Call, timeout: float, sent: Connection | None
-    ) -> Iterator[tuple[int, _Reply]]:
-        """`sent` has carried the call to the first already."""
-        import queue
-        import threading
-
-        replies: queue.SimpleQueue[tuple[int, _Reply | Exception]] = queue.SimpleQueue()
-
-        def ask(index: int, sent: Connection | None) -> None:
-            try:
-                replies.put((index, self._exchange(index, call, timeout, sent, keep=False)))
+                replies.put((index, self._connections.send(self.endpoints[index], call, grace)))
             except Exception as error:
                 replies.put((index, error))
 
-        for index in order:
-            threading.Thread(
-                target=ask, args=(index, sent if index == order[0] else None), daemon=True
-            ).start()
-        for _ in order:
-            index, reply = replies.get()
-            if isinstance(reply, Exception) and not isinstance(reply, OSError):
+        unanswered = len(unasked)
+        while unanswered:
+            if unasked:
+                threading.Thread(target=ask, args=(unasked.popleft(),), daemon=True).start()
+            try:
+                index, reply = replies.get(timeout=call.wait + timeouts.LATE_REPLY if unasked else None)
+            except queue.Empty:
+                continue
+            if isinstance(reply, Exception):
                 raise reply
+            unanswered -= 1
             yield index, reply
-
-    def _begin(self, index: int, call: _Call, timeout: float) -> Connection:
-        try:
-            connection = self._idle[index].pop()
-        except IndexError:
-            connection = Connection(self.endpoints[index], self._tls, min(timeout, _FIRST_GRACE_SECONDS))
-        try:
-            connection.send(call.method, call.target, self.token, call.body, timeout)
-        except BaseException:
-            connection.close()
-            raise
-        return connection
-
-    def _exchange(
-        self, index: int, call: _Call, timeout: float, sent: Connection | None, keep: bool
-    ) -> _Reply:
-        reply = None
-        try:
-            sent = sent or self._begin(index, call, timeout)
-            reply = sent.receive(timeout)
-        except OSError as error:
-            return error
-        finally:
-            if sent and reply and keep and sent.is_open:
-                self._idle[index].append(sent)
-            elif sent:
-                sent.close()
-        return reply
 
 
 def _with_scheme(endpoint: Endpoint, has_authority: bool) -> Endpoint:
@@ -207,8 +163,8 @@ def _with_scheme(endpoint: Endpoint, has_authority: bool) -> Endpoint:
     return endpoint._replace(scheme=endpoint.scheme or ("http" if local and not has_authority else "https"))
 
 
-def _reason(status: int, data: bytes) -> str:
+def _reason(reply: Reply) -> str:
     try:
-        return msgspec.json.decode(data, type=_Refusal).error
+        return msgspec.json.decode(reply.body, type=_Refusal).error
     except msgspec.DecodeError:
-        return f"HTTP {status} from something that does not look like rbfoundry"
+        return f"HTTP {reply.status} from something that does not look like rbfoundry"

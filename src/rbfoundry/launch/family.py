@@ -9,11 +9,9 @@ from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.net import timeouts
 from rbfoundry.system.processes import FAILED, STOP_SIGNALS, Child, adopt_orphans, fork
 
-RESTART_SECONDS = 0.25
-LONGEST_RESTART_SECONDS = 8.0
-STARTING_SECONDS = 15.0
 AT_ONCE, RAMP_DELAY_SECONDS, RAMP_SECONDS = 8, 0.1, 0.008
 """Children past the first few start one by one. Together, their TLS handshakes delay the first request."""
 
@@ -38,12 +36,10 @@ class Family:
         self._born = time.monotonic()
         signal.pthread_sigmask(signal.SIG_BLOCK, {*STOP_SIGNALS, signal.SIGCHLD})
         adopt_orphans()
-        prompt = [child for child in children if not child.delay]
-        for child in prompt[:AT_ONCE]:
+        for child in children[:AT_ONCE]:
             self._start(child)
         now = time.monotonic() + RAMP_DELAY_SECONDS
-        self._later = [(now + RAMP_SECONDS * turn, child) for turn, child in enumerate(prompt[AT_ONCE:])]
-        self._later += [(self._born + child.delay, child) for child in children if child.delay]
+        self._later = [(now + RAMP_SECONDS * turn, child) for turn, child in enumerate(children[AT_ONCE:])]
 
     def _start(self, child: Child) -> None:
         pid = fork(child)
@@ -81,7 +77,7 @@ class Family:
 
     def _note_failure(self, child: Child) -> None:
         """Only at the start: later on, whatever worked once may well work again."""
-        if child.needed and time.monotonic() - self._born < STARTING_SECONDS:
+        if child.needed and time.monotonic() - self._born < timeouts.STARTING:
             self._failures[child.name] += 1
             if sum(count >= self._tries for count in self._failures.values()) >= self._fatal:
                 raise InputError(f"{child.name} fails at every start")
@@ -89,7 +85,7 @@ class Family:
     def _pause(self, child: Child, lived: float) -> float:
         """Longer each time for a child that keeps dying young."""
         last = self._pauses.get(child.name, 0.0) if lived < 1.0 else 0.0
-        self._pauses[child.name] = min(max(RESTART_SECONDS, 2 * last), LONGEST_RESTART_SECONDS)
+        self._pauses[child.name] = min(max(timeouts.RESTART_PAUSE, 2 * last), timeouts.LONGEST_RESTART_PAUSE)
         return self._pauses[child.name]
 
     def kill(self, names: Collection[str] | None = None) -> None:

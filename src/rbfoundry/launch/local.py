@@ -10,6 +10,7 @@ File locks carry all the coordination, because the kernel releases them however 
 
 import contextlib
 import fcntl
+import getpass
 import os
 import re
 import signal
@@ -17,17 +18,17 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import msgspec
 
 from rbfoundry.api import Engineer
 from rbfoundry.core.errors import InputError
-from rbfoundry.launch import nursery
 from rbfoundry.launch.plan import Lasting, Running
-
-if TYPE_CHECKING:
-    from rbfoundry.launch.roles import WebLoader
+from rbfoundry.launch.roles import WebLoader
+from rbfoundry.launch.start import launch
+from rbfoundry.launch.supervisor import Locks
+from rbfoundry.net.telemetry import first_error
+from rbfoundry.net.tokens import Tokens
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -48,15 +49,8 @@ def data_folder(data: Path | None) -> Path:
     return (data or default).resolve()
 
 
-def anticipate(data: str | None, load_web: "WebLoader") -> None:
-    """Fork a supervisor now, unless a cluster runs in `data`. What goes wrong is left for the real start."""
-    with contextlib.suppress(Exception):
-        if not find(Path(data) if data else None):
-            nursery.expect(load_web)
-
-
 @contextlib.contextmanager
-def local_cluster(data: Path | None, workers: int | None, load_web: "WebLoader") -> Iterator[Access]:
+def local_cluster(data: Path | None, workers: int | None, load_web: WebLoader) -> Iterator[Access]:
     """Use the cluster that runs in `data`, or start one, which stops when its last user has left.
 
     It forks, so enter it before starting any thread. It returns as soon as the ports listen.
@@ -106,15 +100,13 @@ def watching(data: Path) -> Iterator[None]:
             with guard:
                 left.set()
     except _Stopped:
-        from rbfoundry.net.telemetry import first_error
-
         cause = first_error(data / "logs", since) or "it was shut down or killed"
         raise InputError(f"the cluster in {data} has stopped ({cause}); what it had saved is kept") from None
     finally:
         signal.signal(signal.SIGUSR1, before)
 
 
-def start(data: Path | None, workers: int | None, load_web: "WebLoader", settings: Lasting) -> Access:
+def start(data: Path | None, workers: int | None, load_web: WebLoader, settings: Lasting) -> Access:
     """Start a cluster that runs until `stop`, unless one runs in `data` already."""
     data = _prepared(data)
     running, shared = _join_or_start(data, workers, load_web, settings)
@@ -196,34 +188,27 @@ def _try_lock(descriptor: int, mode: int = fcntl.LOCK_EX) -> bool:
 
 
 def _join_or_start(
-    data: Path, workers: int | None, load_web: "WebLoader", lasting: Lasting | None
+    data: Path, workers: int | None, load_web: WebLoader, lasting: Lasting | None
 ) -> tuple[Running, bool]:
     with _opened(data, "start") as deciding:
         fcntl.flock(deciding, fcntl.LOCK_EX)
         if running := find(data):
-            nursery.dismiss()
             return running, True
-
-        from rbfoundry.launch.start import launch
 
         (data / "run" / "cluster.json").unlink(missing_ok=True)
         with _opened(data, "cluster") as cluster, _opened(data, "supervisor") as supervisor:
             fcntl.flock(cluster, fcntl.LOCK_EX)  # The last cluster's processes may still be dying.
             fcntl.flock(supervisor, fcntl.LOCK_EX)
-            return launch(data, workers, load_web, lasting, cluster, supervisor), False
+            return launch(data, workers, load_web, lasting, Locks(cluster, supervisor)), False
 
 
 def _access(data: Path, running: Running, shared: bool) -> Access:
     """Whoever can read the folder holds its credentials, so their token is an operator's."""
-    from rbfoundry.net.tokens import Tokens
-
     token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True))
     return Access(running.addresses, token, running.ca_file, shared)
 
 
 def _user_name() -> str:
-    import getpass
-
     with contextlib.suppress(KeyError, OSError):
         if name := re.sub(r"[^A-Za-z0-9]+", "-", getpass.getuser()).strip("-")[:64]:
             return name

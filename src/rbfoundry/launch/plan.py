@@ -38,19 +38,16 @@ class Lasting(Struct, frozen=True):
 
 
 class Plan(Struct, frozen=True):
-    """What a command tells the supervisor. `ports` names the sockets that come with it, in their order."""
+    """A local cluster's settings. `ports` has those that others are told of, by their listener's name."""
 
-    folder: str
+    data: Path
     workers: int
     lasting: bool
     restart: bool
     advertise: str
+    scheme: str
     shards: Address
     ports: dict[str, int]
-
-    @property
-    def data(self) -> Path:
-        return Path(self.folder)
 
     @property
     def layout(self) -> Layout:
@@ -63,7 +60,7 @@ class Plan(Struct, frozen=True):
 
 def make_plan(
     data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack
-) -> tuple[Plan, list[socket.socket]]:
+) -> tuple[Plan, dict[str, socket.socket]]:
     """Binds the ports that others are told of. `cleanup` closes this process's copies."""
     settings = lasting or Lasting(port=0)
     host, port = "127.0.0.1" if settings.host == "localhost" else settings.host, settings.port
@@ -83,5 +80,7 @@ def make_plan(
     }
     ports = {name: Address.of(sock).port for name, sock in sockets.items()}
     advertise, shards = settings.advertise or own_name(host), Address(host, port + SHARD_PORTS if port else 0)
-    plan = Plan(str(data), workers, lasting is not None, settings.restart, advertise, shards, ports)
-    return plan, list(sockets.values())
+    scheme = "http" if is_loopback(Address.of(sockets["site-1"]).host) else "https"
+    return Plan(
+        data, workers, lasting is not None, settings.restart, advertise, scheme, shards, ports
+    ), sockets

@@ -1,6 +1,7 @@
 """The main function of each role, for a local cluster and for the commands that start one role.
 
-Each imports what only it needs when it is called. A parent that forks many imports it beforehand.
+Each imports its own package when it is called, so that no process waits for another role's libraries. A
+parent that forks many imports it beforehand.
 """
 
 import gc
@@ -16,6 +17,7 @@ from typing import TYPE_CHECKING
 
 import uvloop
 
+from rbfoundry.access import is_loopback
 from rbfoundry.net.credentials import CURVE, Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import serve_metrics
@@ -29,8 +31,7 @@ LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
-_FOR_SEARCH = "rbfoundry.worker.process", "numpy.random", "encodings.idna"
-_FOR_JOBS = "rbfoundry.worker.jobs", "rbfoundry.shard.director", "rbfoundry.shard.job"
+_WORKER_MODULES = "rbfoundry.worker.process", "rbfoundry.worker.jobs", "rbfoundry.live", "numpy.random"
 
 Web = Callable[["Service", socket.socket, ssl.SSLContext | None], AbstractAsyncContextManager[None]]
 """Serves a service over HTTP. It is passed in, because this package may not import the web's."""
@@ -41,7 +42,6 @@ def run_coordinator(
     number: int, layout: Layout, listener: socket.socket, web: Web, site: socket.socket
 ) -> None:
     """`site` takes engineers' calls: over TLS, unless it is on loopback."""
-    from rbfoundry.access import is_loopback
     from rbfoundry.coordinator.process import Coordinator
     from rbfoundry.coordinator.service import Service
 
@@ -58,10 +58,14 @@ def run_coordinator(
     uvloop.run(main())
 
 
-def preload_worker(lasting: bool = True) -> None:
-    """Load once what each worker would load for a first search, and if it is `lasting`, for other work."""
-    for module in (*_FOR_SEARCH, *(_FOR_JOBS if lasting else ())):
+def preload_worker() -> None:
+    """Load once what each worker would otherwise load during its first request."""
+    for module in _WORKER_MODULES:
         importlib.import_module(module)
+
+
+def preload_metrics() -> None:
+    importlib.import_module("rbfoundry.net.metrics")
 
 
 def run_worker(

@@ -1,58 +1,57 @@
-"""A command's part in starting a local cluster: the ports, and the credentials while the roles load."""
+"""A command's part in starting a local cluster: its ports, its credentials, and forking its supervisor."""
 
 import contextlib
+import os
 import socket
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import msgspec
 
-from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
-from rbfoundry.launch import nursery
 from rbfoundry.launch.plan import Lasting, Plan, Running, make_plan
+from rbfoundry.launch.roles import WebLoader
+from rbfoundry.launch.supervisor import Locks, supervise
 from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
-from rbfoundry.net.layout import Address
-from rbfoundry.system.processes import usable_cores
-
-if TYPE_CHECKING:
-    from rbfoundry.launch.roles import WebLoader
+from rbfoundry.system.processes import Child, allow_many_files, fork, usable_cores
 
 
 def launch(
-    data: Path,
-    workers: int | None,
-    load_web: "WebLoader",
-    lasting: Lasting | None,
-    cluster: int,
-    supervisor: int,
+    data: Path, workers: int | None, load_web: WebLoader, lasting: Lasting | None, locks: Locks
 ) -> Running:
-    """`cluster` and `supervisor` are the locks that the new processes take over."""
+    """The new processes take over `locks`. No role runs until `cluster.json` is written."""
+    workers = usable_cores() if workers is None else workers
+    allow_many_files(workers)
     with contextlib.ExitStack() as cleanup:
-        plan, sockets = make_plan(data, usable_cores() if workers is None else workers, lasting, cleanup)
-        files = [cluster, supervisor, *(sock.fileno() for sock in sockets)]
-        with nursery.starting(plan, files, load_web) as pid:
-            _provide_credentials(plan)
-            return _describe(plan, pid, secure=not is_loopback(Address.of(sockets[0]).host))
+        plan, listeners = make_plan(data, workers, lasting, cleanup)
+        _provide_credentials(plan)
+        described, describing = os.pipe()
+        cleanup.callback(os.close, described)
+        cleanup.callback(os.close, describing)
+        run = partial(supervise, plan, listeners, locks, load_web, described)
+        keep = [*locks, described, *(sock.fileno() for sock in listeners.values())]
+        running = _describe(plan, fork(Child("supervisor", run, keep), outlives_parent=True))
+        os.write(describing, b"!")
+        return running
 
 
 def _provide_credentials(plan: Plan) -> None:
-    """A role with a damaged certificate would die at every start, out of the user's sight."""
+    """A role with a damaged or expired certificate would die at every start, out of the user's sight."""
     folder = plan.layout.credentials
     if not ensure_credentials(folder, [plan.advertise, *filter(str.isascii, [socket.gethostname()])]):
         for role in Role:
-            _ = Credentials(folder, role).client_context
+            Credentials(folder, role).check()
 
 
-def _describe(plan: Plan, pid: int, secure: bool) -> Running:
+def _describe(plan: Plan, pid: int) -> Running:
     """Write `cluster.json`."""
     running = Running(
         pid,
         plan.lasting,
-        tuple(f"{'https' if secure else 'http'}://{site}" for site in plan.addresses("site")),
+        tuple(f"{plan.scheme}://{site}" for site in plan.addresses("site")),
         tuple(map(str, plan.layout.replicas)),
         tuple(map(str, plan.layout.coordinators)),
-        str(plan.layout.credentials / AUTHORITY_FILE) if secure else None,
+        str(plan.layout.credentials / AUTHORITY_FILE) if plan.scheme == "https" else None,
     )
     try:
         draft = plan.data / "run" / "cluster.draft"

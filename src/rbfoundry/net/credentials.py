@@ -7,25 +7,32 @@ The authority's key is thrown away once it has signed, so nobody can add a certi
 
 import datetime
 import enum
+import errno
 import ipaddress
 import os
+import ssl
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    import ssl
+from rbfoundry.system.durable import new_folder
 
 AUTHORITY_FILE = "authority.pem"
 CURVE = "prime256v1"
 """The certificates' own. Where the system prefers P-384, a handshake costs four times as much."""
 VALID_FOR = datetime.timedelta(days=3650)
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
-
-_loaded: dict[tuple[Path, bool], "ssl.SSLContext"] = {}
+_RENEWAL = (
+    "make new credentials with `rbfoundry credentials`; a local cluster makes its own once you delete their "
+    "folder. The ledger is not affected, but engineers will need new tokens"
+)
 
 
 class Role(enum.StrEnum):
@@ -46,23 +53,18 @@ class Credentials:
         self.certificate_file = folder / f"{role}.pem"
 
     @cached_property
-    def client_context(self) -> "ssl.SSLContext":
+    def client_context(self) -> ssl.SSLContext:
         return self._context(serves=False)
 
     @cached_property
-    def server_context(self) -> "ssl.SSLContext":
+    def server_context(self) -> ssl.SSLContext:
         return self._context(serves=True)
 
-    def load(self) -> None:
-        """Read the files once for all the processes that this one will fork."""
-        for serves in (False, True):
-            _loaded[self.certificate_file, serves] = self._context(serves)
+    def check(self) -> None:
+        """Raise InputError if peers would refuse these files. A role would otherwise retry in silence."""
+        _ = self.client_context
 
-    def _context(self, serves: bool) -> "ssl.SSLContext":
-        import ssl  # A command that only makes the files does without it.
-
-        if context := _loaded.get((self.certificate_file, serves)):
-            return context
+    def _context(self, serves: bool) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if serves else ssl.PROTOCOL_TLS_CLIENT)
         if serves:
             context.num_tickets = 0
@@ -73,12 +75,31 @@ class Credentials:
         try:
             context.load_verify_locations(self.authority_file)
             context.load_cert_chain(self.certificate_file)
-        except OSError as error:
+            authorities = x509.load_pem_x509_certificates(self.authority_file.read_bytes())
+            own = x509.load_pem_x509_certificate(self.certificate_file.read_bytes())
+        except (OSError, ValueError) as error:
             raise InputError(
                 f"{self.folder}: expected a readable {AUTHORITY_FILE} and {self.certificate_file.name}, "
                 f"as made by `rbfoundry credentials` ({error})"
             ) from error
+        if not (issuers := [authority for authority in authorities if authority.subject == own.issuer]):
+            raise InputError(
+                f"{self.certificate_file} was not signed by {AUTHORITY_FILE}: expected files from one set"
+            )
+        _require_in_date(own, self.certificate_file)
+        _require_in_date(issuers[0], self.authority_file)
         return context
+
+
+def _require_in_date(certificate: x509.Certificate, file: Path) -> None:
+    now = datetime.datetime.now(datetime.UTC)
+    clock = f"this machine's clock says {now:%F %R} UTC. Correct the clock, or {_RENEWAL}"
+    if now > certificate.not_valid_after_utc:
+        raise InputError(f"{file} expired at {certificate.not_valid_after_utc:%F %R} UTC, and {clock}")
+    if now < certificate.not_valid_before_utc:
+        raise InputError(
+            f"{file} is not valid until {certificate.not_valid_before_utc:%F %R} UTC, and {clock}"
+        )
 
 
 def role_of(certificate: Mapping[str, Any]) -> Role:
@@ -91,35 +112,21 @@ def ensure_credentials(folder: Path, hosts: Sequence[str] = ()) -> bool:
 
     The coordinator's certificate also names `hosts` and loopback, so that it can serve HTTPS.
     """
-    import shutil
-    import tempfile
-
     if (folder / AUTHORITY_FILE).exists():
         return False
-    folder.parent.mkdir(parents=True, exist_ok=True)
-    draft = Path(tempfile.mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
     try:
-        for name, content in _issue(hosts):
-            with open(os.open(draft / name, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(file.fileno())
-        draft.rename(folder)
+        with new_folder(folder) as draft:
+            for name, content in _issue(hosts):
+                (draft / name).touch(0o600)
+                (draft / name).write_bytes(content)
     except OSError as error:
-        shutil.rmtree(draft)
-        if (folder / AUTHORITY_FILE).exists():
-            return False
+        if error.errno == errno.ENOTEMPTY and (folder / AUTHORITY_FILE).exists():
+            return False  # Another command made them first.
         raise InputError(f"{folder}: expected a new or empty folder for credentials ({error})") from error
     return True
 
 
 def _issue(hosts: Sequence[str]) -> Iterator[tuple[str, bytes]]:
-    # Imported here because it takes longer than the rest of a start, and only the first start needs it.
-    from cryptography import x509
-    from cryptography.hazmat.primitives import hashes
-    from cryptography.hazmat.primitives.asymmetric import ec
-    from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
-
     now = datetime.datetime.now(datetime.UTC)
     authority_key = ec.generate_private_key(ec.SECP256R1())
     authority_name = f"rbfoundry authority {os.urandom(4).hex()}"

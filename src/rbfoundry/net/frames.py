@@ -1,10 +1,8 @@
 """Frames on a TLS stream. Owns their layout and their bounds, and knows nothing of calls."""
 
 import asyncio
-import contextlib
 import enum
 import logging
-import socket
 import struct
 from typing import cast
 
@@ -13,8 +11,6 @@ import msgspec
 MAX_FRAME_BYTES = 32 << 20
 MAX_UNSENT_BYTES = 32 << 20
 MAX_CORKED_BYTES = 16 << 10
-KEEPALIVE_SECONDS = 10
-SILENT_PEER_SECONDS = 30
 
 _HEADER = struct.Struct("!IBQ")  # payload bytes, kind, call number
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -37,8 +33,7 @@ class Connection(asyncio.Protocol):
 
     transport: asyncio.Transport
 
-    def __init__(self, silent_seconds: int = SILENT_PEER_SECONDS) -> None:
-        self._silent_seconds = silent_seconds
+    def __init__(self) -> None:
         self._buffer = bytearray()
         self._corked: bytearray | None = None
         self.writable = asyncio.Event()
@@ -47,8 +42,6 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
-        with contextlib.suppress(OSError):  # The peer may be gone already.
-            _notice_silent_peer(transport.get_extra_info("socket"), self._silent_seconds)
 
     def pause_writing(self) -> None:
         self.writable.clear()
@@ -102,15 +95,6 @@ class Connection(asyncio.Protocol):
     def drop(self, reason: str) -> None:
         _log.warning("closing the connection with %s: %s", self.transport.get_extra_info("peername"), reason)
         self.abort()
-
-
-def _notice_silent_peer(connection: socket.socket, seconds: int) -> None:
-    """Have the kernel end a connection whose far end lost power, instead of retrying for minutes."""
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)
 
 
 def framed(kind: Kind, number: int, content: object) -> bytearray:

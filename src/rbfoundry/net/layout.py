@@ -1,4 +1,4 @@
-"""Where a cluster's processes are. It imports little: a command binds their ports before it forks them."""
+"""Where a cluster's processes are."""
 
 import socket
 from pathlib import Path

@@ -65,51 +65,16 @@ Sampler = Callable[[], Iterable[Sample]]
 
 
 def render_metrics(sampler: Sampler) -> bytes:
-    # Imported on the first scrape: it takes longer than all the rest of a role's start.
-    from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
-    from prometheus_client.registry import Collector
+    from rbfoundry.net import metrics
 
-    class Samples(Collector):
-        def collect(self) -> Iterable[Metric]:
-            families: dict[str, Metric] = {}
-            for sample in sampler():
-                name = f"rbfoundry_{sample.name}"
-                kind = "counter" if name.endswith("_total") else "gauge"
-                family = families.setdefault(name, Metric(name.removesuffix("_total"), sample.about, kind))
-                family.add_sample(name, dict(sample.labels), sample.value)
-            return families.values()
-
-    registry = CollectorRegistry()
-    registry.register(Samples())
-    ProcessCollector(registry=registry)
-    return generate_latest(registry)
+    return metrics.render(sampler)
 
 
 def serve_metrics(listener: socket.socket | None, sampler: Sampler) -> None:
-    """Answer scrapes from a thread, so that a busy role still does."""
-    if listener is None:
-        return
-    import threading
-    from http.server import BaseHTTPRequestHandler, HTTPServer
+    if listener is not None:
+        from rbfoundry.net import metrics  # It takes 0.1 s to load, and a command's own cluster does without.
 
-    class Scrape(BaseHTTPRequestHandler):
-        timeout = 5
-
-        def do_GET(self) -> None:
-            body = render_metrics(sampler)
-            self.send_response(200)
-            self.send_header("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-        def log_message(self, format: str, *args: Any) -> None:
-            """Scrapes are not events."""
-
-    server = HTTPServer(listener.getsockname()[:2], Scrape, bind_and_activate=False)
-    server.socket.close()
-    server.socket = listener
-    threading.Thread(target=server.serve_forever, args=(3600,), daemon=True).start()
+        metrics.serve(listener, sampler)
 
 
 def first_error(folder: Path, since: float) -> str | None:

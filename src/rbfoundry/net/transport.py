@@ -5,24 +5,27 @@ by msgspec into a type that the receiver names, so nothing from the network is e
 """
 
 import asyncio
+import contextlib
 import inspect
 import itertools
 import logging
 import socket
+import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
 
+from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
+from rbfoundry.net import timeouts
 from rbfoundry.net.credentials import Credentials, Role, role_of
-from rbfoundry.net.frames import MAX_UNSENT_BYTES, SILENT_PEER_SECONDS, Connection, Kind, framed
+from rbfoundry.net.frames import MAX_UNSENT_BYTES, Connection, Kind, framed
 from rbfoundry.net.frames import Refused as Refused
+from rbfoundry.net.gate import Entrant, Gate, notice_silent_peer
 from rbfoundry.net.layout import Address
 
 MAX_CALLS_A_CONNECTION = 4096
-CONNECT_SECONDS = 3.0
-HANDSHAKE_SECONDS = 30.0
 
 _log = logging.getLogger(__name__)
 
@@ -71,31 +74,25 @@ class Server:
         self.on_disconnect = on_disconnect
         self.connections: set[_Incoming] = set()
         self.tasks: set[asyncio.Task[None]] = set()
-        self._server: asyncio.Server | None = None
+        self._gate: Gate | None = None
 
     async def start(self, listener: socket.socket) -> None:
         """Take over a socket made by `listen`."""
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: _Incoming(self),
-            sock=listener,
-            backlog=4096,
-            ssl=self.credentials.server_context,
-            ssl_handshake_timeout=HANDSHAKE_SECONDS,
-        )
+        self._gate = Gate(listener, lambda: _Incoming(self), self.credentials.server_context)
 
     def close(self) -> None:
         """Stop listening, end every connection and cancel the handlers that are running."""
-        if self._server is not None:
-            self._server.close()
-            self._server = None
         for connection in list(self.connections):
             connection.abort()
+        if self._gate is not None:
+            self._gate.close()
+            self._gate = None
         for task in self.tasks:
             task.cancel()
 
     @property
     def serving(self) -> bool:
-        return self._server is not None
+        return self._gate is not None
 
 
 class _Incoming(Connection):
@@ -109,8 +106,7 @@ class _Incoming(Connection):
         host, port = (transport.get_extra_info("peername") or ("unknown", 0))[:2]
         self._peer = Peer(role_of(transport.get_extra_info("peercert")), Address(host, port))
         self._server.connections.add(self)
-        if not self._server.serving:
-            self.transport.abort()
+        Entrant.of(transport).sign_in()  # TLS has verified its certificate.
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self not in self._server.connections:
@@ -172,8 +168,8 @@ class _Incoming(Connection):
 
 
 class _Outgoing(Connection):
-    def __init__(self, silent_seconds: int) -> None:
-        super().__init__(silent_seconds)
+    def __init__(self) -> None:
+        super().__init__()
         self.calls: dict[int, asyncio.Future[tuple[int, bytearray] | None]] = {}
 
     def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
@@ -201,7 +197,7 @@ class Channel:
         address: Address,
         credentials: Credentials,
         server_role: Role,
-        silent_seconds: int = SILENT_PEER_SECONDS,
+        silent_seconds: int = timeouts.SILENT_PEER,
     ) -> None:
         self._silent_seconds = silent_seconds
         self.address = address
@@ -209,7 +205,8 @@ class Channel:
         self._server_role = server_role
         self._connection: _Outgoing | None = None
         self._connecting: asyncio.Task[str | None] | None = None
-        self._connect_seconds = CONNECT_SECONDS
+        self._connect_seconds = timeouts.CONNECT
+        self._distrust = ""
         self._backlog: list[bytearray] = []
         self._backlog_bytes = 0
         self._numbers = itertools.count(1)
@@ -288,17 +285,24 @@ class Channel:
         try:
             async with asyncio.timeout(self._connect_seconds):
                 transport, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: _Outgoing(self._silent_seconds), *self.address, ssl=self._context
+                    _Outgoing, *self.address, ssl=self._context
                 )
         except TimeoutError:
             problem = f"no connection in {self._connect_seconds:g} s"
-            self._connect_seconds = min(self._connect_seconds + 1, 2 * CONNECT_SECONDS)
+            self._connect_seconds = min(self._connect_seconds + 1, timeouts.LONGEST_CONNECT)
+        except ssl.SSLCertVerificationError as error:
+            problem = why_untrusted(error)
+            if problem != self._distrust:  # Callers retry in silence, and no retry will mend this.
+                _log.error("%s is not trusted: %s", self.address, problem)
+            self._distrust = problem
         except (OSError, UnicodeError) as error:
             problem = str(error) or "the connection was closed during the TLS handshake"
         else:
             role = role_of(transport.get_extra_info("peercert"))
             if role is self._server_role:
-                self._connection, self._connect_seconds = connection, CONNECT_SECONDS
+                self._connection, self._connect_seconds = connection, timeouts.CONNECT
+                with contextlib.suppress(OSError):  # The server may be gone already.
+                    notice_silent_peer(transport.get_extra_info("socket"), self._silent_seconds)
                 for frame in self._backlog:
                     connection.write(frame)
             else:

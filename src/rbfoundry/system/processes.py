@@ -24,6 +24,7 @@ from setproctitle import setproctitle
 from rbfoundry.core.errors import InputError
 
 OPEN_FILES = 65536
+LEAST_FILES, FILES_A_WORKER = 128, 2
 FAILED = 1
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 
@@ -33,14 +34,13 @@ _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 class Child(Struct, frozen=True):
     """`keep` are the file descriptors that it inherits, beside the standard three and the log's.
 
-    A family starts it after `delay` seconds, and gives up if it cannot start most of its `needed` children.
+    A family gives up if it cannot start most of its `needed` children.
     """
 
     name: str
     run: Callable[[], object]
     keep: Collection[int] = ()
     needed: bool = True
-    delay: float = 0.0
 
 
 def fork(child: Child, *, outlives_parent: bool = False) -> int:
@@ -122,9 +122,14 @@ def _prctl(option: int, value: int) -> None:
         ctypes.pythonapi.prctl(option, ctypes.c_ulong(value), 0, 0, 0)
 
 
-def allow_many_files() -> None:
-    """The usual limit of 1,024 is fewer connections than a large cluster has."""
+def allow_many_files(workers: int = 0) -> None:
+    """Raise the limit on open files, which is usually 1,024. Refuse to go on if it stays too low."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard < (needed := LEAST_FILES + FILES_A_WORKER * workers):
+        raise InputError(
+            f"the hard limit on open files is {hard}: expected at least {needed}. "
+            "Raise it with `ulimit -Hn`, or with LimitNOFILE in a systemd unit"
+        )
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(OPEN_FILES, hard)), hard))
 
 

@@ -1,47 +1,21 @@
-"""Finds the route of an HTTP call, reads the call's parts and makes its reply."""
+"""Reads the parts of an HTTP call, and makes its reply."""
 
-import re
-from collections.abc import Awaitable, Callable, Iterable
-from http import HTTPStatus
-from typing import TYPE_CHECKING, Annotated, NamedTuple, TypeVar
-from urllib.parse import parse_qsl, unquote
+import asyncio
+from typing import Annotated, TypeVar
 
 import msgspec
+from aiohttp import web
 
 from rbfoundry import api
+from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
-from rbfoundry.web.wire import MAX_BODY_BYTES, Call, Refusal, Response
+from rbfoundry.net import timeouts
 
-if TYPE_CHECKING:
-    from rbfoundry.coordinator.service import Service
+MAX_BODY_BYTES = 1 << 20
+SERVICE = web.AppKey("service", Service)
+ENGINEER = web.RequestKey("engineer", api.Engineer)
 
 T = TypeVar("T")
-
-
-class Request(NamedTuple):
-    """A call that has found its route. `name` is what the path has for {name}, if the route has that."""
-
-    call: Call
-    service: "Service"
-    name: str | None
-
-
-Handler = Callable[[Request], Awaitable[Response]]
-
-
-class Route(NamedTuple):
-    method: str
-    path: str
-    handler: Handler
-
-
-class Table(list[Route]):
-    def route(self, method: str, path: str) -> Callable[[Handler], Handler]:
-        def add(handler: Handler) -> Handler:
-            self.append(Route(method, path, handler))
-            return handler
-
-        return add
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
@@ -52,63 +26,45 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
     engineer: str | None = None
     open: bool = False
     before: str | None = None
+    after: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
+    text: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
+    outcome: api.Ending | None = None
 
 
-def path_of(call: Call) -> str:
-    """A proxy may name the host too."""
-    return re.sub(r"^https?://[^/]*", "", call.target.partition("?")[0])
+def service(request: web.Request) -> Service:
+    return request.app[SERVICE]
 
 
-def find(routes: Iterable[Route], call: Call) -> tuple[Handler, str | None]:
-    """The call's handler and its {name}."""
-    parts, status = [unquote(part) for part in path_of(call).split("/")], HTTPStatus.NOT_FOUND
-    for route in routes:
-        wanted = route.path.split("/")
-        if len(wanted) == len(parts) and all(w in (p, "{name}") for w, p in zip(wanted, parts, strict=True)):
-            if route.method == ("GET" if call.method == "HEAD" else call.method):
-                return route.handler, parts[wanted.index("{name}")] if "{name}" in wanted else None
-            status = HTTPStatus.METHOD_NOT_ALLOWED
-    raise Refusal(status)
+def engineer(request: web.Request) -> api.Engineer:
+    return request[ENGINEER]
 
 
-def service(request: Request) -> "Service":
-    return request.service
-
-
-def holder(service: "Service", call: Call) -> api.Engineer:
-    scheme, _, token = call.headers.get("authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not token.isascii():
-        raise api.Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
-    return service.authenticate(token.strip())
-
-
-def engineer(request: Request) -> api.Engineer:
-    return holder(request.service, request.call)
-
-
-def name(request: Request) -> str:
+def name(request: web.Request) -> str:
     """The id, key or build in the path."""
-    return api.require_name("the id or key", request.name or "")
+    return api.require_name("the id or key", request.match_info["name"])
 
 
-def query(request: Request) -> Query:
-    text = request.call.target.partition("?")[2]
+def query(request: web.Request) -> Query:
     try:
-        return msgspec.convert(dict(parse_qsl(text, keep_blank_values=True)), Query, strict=False)
+        return msgspec.convert(dict(request.query.items()), Query, strict=False)
     except msgspec.ValidationError as error:
-        raise InputError(f"the query {text[:200]!r} is not valid: {error}") from error
+        raise InputError(f"the query {request.query_string[:200]!r} is not valid: {error}") from error
 
 
-def body(request: Request, kind: type[T]) -> T:
-    if request.call.body is None:
-        raise Refusal(
-            HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"expected a size of at most {MAX_BODY_BYTES} bytes"
-        )
+async def body(request: web.Request, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(request.call.body.decode("utf-8-sig"), type=kind)
+        async with asyncio.timeout(None if request.content.is_eof() else timeouts.BODY_ARRIVAL):
+            data = await request.read()
+    except TimeoutError:
+        raise web.HTTPRequestTimeout from None
+    except (web.RequestPayloadError, OSError) as error:
+        raise InputError(f"the body did not arrive whole: {error}") from error
+    try:
+        return msgspec.json.decode(data.decode("utf-8-sig"), type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the body is not a valid {kind.__name__}: {error}") from error
 
 
-def reply(value: object, status: int = 200) -> Response:
-    return Response(msgspec.json.encode(value), "application/json", status)
+def reply(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

@@ -5,12 +5,12 @@ never stall its event loop.
 """
 
 import asyncio
-from http import HTTPStatus
 from importlib import import_module
 from pathlib import Path
 
-from rbfoundry.web.calls import Request, Table, engineer, name, query, service
-from rbfoundry.web.wire import Refusal, Response
+from aiohttp.web import HTTPNotFound, Request, Response, RouteTableDef
+
+from rbfoundry.web.calls import engineer, name, query, service
 
 PAGE_SIZE = 50
 
@@ -23,20 +23,22 @@ _STATIC = {
     "style.css": ("explain", "templates", "text/css"),
 }
 
-table = Table()
+table = RouteTableDef()
 
 
-@table.route("GET", "/")
-@table.route("GET", "/static/{name}")
+@table.get("/")
+@table.get("/static/{name}")
 async def static(request: Request) -> Response:
-    file = "index.html" if request.name is None else request.name
+    file = request.match_info.get("name", "index.html")
     if file not in _STATIC:
-        raise Refusal(HTTPStatus.NOT_FOUND)
+        raise HTTPNotFound
     package, folder, kind = _STATIC[file]
-    return Response((_PACKAGE / package / folder / file).read_bytes(), f"{kind}; charset=utf-8")
+    return Response(
+        body=(_PACKAGE / package / folder / file).read_bytes(), content_type=kind, charset="utf-8"
+    )
 
 
-@table.route("GET", "/console/requests")
+@table.get("/console/requests")
 async def requests_page(request: Request) -> Response:
     asked = query(request)
     found = await service(request).requests(
@@ -45,38 +47,38 @@ async def requests_page(request: Request) -> Response:
     return await _page("requests", found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name)
 
 
-@table.route("GET", "/console/requests/{name}")
+@table.get("/console/requests/{name}")
 async def request_page(request: Request) -> Response:
     return await _page("request", await service(request).request(name(request)))
 
 
-@table.route("GET", "/console/keys/{name}")
+@table.get("/console/keys/{name}")
 async def key_page(request: Request) -> Response:
     return await _page("key", await service(request).show(name(request)))
 
 
-@table.route("GET", "/console/check")
-@table.route("GET", "/console/check/{name}")
+@table.get("/console/check")
+@table.get("/console/check/{name}")
 async def check_form(request: Request) -> Response:
-    earlier = await service(request).check(name(request)) if request.name is not None else None
+    earlier = await service(request).check(name(request)) if "name" in request.match_info else None
     return await _page("check_form", earlier)
 
 
-@table.route("GET", "/console/checks/{name}")
+@table.get("/console/checks/{name}")
 async def check_page(request: Request) -> Response:
     return await _page("check", await service(request).check(name(request), wait=0.5))
 
 
-@table.route("GET", "/console/health")
+@table.get("/console/health")
 async def health_page(request: Request) -> Response:
     return await _page("health", await service(request).status())
 
 
-@table.route("GET", "/console/alarms")
+@table.get("/console/alarms")
 async def alarms_page(request: Request) -> Response:
     return await _page("alarms", await service(request).alarms())
 
 
 async def _page(page: str, *arguments: object) -> Response:
     html = await asyncio.to_thread(lambda: getattr(import_module("rbfoundry.web.pages"), page)(*arguments))
-    return Response(html.encode(), "text/html; charset=utf-8")
+    return Response(text=html, content_type="text/html")

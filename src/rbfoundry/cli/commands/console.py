@@ -2,6 +2,7 @@
 
 import signal
 from pathlib import Path
+from urllib.parse import quote
 
 import click
 
@@ -16,8 +17,6 @@ def command(cluster: str | None, data: Path | None, workers: int | None) -> None
 
     The link holds your token, so do not share it. Without --cluster, the local cluster runs until Ctrl-C.
     """
-    from urllib.parse import quote
-
     with connected(cluster, data, workers) as client:
         client.whoami()
         click.echo(f"{client.endpoint}/#token={quote(client.token)}")

@@ -5,7 +5,10 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.roles import layout_options, listen_at, read_layout
+from rbfoundry.cli.web import load_web
 from rbfoundry.core.errors import InputError
+from rbfoundry.launch.roles import run_coordinator
+from rbfoundry.net.telemetry import start_logging
 
 
 @click.command()
@@ -26,10 +29,6 @@ def command(
 
     Every coordinator serves engineers. One directs the workers, and another takes over if it stops.
     """
-    from rbfoundry.cli.web import load_web
-    from rbfoundry.launch.roles import run_coordinator
-    from rbfoundry.net.telemetry import start_logging
-
     layout = read_layout("coordinator", replicas, coordinators, credentials)
     if number > len(layout.coordinators):
         raise InputError(

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.net.credentials import ensure_credentials
 
 
 @click.command()
@@ -15,8 +16,6 @@ def command(folder: Path, hosts: tuple[str, ...]) -> None:
 
     Copy authority.pem to every machine, and each role's file only to the machines that run that role.
     """
-    from rbfoundry.net.credentials import ensure_credentials
-
     if not ensure_credentials(folder, hosts):
         raise InputError(f"{folder} already holds credentials: expected a new or empty folder")
     click.echo(f"Wrote {', '.join(sorted(path.name for path in folder.iterdir()))} in {folder}")

@@ -4,7 +4,9 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.access import forget
 from rbfoundry.cli.connect import data_option
+from rbfoundry.launch import local
 
 
 @click.command()
@@ -14,9 +16,6 @@ def command(data: Path | None) -> None:
 
     Nothing saved is lost, and open requests go on at the next start.
     """
-    from rbfoundry.access import forget
-    from rbfoundry.launch import local
-
     folder = local.data_folder(data)
     if running := local.stop(folder):
         forget(running.addresses)

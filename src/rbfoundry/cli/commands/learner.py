@@ -5,6 +5,8 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
+from rbfoundry.launch.roles import run_learner
+from rbfoundry.net.telemetry import start_logging
 
 
 @click.command()
@@ -18,9 +20,6 @@ from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_
 @metrics_option
 def command(folder: Path, replicas: str, coordinators: str, credentials: Path, metrics: str | None) -> None:
     """Run the learner, which trains the search's policy on saved verdicts."""
-    from rbfoundry.launch.roles import run_learner
-    from rbfoundry.net.telemetry import start_logging
-
     layout = read_layout("learner", replicas, coordinators, credentials)
     start_logging("learner")
     run_learner(layout, made_folder(folder), listen_at(metrics) if metrics else None)

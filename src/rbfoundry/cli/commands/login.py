@@ -5,6 +5,8 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.api import Unavailable
+from rbfoundry.client import Client, remember
 from rbfoundry.core.errors import InputError
 
 
@@ -21,9 +23,6 @@ def command(cluster: str, ca: Path | None) -> None:
 
     Reads the token from standard input, so that it shows in no process list or shell history.
     """
-    from rbfoundry.api import Unavailable
-    from rbfoundry.client import Client, remember
-
     token = click.prompt("Token", hide_input=True) if sys.stdin.isatty() else sys.stdin.readline(4096).strip()
     if not token:
         raise InputError("expected a token on standard input")

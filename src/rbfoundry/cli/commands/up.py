@@ -2,19 +2,20 @@
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 
+from rbfoundry.access import forget, remember
+from rbfoundry.api import Status, Unavailable
 from rbfoundry.cli.connect import data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
-
-if TYPE_CHECKING:
-    from rbfoundry.api import Status
-    from rbfoundry.client import Client
-
-READY_SECONDS = 60.0
+from rbfoundry.cli.web import load_web
+from rbfoundry.client import Client
+from rbfoundry.launch import local
+from rbfoundry.launch.plan import Lasting
+from rbfoundry.net import timeouts
+from rbfoundry.system.processes import usable_cores
 
 
 @click.command()
@@ -47,16 +48,8 @@ def command(
     It makes the credentials if the folder has none, and remembers a token, so that --cluster ADDRESS works
     for this user at once. `rbfoundry down` stops the cluster.
     """
-    from rbfoundry.access import forget, remember
-    from rbfoundry.cli.web import load_web
-    from rbfoundry.launch import local
-    from rbfoundry.launch.plan import Lasting
-    from rbfoundry.system.processes import usable_cores
-
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
     access = local.start(folder, workers, load_web, Lasting(listen, port, advertise, restart))
-
-    from rbfoundry.client import Client
 
     try:
         remember(access.addresses, access.token, access.ca_file)
@@ -95,10 +88,8 @@ def command(
         raise click.ClickException("\n".join(status.warnings))
 
 
-def _wait_until_ready(client: "Client", workers: int) -> "Status":
-    from rbfoundry.api import Unavailable
-
-    deadline = time.monotonic() + READY_SECONDS
+def _wait_until_ready(client: Client, workers: int) -> Status:
+    deadline = time.monotonic() + timeouts.READY
     try:
         client.alarms(limit=1)  # Waits for the ledger, and says at once if too many of its disks are lost.
         while True:

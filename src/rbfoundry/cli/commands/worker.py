@@ -1,10 +1,18 @@
 """`rbfoundry worker`: run this machine's workers."""
 
+import socket
+from functools import partial
 from pathlib import Path
 
 import click
 
+from rbfoundry.api import require_name
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
+from rbfoundry.launch import roles
+from rbfoundry.launch.family import keep_running
+from rbfoundry.net.layout import Address, own_name
+from rbfoundry.net.telemetry import start_logging
+from rbfoundry.system.processes import Child, allow_many_files, usable_cores
 
 
 @click.command()
@@ -52,27 +60,20 @@ def command(
 
     With --metrics, each worker serves its own, at that port and the next ones.
     """
-    import socket
-    from functools import partial
-
-    from rbfoundry.api import require_name
-    from rbfoundry.launch import roles
-    from rbfoundry.launch.family import keep_running
-    from rbfoundry.net.layout import Address, own_name
-    from rbfoundry.net.telemetry import start_logging
-    from rbfoundry.system.processes import Child, usable_cores
-
     layout = read_layout("worker", replicas, coordinators, credentials)
+    count = count or usable_cores()
+    allow_many_files(count)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])
     folder, advertise = made_folder(folder), advertise or own_name(Address.parse(listen).host)
     roles.preload_worker()
+    roles.preload_metrics()
 
     def run(worker: str, shard: socket.socket, scrapes: socket.socket | None) -> None:
         start_logging(worker)
         roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory)
 
     children = []
-    for index in range(count or usable_cores()):
+    for index in range(count):
         sockets = listen_at(listen, index), listen_at(metrics, index) if metrics else None
         keep = [sock.fileno() for sock in sockets if sock]
         children.append(Child(f"worker-{index + 1}", partial(run, f"{prefix}-{index + 1}", *sockets), keep))

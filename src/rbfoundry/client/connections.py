@@ -1,0 +1,95 @@
+"""Makes one attempt at an HTTP call, on a kept-alive connection. It never retries or follows a redirect."""
+
+import ssl
+from http.client import BadStatusLine
+from pathlib import Path
+from typing import NamedTuple
+
+import urllib3
+from urllib3.exceptions import HTTPError, NewConnectionError, SSLError
+
+from rbfoundry.access import Endpoint, why_untrusted
+from rbfoundry.core.errors import InputError
+
+MAX_REPLY_BYTES = 256 << 20
+MAX_IDLE_CONNECTIONS = 256
+"""To each coordinator. Threads beyond this many get a connection for one call."""
+
+
+class Call(NamedTuple):
+    """`wait` is how long the coordinator was asked to hold its reply."""
+
+    method: str
+    target: str
+    body: bytes | None = None
+    wait: float = 0
+
+
+class Reply(NamedTuple):
+    """A proxy may end a reply by closing the connection. Then HTTP cannot tell whether it `is_whole`."""
+
+    status: int
+    body: bytes
+    is_whole: bool
+
+
+class Failure(NamedTuple):
+    """No reply came, and the call may or may not have run. If `nobody_listens`, no coordinator is there."""
+
+    cause: str
+    nobody_listens: bool = False
+
+
+def tls_context(ca_file: Path | str | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InputError(f"cannot read the certificate authority in {ca_file}: {error.strerror}") from error
+
+
+class Connections:
+    """Safe to share between threads. Proxies named in the environment are not used."""
+
+    def __init__(self, token: str, tls: ssl.SSLContext | None) -> None:
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._pools = urllib3.PoolManager(
+            headers=headers, maxsize=MAX_IDLE_CONNECTIONS, retries=False, ssl_context=tls
+        )
+
+    def close(self) -> None:
+        self._pools.clear()
+
+    def send(self, endpoint: Endpoint, call: Call, grace: float) -> Reply | Failure:
+        """Raises InputError if the endpoint's certificate is not to be trusted."""
+        pool = self._pools.connection_from_host(endpoint.host, endpoint.port, endpoint.scheme)
+        try:
+            response = pool.urlopen(
+                call.method,
+                call.target,
+                call.body,
+                self._pools.headers,
+                timeout=urllib3.Timeout(connect=grace, read=call.wait + grace),
+                redirect=False,
+                preload_content=False,
+                decode_content=False,
+            )
+            is_whole, body = response.length_remaining is not None, bytearray()
+            for part in response.stream(1 << 20, decode_content=False):
+                body += part
+                if len(body) > MAX_REPLY_BYTES:
+                    response.close()
+                    return Failure(f"the reply has over {MAX_REPLY_BYTES} bytes")
+            return Reply(response.status, bytes(body), is_whole)
+        except HTTPError as error:
+            return _failure(endpoint, error)
+
+
+def _failure(endpoint: Endpoint, error: HTTPError) -> Failure:
+    cause = error.__cause__ or error.__context__ or error
+    if isinstance(cause, ssl.SSLCertVerificationError):
+        advice = "set RBFOUNDRY_CA to the cluster's certificate authority file"
+        raise InputError(f"{endpoint} is not trusted, because {why_untrusted(cause, advice)}") from error
+    if isinstance(error, SSLError):
+        return Failure(f"TLS failed: {cause}", nobody_listens=not isinstance(cause, ssl.SSLEOFError))
+    text = cause.strerror if isinstance(cause, OSError) and cause.strerror else str(cause)[:200].strip()
+    return Failure(text, nobody_listens=isinstance(error, NewConnectionError) or type(cause) is BadStatusLine)

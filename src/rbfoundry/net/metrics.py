@@ -1,0 +1,52 @@
+"""A role's metrics in Prometheus's format, and the port that serves them."""
+
+import asyncio
+import socket
+import threading
+from collections.abc import Iterable
+
+from aiohttp import web
+from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
+from prometheus_client.registry import Collector
+
+from rbfoundry.net import http
+from rbfoundry.net.telemetry import Sampler
+
+CONTENT_TYPE = "text/plain; version=0.0.4"
+MAX_SCRAPERS = 128
+
+
+class _Samples(Collector):
+    def __init__(self, sampler: Sampler) -> None:
+        self._sampler = sampler
+
+    def collect(self) -> Iterable[Metric]:
+        families: dict[str, Metric] = {}
+        for sample in self._sampler():
+            name = f"rbfoundry_{sample.name}"
+            kind = "counter" if name.endswith("_total") else "gauge"
+            family = families.setdefault(name, Metric(name.removesuffix("_total"), sample.about, kind))
+            family.add_sample(name, dict(sample.labels), sample.value)
+        return families.values()
+
+
+def render(sampler: Sampler) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Samples(sampler))
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+def serve(listener: socket.socket, sampler: Sampler) -> None:
+    """Answer scrapes from a thread, so that a busy role still does."""
+
+    async def scrape(request: web.Request) -> web.StreamResponse:
+        return http.hang_up_after(request, web.Response(body=render(sampler), content_type=CONTENT_TYPE))
+
+    async def run() -> None:
+        app = web.Application()
+        app.router.add_route("*", "/{path:.*}", scrape)
+        async with http.serve(app, listener, max_anonymous=MAX_SCRAPERS):
+            await asyncio.Future()
+
+    threading.Thread(target=asyncio.run, args=(run(),), name="metrics", daemon=True).start()
