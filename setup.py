@@ -4,4 +4,6 @@ from pathlib import Path
 
 from setuptools import setup
 
-setup(cffi_modules=[f"{path}:ffibuilder" for path in sorted(Path("src").glob("rbfoundry/*/native/build.py"))])
+setup(
+    cffi_modules=[f"{path}:ffibuilder" for path in sorted(Path("src").glob("rbfoundry/**/native/build.py"))]
+)
