@@ -26,7 +26,6 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.alternatives.ledger_vet_in_apply import VetInApply
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.parcels import Vetted, wrap
@@ -278,7 +277,6 @@ class Bench:
     type=click.Path(file_okay=False, exists=True),
     help="Where to put the data. What was preloaded stays there, for the next run.",
 )
-@click.option("--vet-in-apply", is_flag=True, help="Measure the design in alternatives/ instead.")
 def main(
     rates: tuple[int, ...],
     faults: bool,
@@ -287,7 +285,6 @@ def main(
     preloaded: int,
     writers: int,
     folder: str | None,
-    vet_in_apply: bool,
 ) -> None:
     samples = real_verdicts(500)
     passes = sum(sample.outcome == "verified" for sample in samples) / len(samples)
@@ -321,7 +318,7 @@ def main(
 
     with (
         tempfile.TemporaryDirectory(dir=folder) as data,
-        Rig(Path(data), VetInApply() if vet_in_apply else Catalog()) as rig,
+        Rig(Path(data), Catalog()) as rig,
         ProcessPoolExecutor(writers, multiprocessing.get_context("forkserver")) as pool,
     ):
         uvloop.run(run(rig, pool))

@@ -7,8 +7,8 @@ import itertools
 from collections import Counter
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Meta
-from rbfoundry.ledger.machine import PATIENCE_TICKS
 from rbfoundry.ledger.messages import Ack, Elect, Message, Standing, Vote
+from rbfoundry.ledger.timing import PATIENCE_TICKS
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Violation
 from testbed.ledger.world import Weather, World

@@ -1,33 +1,19 @@
-"""Bulk reaches the log by way of any replica, once, under its sender's role, whichever replicas fail."""
+"""Bulk reaches the log once, under its sender's role, whichever replicas fail."""
 
 import asyncio
 import itertools
 import signal
 from functools import partial
 
-import msgspec
 import pytest
-import zstandard
 
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
-from rbfoundry.ledger.state import Command, Outcome
-from rbfoundry.net import ledger_line
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
-from rbfoundry.net.transport import Refused
 from testbed.ledger.rig import ALL, obey_cuts, read, write
 from tests.ledger.test_processes import PATIENCE, rig, start_settled, trial, until
 
 __all__ = ["rig"]
-
-
-@trial
-async def test_bulk_sent_by_way_of_every_replica_is_applied_once(rig, client):
-    await start_settled(rig, client, *ALL)
-    request = wire.Bulk(bytes(16), 0, 0, wire.Bulk.pack(msgspec.msgpack.encode({b"key": b"value"})))
-    answers = await asyncio.gather(*(one.call(request, wire.Answer, PATIENCE) for one in client.channels))
-    assert {answer for answer in answers if isinstance(answer, Outcome)} == {Outcome(b"\x01")}
-    assert await read(client, [b"key"]) == {b"key": b"value"}
 
 
 @trial
@@ -86,28 +72,4 @@ async def test_bulk_keeps_its_role_and_its_bounds(rig, client):
         learner.close()
     with pytest.raises(Rejected, match="expected at most"):
         await client.submit(bytes(MAX_COMMAND_BYTES + 1), bulk=True)
-
-    large, small = wire.Bulk.pack(bytes(1 << 20)), wire.Bulk.pack(b"\x80")
-    understated = large.replace((1 << 20).to_bytes(4, "little"), (1 << 10).to_bytes(4, "little"), 1)
-    assert zstandard.frame_content_size(understated) == 1 << 10
-    unstated = zstandard.ZstdCompressor(write_content_size=False).compress(bytes(8 * MAX_COMMAND_BYTES))
-    for channel in client.channels:
-        for packed in (b"", b"not compressed", large[:-1], small + large, understated, unstated):
-            with pytest.raises(Refused, match=r"malformed|expected at most"):
-                await channel.call(wire.Bulk(bytes(16), 0, 0, packed), wire.Answer, PATIENCE)
-        with pytest.raises(Refused, match="a worker may not"):
-            await channel.call(wire.Forward(Command(b"", 0, 0, 0.0, "operator", b"\x80")), object, PATIENCE)
     assert await write(client, {b"key": b"value"}, bulk=True) == 1
-
-
-def test_a_replica_that_is_only_slow_is_given_longer_until_it_answers():
-    class Slow:
-        async def call(self, request, kind, timeout):
-            await asyncio.sleep(min(timeout, 3 * ledger_line.LEAST_PATIENCE_SECONDS))
-            return Outcome(b"saved") if isinstance(request, wire.Bulk) else wire.Redirect(None, 0)
-
-    async def answers() -> list:
-        line = ledger_line.Line(Slow())
-        return [await line.call(wire.Bulk(bytes(16), 0, 0, b"")) for _ in range(2)]
-
-    assert asyncio.run(answers()) == [None, Outcome(b"saved")]

@@ -37,7 +37,7 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
     answers = msgspec.msgpack.decode((tmp_path / "answers.msgpack").read_bytes())[source]
     data = tmp_path / "replicas"
     if source == "backup":
-        restore(tmp_path / "backup", data := tmp_path / "restored")
+        restore(tmp_path / "backup", data := tmp_path / "restored", b"")
         assert read_label(tmp_path / "backup").format == version
 
     async def main(rig: Rig) -> None:

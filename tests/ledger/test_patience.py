@@ -1,8 +1,9 @@
 """How long a follower waits for a silent leader."""
 
 from rbfoundry.ledger.disk import START, Entry, Identity, Meta
-from rbfoundry.ledger.machine import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS, Machine
+from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Header, Report, Standing
+from rbfoundry.ledger.timing import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS
 from testbed.ledger.memory import MemoryDisk
 
 LEDGER = Identity("test")

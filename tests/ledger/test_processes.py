@@ -9,8 +9,6 @@ import shutil
 import signal
 import time
 from functools import partial
-from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -328,35 +326,6 @@ async def test_replicas_that_cannot_write_acknowledge_nothing_and_rejoin(rig, cl
     assert await waiting == 1
     assert await read(client, saved) == saved
     assert not list(rig.data.glob("*/set-aside-*"))
-
-
-def full_while_exists(flag: Path):
-    shutil.disk_usage = lambda _: SimpleNamespace(free=0 if flag.exists() else 1 << 40)
-
-
-@trial
-async def test_a_nearly_full_disk_holds_writes_back_and_still_answers(rig, client):
-    flag = rig.data / "full"
-    await start_settled(rig, client, *ALL, prepare=partial(full_while_exists, flag))
-    saved = await fill(client, "saved", 5)
-    flag.touch()
-    await until(client, lambda health: "is full" in health.summary)
-    waiting = asyncio.create_task(write(client, {b"waits": b"for room"}))
-    assert await read(client, [b"waits"], wait=0.5) == {b"waits": None}
-    assert await read(client, saved) == saved
-    flag.unlink()
-    assert await waiting == 1
-
-
-@trial
-async def test_one_nearly_full_disk_holds_nothing_back_even_at_the_leader(rig, client):
-    for number in ALL:
-        rig.start(number, prepare=partial(full_while_exists, rig.data / f"full-{number}"))
-    leader = (await until(client, lambda health: health.margin == 2 and health.available)).leader
-    (rig.data / f"full-{leader}").touch()
-    health = await until(client, lambda health: health.replicas[leader - 1].free_bytes == 0)
-    assert any(f"replica {leader} has only 0 MiB" in warning for warning in health.warnings)
-    await fill(client, "saved", 5)
 
 
 @trial

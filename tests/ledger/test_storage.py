@@ -1,5 +1,6 @@
 """The files against their naive twins, and what happens when they are damaged."""
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -13,13 +14,14 @@ from hypothesis import strategies as st
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
-from rbfoundry.ledger.state import MemoryTable, Transaction
+from rbfoundry.ledger.state import Command, MemoryTable, State, Transaction
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import segments
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import MEMTABLE_BYTES, RocksTable
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.memory import MemoryLog
+from testbed.ledger.promises import Tickets
 
 keys = st.lists(st.sampled_from(b"\x00ab\xff"), max_size=3).map(bytes)
 changes = st.dictionaries(keys, st.none() | st.binary(max_size=2))
@@ -152,6 +154,60 @@ def test_a_later_format_is_refused_and_left_alone(tmp_path):
     with pytest.raises(InputError, match=f"format {layout.FORMAT_VERSION + 1}"):
         Volume(tmp_path)
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [stored]
+
+
+@pytest.mark.parametrize("stored", [b"", bytes(30), layout.floor_record(7)[:-2] + b"6\n"])
+def test_a_damaged_floor_is_not_read_as_zero(tmp_path, stored):
+    folder = layout.format_ledger(tmp_path)[0]
+    (folder / layout.FLOOR_FILE).write_bytes(stored)
+    with pytest.raises(DiskUnusable, match="floor file fails"):
+        Volume(folder)
+
+
+def test_a_floor_that_an_earlier_release_never_wrote_is_no_damage(tmp_path):
+    folder = layout.format_ledger(tmp_path)[0]
+    layout.write_label(folder, msgspec.structs.replace(layout.read_label(folder), format=3))
+    (folder / layout.FLOOR_FILE).write_bytes(b"")
+    for _ in range(2):
+        Volume(folder).close()
+    assert layout.read_label(folder).format == layout.FORMAT_VERSION
+
+
+def test_opening_trusts_no_meta_file_or_manifest_whose_sync_may_have_failed(tmp_path):
+    folder = layout.format_ledger(tmp_path)[0]
+    Volume(folder).close()
+    [manifest] = folder.glob("state-0/MANIFEST-*")
+    with (folder / layout.META_FILE).open("rb") as meta:
+        Volume(folder).close()
+        assert os.fstat(meta.fileno()).st_nlink == 0
+    assert not manifest.exists()
+
+
+def test_no_bit_can_flip_in_an_open_table_and_spoil_its_copies_unseen(tmp_path):
+    volume = Volume(layout.format_ledger(tmp_path)[0])
+    state = State(volume.table, Tickets())
+    for op in range(3):
+        state.apply(Entry(1, Command(b"client", op, op, 0, "worker", b"%d" % op).body()))
+        volume.table.flush(wait=True)
+    whole, found = list(volume.table.scan(b"")), 0
+    for path in [*volume.table.folder.glob("MANIFEST-*"), max(volume.table.folder.glob("*.sst"))]:
+        with path.open("r+b", buffering=0) as file:
+            for place, byte in list(enumerate(file.read()))[::7]:
+                os.pwrite(file.fileno(), bytes([byte ^ 1]), place)
+                try:
+                    volume.begin_scrub()
+                    while volume.scrub():
+                        pass
+                except DiskUnusable:
+                    found += 1
+                else:
+                    volume.table.copy_to(tmp_path / "copy")
+                    with contextlib.closing(RocksTable(tmp_path / "copy")) as copy:
+                        assert list(copy.scan(b"")) == whole
+                    shutil.rmtree(tmp_path / "copy")
+                os.pwrite(file.fileno(), bytes([byte]), place)
+    volume.close()
+    assert found > 100
 
 
 def test_a_folder_serves_one_process(tmp_path):

@@ -1,26 +1,21 @@
-"""Commands get the same findings wherever they are vetted, and losing an assistant loses none."""
+"""Commands get the same findings wherever they are vetted, and none holds up the replica or another."""
 
 import asyncio
 import os
 import signal
-import time
-from pathlib import Path
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import psutil
 import uvloop
 
-from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.commands import ReadVerdicts, SaveVerdicts
-from rbfoundry.catalog.records import VerdictRecord, encode
-from rbfoundry.core.model import Model
-from rbfoundry.ledger.application import Context, Rejected
-from rbfoundry.ledger.state import Command, Outcome, Transaction
-from rbfoundry.net import ledger_wire
-from rbfoundry.replica import intake as replica_intake
-from rbfoundry.replica import vetting as replica_vetting
-from tests.catalog.bench import Bench
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.replica import vetting
+from rbfoundry.replica.intake import BULK_AT_ONCE, Intake
+from testbed.ledger.rig import WriteOnce
 
 
 class Measuring:
@@ -29,114 +24,75 @@ class Measuring:
             raise Rejected("it is bad")
         return b"%d %d" % (len(command), os.getpid())
 
-    def split(self, command: bytes, most: int) -> list[bytes]:
-        return [command[:5000], command[5000:]] if len(command) > 5000 else []
 
-    def join(self, findings: list[bytes]) -> bytes:
-        return b"%d %s" % (sum(int(part.split()[0]) for part in findings), findings[0].split()[1])
+def test_processes_take_over_when_bulk_is_heavy_and_may_die(monkeypatch):
+    monkeypatch.setattr(vetting, "usable_cores", lambda: 3)
 
-
-def test_assistants_take_over_when_busy_and_may_die(monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    monkeypatch.setattr(replica_vetting, "usable_cores", lambda: 6)
-    monkeypatch.setattr(replica_vetting, "BUSY_SHARE", -1)
-    sizes = range(10_000, 10_020)
-
-    async def vetted_by(vetter) -> set[int]:
-        saved = await asyncio.gather(*(vetter.prepare(bytes(size)) for size in sizes))
-        findings = [tuple(map(int, one.answer.split())) for one, _ in saved]
+    async def vetted_by(vetter, sizes) -> set[int]:
+        outcomes = await asyncio.gather(*(vetter.vet(bytes(size), bulk=True) for size in sizes))
+        findings = [tuple(map(int, outcome.answer.split())) for outcome in outcomes]
         assert [size for size, _ in findings] == list(sizes)
         return {pid for _, pid in findings}
 
     async def main():
-        vetter = replica_vetting.Vetter(Measuring())
-        while not (assistants := await vetted_by(vetter) - {os.getpid()}):
-            await asyncio.sleep(0.05)
-        assert (await vetter.prepare(b"bad" * 10_000))[0].rejection == "it is bad"
-        while len(assistants) < 2:
-            assistants |= await vetted_by(vetter)
-        for pid in assistants:
+        vetter, heavy = vetting.Vetter(Measuring()), range(100_000, 100_020)
+        assert await vetted_by(vetter, [10_000, 20_000]) == {os.getpid()}
+        first = await vetted_by(vetter, heavy) - {os.getpid()}
+        assert len(first) == 2
+        assert (await vetter.vet(b"bad" * 10_000, bulk=True)).rejection == "it is bad"
+        for pid in first:
             os.kill(pid, signal.SIGKILL)
-        while any(map(psutil.pid_exists, assistants)):
-            time.sleep(0.01)  # The loop must not run, so that the next calls meet the loss half noticed.
-        await asyncio.sleep(0)
-        assert os.getpid() in await vetted_by(vetter)
-        while not await vetted_by(vetter) - assistants - {os.getpid()}:
-            await asyncio.sleep(0.05)
+        second = await vetted_by(vetter, heavy) - {os.getpid()}
+        assert second and second.isdisjoint(first)
         vetter.close()
+        assert not any(map(psutil.pid_exists, first | second))
 
     uvloop.run(main())
 
 
-def test_a_follower_that_only_logs_a_rush_has_assistants_before_its_first_batch(monkeypatch):
-    started = []
-    monkeypatch.setattr(replica_vetting, "usable_cores", lambda: 3)
-    monkeypatch.setattr(
-        replica_vetting, "_start_assistants", lambda _, count, __: started.append(count) or []
-    )
+def test_the_event_loop_goes_on_while_a_command_is_vetted():
+    loop_ran = threading.Event()
+    slow = SimpleNamespace(vet=lambda command: b"%d" % loop_ran.wait(60))
 
     async def main():
-        vetter = replica_vetting.Vetter(Measuring())
-        for size, expected in [(100, []), (replica_vetting.RUSH_BYTES + 1, [2]), (1 << 30, [2])]:
-            vetter.note_logged(size)
-            await asyncio.sleep(0)
-            assert started == expected
-        vetter.close()
+        asyncio.get_running_loop().call_soon(loop_ran.set)
+        assert await vetting.Vetter(slow).vet(bytes(897), bulk=False) == Outcome(b"1")
 
     uvloop.run(main())
 
 
 def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_pass_it():
-    size = replica_intake.WINDOW_BYTES // 2
     logged = []
 
     async def main():
-        intake, applied = replica_intake.Intake(replica_vetting.Vetter(Measuring())), asyncio.Semaphore(0)
+        intake, applied = Intake(WriteOnce()), asyncio.Semaphore(0)
 
         async def save(command: Command) -> Outcome:
             logged.append(command.number)
             await applied.acquire()
             return Outcome()
 
-        async def locate() -> ledger_wire.Redirect:
-            return ledger_wire.Redirect(0, 1)
+        async def submit(number: int, bulk: bool) -> asyncio.Task:
+            call = asyncio.create_task(
+                intake.submit(leader, wire.Submit(b"", number, 0, b"", bulk), "worker")
+            )
+            await asyncio.sleep(0)
+            return call
 
-        machine = SimpleNamespace(index=0, leadership=True)
-        leader = SimpleNamespace(machine=machine, has_room=True, locate=locate, save=save)
-        leader.wait_for_followers = AsyncMock()
-        bulk = [Command(b"", number, 0, 0.0, "worker", b"", bytes(size)) for number in range(6)]
-        calls = [asyncio.create_task(intake.admit(leader, command)) for command in bulk]
-        while len(logged) < 2:
-            await asyncio.sleep(0.001)
-        await asyncio.sleep(5 * replica_intake.WAVE_SECONDS)
-        calls.pop(3).cancel()
-        calls.append(
-            asyncio.create_task(intake.submit(leader, ledger_wire.Submit(b"", 99, 0, b"urgent"), "worker"))
+        leader = SimpleNamespace(
+            machine=SimpleNamespace(index=0, leadership=True),
+            has_room=lambda needed: True,
+            locate=AsyncMock(return_value=wire.Redirect(0, 1)),
+            wait_for_followers=AsyncMock(),
+            save=save,
         )
-        await asyncio.sleep(0)
-        assert logged == [0, 1, 99]
+        calls = [await submit(number, bulk=True) for number in range(BULK_AT_ONCE + 3)]
+        calls.pop(BULK_AT_ONCE + 1).cancel()
+        calls.append(await submit(999, bulk=False))
+        assert logged == [*range(BULK_AT_ONCE), 999]
         for _ in calls:
             applied.release()
         await asyncio.gather(*calls)
-        assert logged[3:] == [2, 4, 5]
+        assert logged[BULK_AT_ONCE + 1 :] == [BULK_AT_ONCE, BULK_AT_ONCE + 2]
 
     uvloop.run(main())
-
-
-def test_the_catalog_says_the_same_of_a_batch_whole_or_in_parts():
-    catalog, model = Catalog(), Model.parse(4, "crash:1")
-    keys = [f"{number:064x}" if number % 7 else "not a key" for number in range(100)]
-    batch = tuple(VerdictRecord(key, model, "", "failed", "build", b"body") for key in keys)
-    results = []
-    for most in (1, 2, 3):
-        bench = Bench()
-        command = encode(SaveVerdicts(bench.stamp, batch))
-        parts = catalog.split(command, most)
-        assert len(parts) == most
-        findings = catalog.join([catalog.vet(part) for part in parts])
-        store = Transaction(bench.ledger.table)
-        receipt = catalog.apply(store, b"", Context(9, 0.0, "worker", findings))
-        results.append((receipt, catalog.query(store, encode(ReadVerdicts(0, 100, "trusted")), "worker")))
-        assert receipt == bench.ledger.submit(command, "worker")
-    assert results[0] == results[1] == results[2]
-    assert catalog.split(b"malformed", 8) == []

@@ -11,7 +11,7 @@ from pathlib import Path
 from rbfoundry.chaos.history import BackedUp, Mark, Recorder, Restored
 from rbfoundry.chaos.record import read_requests, read_verdicts, send_again
 from rbfoundry.chaos.rig import REPLICAS, Rig
-from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.replica.admin import restore
 
 
 async def keep_survivors(rig: Rig, log: Recorder) -> list[Path]:

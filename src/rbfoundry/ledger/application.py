@@ -79,19 +79,7 @@ class Vetting(Protocol):
     """An application with costly tests that need no state. Its class must take no arguments."""
 
     def vet(self, command: bytes) -> bytes:
-        """Runs once, at the leader and perhaps in a process of its own, before the command enters the log."""
+        """Runs once, at the leader, on a thread or in another process, before the command enters the log.
 
-    def split(self, command: bytes, most: int) -> list[bytes]:
-        """For bulk, which nobody waits for, up to `most` commands to vet side by side in its place.
-
-        Any other command has no parts, and goes ahead of bulk. Never raises.
+        Bulk is logged as these findings alone, so `apply` gets an empty command for it.
         """
-
-    def join(self, findings: list[bytes]) -> bytes:
-        """The findings on bulk, given those on each part. They alone are logged: `apply` gets no command."""
-
-
-@runtime_checkable
-class Foreseeing(Protocol):
-    def foresee(self, store: Reader, findings: bytes) -> bytes:
-        """Add to the findings on bulk what one replica's state shows, however old, to save all five work."""

@@ -4,15 +4,17 @@ Owns the wording and the choice of recovery command. It only advises: no decisio
 """
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
+from rbfoundry.ledger.space import Room
 
-RESERVE_BYTES = 64 << 20
-"""Unless three replicas have this much free space, new writes wait, and queries are still answered."""
-LOW_SPACE_BYTES = 16 * RESERVE_BYTES
+RECENT_SECONDS = 600
+"""For this long a restart is counted, and a disk error that has passed is still reported."""
+MANY_RESTARTS = 3
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
@@ -25,14 +27,30 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     blank: bool = False
     view: int = 0
     head: int = 0
+    head_view: int = 0
+    """The last entry of its log, and the view in which that was written."""
     matched: int = 0
     """The last op that it has synced and knows to be in the leader's log."""
     commit: int = 0
     applied: int = 0
     free_bytes: int = 0
-    holds_writes: bool = False
-    """It leads, and too few replicas have room."""
+    bulk_reserve: int = 0
+    """With less free space than this, it has no room for verdicts."""
+    quorum_room: Room = Room.BULK
+    """At the leader, what enough replicas have room for."""
+    restarts_seen: tuple[int, ...] = (0,) * REPLICAS
+    """How often it has lately seen each of the five start again."""
+    restarts: int = 0
+    """The most that any replica has seen of this one. `assess` fills it in."""
     problem: str | None = None
+
+    @property
+    def last(self) -> Position:
+        return Position(self.head_view, self.head)
+
+    @property
+    def room(self) -> Room:
+        return Room.left(self.free_bytes, self.bulk_reserve)
 
     @property
     def running(self) -> bool:
@@ -74,17 +92,13 @@ def main_identity(replicas: Iterable[ReplicaStatus]) -> Identity | None:
 
 def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
     """`options` are the arguments by which `rbfoundry ledger` reaches these replicas."""
+    replicas = [replace(r, restarts=max(o.restarts_seen[r.number - 1] for o in replicas)) for r in replicas]
     identity = main_identity(replicas)
     holders = [r for r in replicas if r.running and not r.blank and r.identity == identity]
     voters = [r for r in holders if r.recovered]
     down = [r for r in replicas if not r.running]
     leader = max((r for r in voters if r.state == "leader"), key=lambda r: r.view, default=None)
-    warnings = [f"replica {r.number} ({r.state}): {r.problem}" for r in replicas if r.problem]
-    warnings += [
-        f"replica {r.number} has only {r.free_bytes >> 20} MiB of disk left"
-        for r in replicas
-        if r.running and r.free_bytes < LOW_SPACE_BYTES
-    ]
+    warnings = [warning for replica in replicas for warning in _warnings(replica)]
     margin = max(len(voters) - QUORUM, 0)
 
     def unavailable(summary: str, command: str | None = None, *, lost: bool = False) -> Health:
@@ -99,11 +113,13 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
             )
         if leader is None:
             return unavailable("writes wait: there is no leader. If this lasts, check the replicas' links")
-        full = [r for r in voters if r.free_bytes < RESERVE_BYTES]
-        if leader.holds_writes:
-            return unavailable(
-                f"writes wait: the disk is full at {_named(full or [leader])}. Free some space there"
-            )
+        full = _named([r for r in voters if r.room <= leader.quorum_room] or [leader])
+        if leader.quorum_room is Room.NONE:
+            summary = f"writes wait: the disk is full at {full}. Free some space there"
+            return Health(False, leader.number, margin, summary, replicas, warnings)
+        if leader.quorum_room < Room.BULK:
+            held = "verdicts" if leader.quorum_room is Room.COMMANDS else "verdicts, answers and large files"
+            warnings.insert(0, f"{held} wait: the disk is nearly full at {full}. Free some space there")
         summary = f"{len(voters)} of {REPLICAS} replicas are current, and replica {leader.number} leads"
         return Health(True, leader.number, margin, summary, list(replicas), warnings)
 
@@ -117,10 +133,12 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
             attest,
         )
     if len(holders) + len(down) < QUORUM:
+        best = max(holders, key=lambda r: r.last, default=None)
         return unavailable(
             f"the ledger will not start: only {len(holders)} of {REPLICAS} disks hold its data and {QUORUM} "
             f"must. The others are empty, corrupt or another ledger's, so saved records may be missing. "
-            "Put the lost folders back, or restore from a backup or a surviving replica's folder.",
+            "Put the lost folders back, or restore from a backup or a surviving replica's folder."
+            + (f" Replica {best.number} has the latest log." if best else ""),
             "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR",
             lost=True,
         )
@@ -141,6 +159,19 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
         "old copies, attest them. That fences the other disks for good.",
         attest,
     )
+
+
+def _warnings(replica: ReplicaStatus) -> Iterator[str]:
+    name = f"replica {replica.number}"
+    if replica.problem:
+        yield f"{name} ({replica.state}): {replica.problem}"
+    if replica.restarts >= MANY_RESTARTS:
+        yield f"{name} has restarted {replica.restarts} times in the last {RECENT_SECONDS // 60} minutes"
+    if replica.running and (replica.room < Room.BULK or replica.free_bytes < 1.5 * replica.bulk_reserve):
+        yield (
+            f"{name} has only {replica.free_bytes >> 20} MiB of disk left, and takes no verdicts below "
+            f"{replica.bulk_reserve >> 20} MiB"
+        )
 
 
 def _same_origin(one: Identity | None, other: Identity | None) -> bool:

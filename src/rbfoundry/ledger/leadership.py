@@ -10,6 +10,7 @@ import msgspec
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position
 from rbfoundry.ledger.messages import Ack, Append, Header, Standing
+from rbfoundry.ledger.space import Room
 
 BATCH_BYTES = 1 << 20
 BATCHES_IN_FLIGHT = 8
@@ -27,7 +28,7 @@ class Follower(msgspec.Struct):
     rewound_at: int = 0
     in_flight: deque[int] = msgspec.field(default_factory=deque)
     quiet_ticks: int = 0
-    cramped: bool = False
+    room: Room = Room.BULK
     behind: bool = False
     due: bool = True
     """It gets an Append even if there are no entries for it."""
@@ -60,7 +61,7 @@ class Leadership:
         if ack.header.standing is Standing.DOUBTFUL:
             return
         follower.quiet_ticks = 0
-        follower.cramped, follower.behind = ack.cramped, ack.behind
+        follower.room, follower.behind = ack.room, ack.behind
         follower.synced = max(follower.synced, ack.synced)
         if ack.header.standing is Standing.RECOVERED:
             follower.beat = max(follower.beat, ack.beat)
@@ -100,10 +101,11 @@ class Leadership:
         """Whether enough followers are in touch, and have recovered or can."""
         return 1 + sum(f.quiet_ticks < patience for f in self.followers.values()) >= QUORUM
 
-    def has_room(self, own_cramped: bool, patience: int) -> bool:
+    def room(self, own: Room, patience: int) -> Room:
+        """The least room among the three roomiest replicas that can save a command now."""
         voting = [f for f in self.followers.values() if f.standing is Standing.RECOVERED]
-        cramped = [own_cramped, *(f.cramped for f in voting if f.quiet_ticks < patience)]
-        return not any(cramped) or cramped.count(False) >= QUORUM
+        rooms = [own, *(f.room for f in voting if f.quiet_ticks < patience)]
+        return min(sorted(rooms)[-QUORUM:])
 
     def outruns(self, patience: int) -> bool:
         """Whether more followers are behind in applying than may fail. Too few would be fit to take over."""
@@ -114,7 +116,7 @@ class Leadership:
         waiting = (f.synced for f in self.followers.values() if f.quiet_ticks < patience)
         return min((op for op in waiting if op >= self._log.base.op), default=self._log.last.op)
 
-    def appends(self, header: Header, commit: int) -> Iterator[tuple[int, Append]]:
+    def appends(self, header: Header, commit: int, basis: bytes) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
         for index, follower in self.followers.items():
@@ -137,5 +139,5 @@ class Leadership:
                     follower.in_flight.append(follower.next_op - 1)
                 follower.due = False
                 self.beat += 1
-                addressee = follower.life, follower.vouched
-                yield index, Append(header, *addressee, self.beat, previous, entries, commit, head, trimmed)
+                addressee = follower.life, follower.vouched, self.beat
+                yield index, Append(header, *addressee, previous, entries, commit, head, trimmed, basis)

@@ -2,6 +2,38 @@
 
 Owns the protocol's rules. Knows nothing of sockets, clocks, files or what the entries mean. Time is a count
 of ticks, so a clock that jumps, or a process that was not scheduled, makes no timer run out.
+
+Theory of operation
+-------------------
+The protocol is Viewstamped Replication with a durable log. Five replicas move through numbered views, and
+replica `view % 5` is the only one that may lead a view. The leader appends commands to its log and sends them
+on. An entry is committed once three replicas have synced it, so any three replicas include one that holds it.
+An election needs three votes, and a replica votes only for a log as late as its own, so every leader starts
+with every committed entry. Entering a view is a durable promise to take nothing more from earlier leaders.
+
+That argument needs each replica to remember what it acknowledged and promised. Here a replica may come back
+with an old or empty disk, and cannot tell. So each start is a new *life*, with a random name, and nothing
+that an earlier life said counts for it. A life earns its vote in two steps (`Standing`):
+
+1. DOUBTFUL to CATCHING_UP. It hears from three recovered others, and adopts their highest view. Three of the
+   other four include a member of any quorum that an earlier life belonged to, so it has its promises back.
+2. CATCHING_UP to RECOVERED. It syncs the leader's log up to `_target`, which is where that log ended once the
+   leader knew of this life. The leader counts no earlier life from then on, so it has its entries back.
+
+Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules complete this:
+
+- A voter may restart between its vote and the last one needed, and recover from three that have not heard of
+  the election. So a candidate with enough votes asks the same lives again (`election.Campaign`).
+- If fewer than three are recovered, nobody can recover. Then all five hold a *cold start*: every one must
+  vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
+  committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
+
+A leader opens its view with an empty entry, and commits nothing until that entry is committed. It answers a
+query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
+
+Who owns what: `election.py` counts reports and votes, `leadership.py` tracks the followers during one view,
+and `timing.py` holds the timeouts. `replica/life.py` performs the effects. The simulator in `testbed/ledger`
+runs this same class under faults, and `replication.pml` beside it is a model of these rules.
 """
 
 import enum
@@ -12,17 +44,15 @@ from rbfoundry.ledger import election
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, DiskUnusable, Entry, Identity
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
-
-TICK_SECONDS = 0.05
-HEARTBEAT_TICKS = 2
-PATIENCE_TICKS = 24
-"""The longest that a follower waits for a silent leader. Leaders and candidates wait twice that."""
-LEAST_PATIENCE_TICKS = 5
-"""A follower waits this long, plus twice the longest silence that its leaders have lately come back from."""
-SILENCE_KEPT = 0.99
-"""The share of that silence which is remembered a tick later."""
-DEFER_TICKS = 6
-"""How long a replica leaves an election to another."""
+from rbfoundry.ledger.space import Room
+from rbfoundry.ledger.timing import (
+    DEFER_TICKS,
+    GIVE_UP_TICKS,
+    HEARTBEAT_TICKS,
+    LEAST_PATIENCE_TICKS,
+    PATIENCE_TICKS,
+    SILENCE_KEPT,
+)
 
 
 class Lag(enum.IntEnum):
@@ -32,7 +62,7 @@ class Lag(enum.IntEnum):
     SOME = enum.auto()
     """As a leader it could answer nobody for a while, so it does not stand."""
     MUCH = enum.auto()
-    """It takes no bulk, and tells the leader."""
+    """It tells the leader, which holds bulk back if three say so."""
     HOPELESS = enum.auto()
     """Copying the leader's state would be quicker."""
 
@@ -52,8 +82,12 @@ class Machine:
         """Who leads the current view, if it has been heard from lately."""
         self.snapshot_source: int | None = None
         """The caller should fetch this replica's state, and then call `restored`."""
-        self.cramped = False
-        """The caller sets this while the disk is nearly full."""
+        self.room = Room.BULK
+        """What this disk has room for. The caller keeps it up to date."""
+        self.basis = b""
+        """The caller sets this to its state's basis. States with one basis agree at every op."""
+        self.diverged = False
+        """The last leader heard from has another basis, so this state must be replaced by a copy of its."""
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
 
@@ -62,14 +96,20 @@ class Machine:
         self._search_at = 0
         """The tick from which this replica counts itself leaderless."""
         self._silence = 0.0
+        """The longest recent silence of a leader, in ticks."""
         self._reports: dict[int, tuple[int, Report]] = {}
+        """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
         # These belong to the current view.
         self._voted_for: int | None = None
+        """The life of the candidate that has this replica's vote."""
         self._heard_at: int | None = None
         self._matched = applied
+        """The log is known to equal the leader's up to this op."""
         self._target: int | None = None
+        """Having synced this op, a life that is catching up has recovered."""
         self._beat = 0
+        """The leader's latest beat, which acknowledgements repeat."""
         self._acknowledged = 0
         self._probe_all()
 
@@ -83,9 +123,9 @@ class Machine:
         return min(self._matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
-    def has_room(self) -> bool:
-        """False if saving a command would take the last of a disk that the quorum cannot do without."""
-        return self.leadership is None or self.leadership.has_room(self.cramped, PATIENCE_TICKS)
+    def quorum_room(self) -> Room:
+        """What can be saved without taking more than that from a disk that the quorum cannot do without."""
+        return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
 
     @property
     def behind(self) -> bool:
@@ -122,7 +162,7 @@ class Machine:
             self.leadership.tick()
             if self._now % HEARTBEAT_TICKS == 0:
                 self.leadership.call_roll()
-            if not self.leadership.has_support(2 * PATIENCE_TICKS):
+            if not self.leadership.has_support(GIVE_UP_TICKS):
                 self._give_up()
         elif self._leaderless():
             if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
@@ -156,7 +196,7 @@ class Machine:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
         self.commit = max(self.commit, op)
         self._matched = max(self._matched, op)
-        self.snapshot_source, self.lag = None, Lag.LITTLE
+        self.snapshot_source, self.lag, self.diverged = None, Lag.LITTLE, False
 
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
@@ -180,7 +220,7 @@ class Machine:
             self._acknowledged = -1
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
-            self._outbox.extend(self.leadership.appends(self._header(), self.commit))
+            self._outbox.extend(self.leadership.appends(self._header(), self.commit, self.basis))
         elif self._beat and synced > self._acknowledged:
             self._acknowledge(self._beat)
         messages, self._outbox = self._outbox, []
@@ -236,7 +276,7 @@ class Machine:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         self._enter(election.next_view(self.index, max([self.view, *views])))
         self._campaign = election.Campaign(cold=cold, blank=self.disk.meta.blank)
-        self._search_at = self._now + 2 * PATIENCE_TICKS
+        self._search_at = self._now + GIVE_UP_TICKS
         self._reports.clear()
         self._canvass(self._campaign)
 
@@ -309,6 +349,7 @@ class Machine:
         if leader.view > self.view:
             self._enter(leader.view)
         self.leader = leader.sender
+        self.diverged = append.basis != self.basis
         self._renew_patience()
         if append.to_life == self.life and append.vouched:
             self.standing = max(self.standing, Standing.CATCHING_UP)
@@ -326,7 +367,7 @@ class Machine:
             missing = self.log.last.op + 1 if previous.op > self.log.last.op else self._matched + 1
             self._acknowledge(append.beat, resend_from=missing)
             return
-        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
+        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS or self.diverged else None
         grew = self._take(previous.op + 1, append.entries)
         self._matched = max(self._matched, previous.op + len(append.entries))
         self.commit = max(self.commit, min(append.commit, self._matched))
@@ -357,7 +398,7 @@ class Machine:
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         self._acknowledged = self.held
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.cramped, self.behind)
+        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.room, self.behind)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
+from rbfoundry.ledger.space import Room
 
 
 class Standing(enum.IntEnum):
@@ -75,6 +76,8 @@ class Append(_Message, frozen=True):
     head: int
     trimmed: bool
     """The entries that the follower asked for are gone from the leader's log, so it needs a snapshot."""
+    basis: bytes = b""
+    """That of the leader's state."""
 
 
 class Ack(_Message, frozen=True):
@@ -82,8 +85,7 @@ class Ack(_Message, frozen=True):
     synced: int
     """The sender's disk holds the leader's log up to here."""
     resend_from: int | None
-    cramped: bool = False
-    """The sender's disk is nearly full."""
+    room: Room = Room.BULK
     behind: bool = False
     """The sender has much saved log still to apply."""
 

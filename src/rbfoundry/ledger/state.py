@@ -16,7 +16,6 @@ from rbfoundry.ledger.application import (
     RESERVED_PREFIX,
     Application,
     Context,
-    Foreseeing,
     Reader,
     Rejected,
     Vetting,
@@ -25,11 +24,12 @@ from rbfoundry.ledger.application import (
 from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
 
 _POSITION_KEY = RESERVED_PREFIX + b"position"
+_BASIS_KEY = RESERVED_PREFIX + b"basis"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
 _FEW_SLOTS = 64
-_MARK = b"\x03"
-"""Starts an entry from format 3 on. A replica of an earlier release stops at it, and so cannot misread it."""
+_MARK, _FORMAT_3_MARK = b"\x04", b"\x03"
+"""Starts each entry. A replica of an earlier release stops at it, and so cannot misread it."""
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger(__name__)
 
@@ -82,6 +82,19 @@ def applied_position(table: Reader) -> Position:
     return START if stored is None else msgspec.msgpack.decode(stored, type=Position)
 
 
+def basis(table: Reader) -> bytes:
+    """Says up to which entry an earlier release made a table. It is empty if none did.
+
+    A release may apply an old entry differently from the release that logged it. So tables that were upgraded
+    at different entries can differ for good, and a follower whose basis is not the leader's copies its table.
+    """
+    return table.get(_BASIS_KEY) or b""
+
+
+def note_upgrade(table: Table, format: int) -> None:
+    table.write({_BASIS_KEY: _encode((format, applied_position(table).op, basis(table)))})
+
+
 def in_range(key: bytes, prefix: bytes, start: bytes | None, reverse: bool) -> bool:
     return key.startswith(prefix) and (start is None or (key <= start if reverse else key >= start))
 
@@ -132,7 +145,6 @@ class State:
     def __init__(self, table: Table, application: Application) -> None:
         self._table = table
         self._application = application
-        self._foresee = application.foresee if isinstance(application, Foreseeing) else None
         self._memory: dict[type, Any] = {}
         self.applied = applied_position(table)
 
@@ -140,7 +152,7 @@ class State:
         """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
         batch = Transaction(self._table)
         outcomes = [
-            self._once(_decode_command(entry.body.removeprefix(_MARK)), op, batch)
+            self._once(_decode_command(entry.body.lstrip(_MARK + _FORMAT_3_MARK)), op, batch)
             if entry.body
             else Outcome()
             for op, entry in enumerate(entries, self.applied.op + 1)
@@ -161,9 +173,6 @@ class State:
         except Exception as error:
             return _rejection(error)
         return answer if isinstance(answer, Wait) else Outcome(answer)
-
-    def foresee(self, findings: bytes) -> bytes:
-        return findings if self._foresee is None else self._foresee(self._table, findings)
 
     def _once(self, command: Command, op: int, batch: Transaction) -> Outcome:
         """Run a command unless its client's session, which holds the outcomes still awaited, has seen it."""
@@ -255,9 +264,7 @@ class MemoryLedger:
     def submit(self, command: bytes, role: str, time: float = 0.0) -> bytes:
         number = self._state.applied.op
         findings = vet(self._vetting, command).unwrap()
-        if bulk := self._vetting is not None and self._vetting.split(command, 1):
-            findings = self._state.foresee(findings)
-        body = _encode(Command(b"memory", number, number, time, role, None if bulk else command, findings))
+        body = _encode(Command(b"memory", number, number, time, role, command, findings))
         return self._state.apply(Entry(1, body))[0][0].unwrap()
 
     def query(self, query: bytes, role: str) -> bytes | Wait:

@@ -1,18 +1,15 @@
 """The way to the ledger for every other process.
 
-Owns finding the leader, choosing a replica for bulk, and retrying. A command carries its client's name and a
-number, so the ledger applies it once however often and wherever it is sent. Calls may overlap, and
-overlapping commands are saved in any order.
+Owns finding the leader, and retrying. A command carries its client's name and a number, so the ledger applies
+it once however often it is sent. Calls may overlap, and overlapping commands are saved in any order.
 """
 
 import asyncio
 import contextlib
 import itertools
 import os
-import random
 import shlex
-import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -21,19 +18,21 @@ from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.health import Health, ReplicaStatus, assess
 from rbfoundry.ledger.state import Outcome
+from rbfoundry.ledger.timing import (
+    ATTEMPT_SECONDS,
+    INSPECT_SECONDS,
+    LOCATE_SECONDS,
+    SILENT_SECONDS,
+    WATCH_SECONDS,
+)
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_line import ATTEMPT_SECONDS, Line, locate
 from rbfoundry.net.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 
-WATCH_SECONDS = 0.12
-"""A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
-SLOW_BULK_SECONDS, MOVING_SHARE = 0.1, 0.25
-"""After this share of its slow saves, bulk goes to another replica. So the faster ones get more of it."""
-LOCATE_SECONDS = 0.6
-INSPECT_SECONDS = 2.0
 MAX_PAUSE_SECONDS = 0.1
+
+_Call = wire.Submit | wire.Query
 
 
 class LedgerUnavailable(Exception):
@@ -44,11 +43,7 @@ class LedgerClient:
     def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
         if len(addresses) != REPLICAS:
             raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} replicas' addresses")
-        self.channels = [
-            Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
-        ]
-        self._lines = [Line(channel) for channel in self.channels]
-        self._bulk_line = random.choice(self._lines)
+        self.channels = [Channel(address, credentials, Role.REPLICA, SILENT_SECONDS) for address in addresses]
         self._options = (
             f"--replicas {shlex.quote(','.join(map(str, addresses)))} "
             f"--credentials {shlex.quote(str(credentials.folder))}"
@@ -60,6 +55,8 @@ class LedgerClient:
         self.leader: int | None = None
         """The replica that last answered as the leader."""
         self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
+        self._bulk_room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 8)
+        """Bulk can wait long for disk space, and must not keep other calls out meanwhile."""
         self._attempts: set[asyncio.Timeout] = set()
         self._calls = 0
         self._answers = 0
@@ -68,21 +65,16 @@ class LedgerClient:
     async def submit(self, command: bytes, timeout: float | None = None, *, bulk: bool = False) -> bytes:
         """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
 
-        `bulk` is for the many that nobody waits for. They go compressed, and by way of any replica.
+        `bulk` is for the many that nobody waits for. They go last, and stop first when disks fill.
         """
         number = next(self._numbers)
         self._open[number] = None
 
-        def sender() -> tuple[bytes, int, int]:
-            return self._name, number, next(iter(self._open))
+        def request() -> wire.Submit:
+            return wire.Submit(self._name, number, next(iter(self._open)), command, bulk)
 
         try:
-            if bulk:
-                packed = wire.Bulk.pack(command)
-                return await self._within(timeout, 0.0, lambda: self._hand_in(wire.Bulk(*sender(), packed)))
-            return await self._within(
-                timeout, 0.0, lambda: self._ask(lambda: wire.Submit(*sender(), command), 0.0)
-            )
+            return await self._call(request, self._bulk_room if bulk else self._room, timeout, 0.0)
         finally:
             del self._open[number]
 
@@ -98,7 +90,7 @@ class LedgerClient:
         def request() -> wire.Query:
             return wire.Query(query, min(max(until - clock(), 0.0), wait))
 
-        return await self._within(timeout, wait, lambda: self._ask(request, wait))
+        return await self._call(request, self._room, timeout, wait)
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
@@ -113,7 +105,7 @@ class LedgerClient:
                 for attempt in itertools.count():
                     index = self._target
                     if await self._follow(
-                        index, await locate(self.channels[index], INSPECT_SECONDS), attempt
+                        index, await _locate(self.channels[index], INSPECT_SECONDS), attempt
                     ):
                         return
                     if attempt and (health := await self.health()).lost:
@@ -140,7 +132,7 @@ class LedgerClient:
         return False
 
     def aim(self, index: int) -> None:
-        """Move every open call but bulk to this replica. A wrong hint costs only time."""
+        """Move every open call to this replica. A wrong hint costs only time."""
         if index != self._target:
             self._target = index
             self._answers += 1
@@ -150,15 +142,15 @@ class LedgerClient:
     def close(self) -> None:
         if self._watchdog is not None:
             self._watchdog.cancel()
-        for line in self._lines:
-            line.close()
+        for channel in self.channels:
+            channel.close()
 
-    async def _within(
-        self, timeout: float | None, wait: float, call: Callable[[], Awaitable[Outcome]]
+    async def _call(
+        self, request: Callable[[], _Call], room: asyncio.Semaphore, timeout: float | None, wait: float
     ) -> bytes:
         try:
-            async with asyncio.timeout(None if timeout is None else timeout + wait), self._room:
-                return (await call()).unwrap()
+            async with asyncio.timeout(None if timeout is None else timeout + wait), room:
+                return (await self._ask(request, wait)).unwrap()
         except Refused as error:
             raise Rejected(str(error)) from error
         except TimeoutError:
@@ -166,27 +158,7 @@ class LedgerClient:
                 f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
             ) from None
 
-    async def _hand_in(self, request: wire.Bulk) -> Outcome:
-        attempt = 0
-        while True:
-            if self._bulk_line is self._lines[self._target]:
-                self._move_bulk()
-            line, sent = self._bulk_line, time.monotonic()
-            answer = await line.call(request)
-            slow = time.monotonic() - sent > SLOW_BULK_SECONDS and random.random() < MOVING_SHARE
-            if line is self._bulk_line and (slow or line.grudge):
-                self._move_bulk()
-            if isinstance(answer, Outcome):
-                return answer
-            await _pause(attempt)
-            attempt += 1
-
-    def _move_bulk(self) -> None:
-        """To a replica that has not failed lately, and if possible not the leader, whose core is scarcest."""
-        leader = self._lines[self._target]
-        self._bulk_line = min(self._lines, key=lambda line: (line.grudge, line is leader, random.random()))
-
-    async def _ask(self, request: Callable[[], wire.Submit | wire.Query], wait: float) -> Outcome:
+    async def _ask(self, request: Callable[[], _Call], wait: float) -> Outcome:
         self._calls += 1
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
@@ -200,16 +172,14 @@ class LedgerClient:
                     return answer
                 if answer is not None and lost is not None and answer.leader == lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
-                    answer = await locate(self.channels[index], LOCATE_SECONDS, lost)
+                    answer = await _locate(self.channels[index], LOCATE_SECONDS, lost)
                 lost = index if answer is None else None
                 await self._follow(index, answer, attempt)
                 attempt += 1
         finally:
             self._calls -= 1
 
-    async def _attempt(
-        self, index: int, request: wire.Submit | wire.Query, timeout: float
-    ) -> wire.Answer | None:
+    async def _attempt(self, index: int, request: _Call, timeout: float) -> wire.Answer | None:
         try:
             async with asyncio.timeout(None) as interruption:
                 self._attempts.add(interruption)
@@ -238,7 +208,7 @@ class LedgerClient:
 
     async def _doubt(self, index: int, answers: int) -> None:
         """Ask the leader only once, since it may be silent because it is busy."""
-        own = asyncio.create_task(locate(self.channels[index], ATTEMPT_SECONDS))
+        own = asyncio.create_task(_locate(self.channels[index], ATTEMPT_SECONDS))
         try:
             await asyncio.wait([own], timeout=WATCH_SECONDS)
             while self._calls and answers == self._answers:
@@ -254,7 +224,7 @@ class LedgerClient:
     async def _other_leader(self, suspect: int) -> int | None:
         """The first other leader that a replica names."""
         others = [channel for index, channel in enumerate(self.channels) if index != suspect]
-        asking = [asyncio.create_task(locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
+        asking = [asyncio.create_task(_locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
         try:
             for answer in asyncio.as_completed(asking):
                 if (said := await answer) is not None and said.leader not in (None, suspect):
@@ -274,6 +244,13 @@ class LedgerClient:
         except (Unreachable, Refused) as error:
             status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
         return msgspec.structs.replace(status, address=str(channel.address))
+
+
+async def _locate(channel: Channel, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
+    try:
+        return await channel.call(wire.Locate(suspect), wire.Redirect, timeout)
+    except (Unreachable, Refused):
+        return None
 
 
 def _holds(replica: ReplicaStatus, op: int, health: Health) -> bool:

@@ -3,16 +3,12 @@
 from typing import Annotated
 
 import msgspec
-import zstandard
 
-from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.application import MAX_COMMAND_BYTES
 from rbfoundry.ledger.disk import Identity, Position
 from rbfoundry.ledger.messages import Message
-from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.ledger.state import Outcome
 
 MAX_WAIT_SECONDS = 3600.0
-SILENT_SECONDS = 4
 Count = Annotated[int, msgspec.Meta(ge=0)]
 Client = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 
@@ -28,35 +24,7 @@ class Submit(_Wire, frozen=True):
     number: Count
     oldest_open: Count
     payload: bytes
-
-
-class Bulk(_Wire, frozen=True):
-    """Like Submit, but compressed, and to any replica. A Redirect means that another should be tried."""
-
-    client: Client
-    number: Count
-    oldest_open: Count
-    packed: bytes
-
-    @staticmethod
-    def pack(command: bytes) -> bytes:
-        return zstandard.compress(command, 1)
-
-    def unpacked(self) -> bytes:
-        """Nothing is made beyond the size that the header states, and that is tested first."""
-        try:
-            if not 0 <= (size := zstandard.frame_content_size(self.packed)) <= MAX_COMMAND_BYTES:
-                stated = "an unstated number of" if size < 0 else size
-                raise InputError(f"{stated} bytes: expected at most {MAX_COMMAND_BYTES}")
-            return zstandard.ZstdDecompressor().decompress(self.packed, allow_extra_data=False)
-        except zstandard.ZstdError as error:
-            raise InputError(f"malformed request: {error}") from error
-
-
-class Forward(_Wire, frozen=True):
-    """From a replica to the leader: bulk that it has vetted. Answered with an Outcome or a Redirect."""
-
-    command: Command
+    bulk: bool = False
 
 
 class Query(_Wire, frozen=True):
@@ -114,4 +82,4 @@ class Fetch(_Wire, frozen=True):
 
 
 Answer = Outcome | Redirect
-Request = Message | Submit | Bulk | Forward | Query | Locate | Inspect | Attest | Borrow | Fetch
+Request = Message | Submit | Query | Locate | Inspect | Attest | Borrow | Fetch

@@ -1,10 +1,11 @@
 """One life of a replica: performs the machine's effects on real sockets, files and timers.
 
-Owns no rule of the protocol. A disk error ends the life, and `replica.py` starts the next.
+Owns no rule of the protocol. A disk error ends the life, and `process.py` starts the next.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import secrets
 import shutil
@@ -17,29 +18,33 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
-from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
-from rbfoundry.ledger.machine import PATIENCE_TICKS, TICK_SECONDS, Lag, Machine
+from rbfoundry.ledger.health import ReplicaStatus
+from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
-from rbfoundry.ledger.state import Command, Outcome, State
+from rbfoundry.ledger.space import Room, bulk_reserve
+from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
+from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume, require_at
+from rbfoundry.ledger.timing import (
+    HOLD_SECONDS,
+    IN_TOUCH_TICKS,
+    PATIENCE_TICKS,
+    SILENT_SECONDS,
+    TICK_SECONDS,
+    TRANSFER_SECONDS,
+)
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_line import Line
 from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.replica.snapshots import TRANSFER_SECONDS, Lender, download
+from rbfoundry.replica.snapshots import Lender, download
 from rbfoundry.system.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
-SCRUB_TICKS = 24 * 3600 * 20
-HOLD_SECONDS = 0.25
-"""How long a call waits here for a leader, or for room, before its client is told to try again."""
-IN_TOUCH_TICKS = 8
-"""A leader that no quorum has answered for this long may have been replaced, and so names no leader."""
+SCRUB_SECONDS = 24 * 3600
 MAX_BACKLOG = 20_000
 LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
@@ -61,12 +66,10 @@ class Life:
         self._volume = volume
         self._credentials = credentials
         self._application = application
-        self._channels = [
-            Channel(address, credentials, Role.REPLICA, wire.SILENT_SECONDS) for address in addresses
-        ]
-        self._lines = [Line(channel) for channel in self._channels]
+        self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
         state = State(volume.table, application)
         self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
+        self.machine.basis = basis(volume.table)
         self._service = Service(self.machine, state)
         self._lender = Lender(volume)
         self._measure_space()
@@ -85,36 +88,23 @@ class Life:
     # Calls from the network
 
     def receive(self, message: Message) -> None:
-        with self._step():
-            self.machine.receive(message)
+        if not self._ended:
+            with self._step():
+                self.machine.receive(message)
 
     def suspect(self, index: int) -> None:
         with self._step():
             self.machine.suspect(index)
 
-    @property
-    def has_room(self) -> bool:
-        if self.machine.leadership is None:
-            return not self.machine.behind
-        return self.machine.has_room and self._service.backlog < MAX_BACKLOG
+    def has_room(self, needed: Room) -> bool:
+        return self.machine.quorum_room >= needed and self._service.backlog < MAX_BACKLOG
 
     async def wait_for_followers(self) -> None:
         while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
             await asyncio.sleep(TICK_SECONDS / 2)
 
-    def foresee(self, findings: bytes) -> bytes:
-        try:
-            return findings if self._ended else self._service.state.foresee(findings)
-        except Exception as error:
-            self._fail(error)
-            return findings
-
     async def save(self, command: Command) -> wire.Answer:
         return await self._serve(partial(self._service.submit, replace(command, time=time.time())))
-
-    async def forward(self, leader: int, command: Command) -> wire.Answer | None:
-        """Returns None if that leader is silent, or is no longer the leader here."""
-        return await self._lines[leader].call(wire.Forward(command))
 
     async def query(self, query: wire.Query, role: Role) -> wire.Answer:
         await self.locate()
@@ -137,7 +127,7 @@ class Life:
         return self._redirect()
 
     def attest(self, attest: wire.Attest) -> None:
-        if attest.life != self.machine.life:
+        if attest.life != self.machine.life or self._ended:
             raise Refused("the replica restarted while it was being attested; run the command again")
         with self._step():
             try:
@@ -151,13 +141,12 @@ class Life:
     async def lend(self, borrow: wire.Borrow) -> wire.Loan:
         if borrow.format < FORMAT_VERSION:
             raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
-        # Making the copy stops this loop until the table is flushed, so most of that is done beforehand.
-        with self._step():
-            self._volume.table.flush(wait=False)
-        while not self._ended and self._volume.table.flushing:
-            await asyncio.sleep(TICK_SECONDS / 5)
+        try:
+            await self._flush()
+        except (OSError, DiskUnusable) as error:
+            self._fail(error)
         identity, applied = self._volume.meta.identity, self._service.state.applied
-        if identity is not None and applied.op >= borrow.through and not self.failure.done():
+        if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
                 return self._lender.lend(identity, applied)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
@@ -165,7 +154,7 @@ class Life:
     async def read_loan(self, fetch: wire.Fetch) -> bytes:
         return await self._lender.read(fetch)
 
-    def status(self, problem: str | None) -> ReplicaStatus:
+    def status(self) -> ReplicaStatus:
         machine, meta = self.machine, self._volume.meta
         return ReplicaStatus(
             machine.index + 1,
@@ -175,20 +164,21 @@ class Life:
             blank=meta.blank,
             view=meta.view,
             head=machine.log.last.op,
+            head_view=machine.log.last.view,
             matched=machine.held,
             commit=machine.commit,
             applied=self._service.state.applied.op,
             free_bytes=self._free_bytes,
-            holds_writes=not machine.has_room,
-            problem=problem if machine.standing is not Standing.RECOVERED else None,
+            bulk_reserve=self._bulk_reserve,
+            quorum_room=machine.quorum_room,
         )
 
     async def close(self) -> None:
         self._ended = True
         self._syncer.stop()
         self._service.dismiss()
-        for line in self._lines:
-            line.close()
+        for channel in self._channels:
+            channel.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -243,8 +233,6 @@ class Life:
             self._fail(error)
         in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
         if (leader := machine.leader if in_touch else None) != self._leader:
-            if self._leader is not None:
-                self._lines[self._leader].give_up()
             self._leader = leader
             self._leader_changed.set_result(None)
             self._leader_changed = self._loop.create_future()
@@ -254,11 +242,12 @@ class Life:
 
     def _apply(self) -> None:
         """The leader waits for a follower's acknowledgement, and nobody for its state, which comes second."""
-        behind = self.machine.commit - self._service.state.applied.op
-        if self._syncing and self.machine.leader not in (None, self.machine.index) and behind < MAX_DEFERRED:
-            return
-        if self._downloading and None not in (self.machine.snapshot_source, self.machine.leader):
-            return  # This state is about to be replaced.
+        machine = self.machine
+        if machine.leader not in (None, machine.index):
+            if self._syncing and machine.commit - self._service.state.applied.op < MAX_DEFERRED:
+                return
+            if machine.diverged or (self._downloading and machine.snapshot_source is not None):
+                return  # This state is about to be replaced.
         try:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()
@@ -288,15 +277,13 @@ class Life:
         self._turn()
 
     async def _tick(self) -> None:
-        ticks = 0
-        while not self._ended:
-            ticks += 1
+        for ticks in itertools.count(1):
             await asyncio.sleep(TICK_SECONDS)
+            if self._ended:
+                return
             with self._step():
                 self.machine.lag = self._lag()
                 self.machine.tick()
-                if ticks % SCRUB_TICKS == 0:
-                    self._volume.scrub(restart=True)
                 if ticks % 4 == 0:
                     self._measure_space()
                 # Replicas that share a disk take turns.
@@ -304,8 +291,20 @@ class Life:
                     self._checkpoint()
 
     async def _scrub(self) -> None:
+        due = time.monotonic() + SCRUB_SECONDS
         while not self._ended:
             await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
+            if time.monotonic() > due and self.machine.room is Room.BULK:
+                await self._flush()
+                self._volume.begin_scrub()
+                due = time.monotonic() + SCRUB_SECONDS
+
+    async def _flush(self) -> None:
+        """Copying the table stops this loop until it is flushed, so most of that is done beforehand."""
+        if not self._ended:
+            self._volume.table.flush(wait=False)
+        while not self._ended and self._volume.table.flushing:
+            await asyncio.sleep(TICK_SECONDS / 5)
 
     def _lag(self) -> Lag:
         log = self._volume.log
@@ -317,10 +316,14 @@ class Life:
         return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
 
     def _measure_space(self) -> None:
-        self._free_bytes = shutil.disk_usage(self._volume.folder).free
-        self.machine.cramped = self._free_bytes < RESERVE_BYTES
+        disk = shutil.disk_usage(self._volume.folder)
+        self._free_bytes = disk.free
+        self._bulk_reserve = bulk_reserve(disk.total, self._volume.table.size_bytes)
+        self.machine.room = Room.left(disk.free, self._bulk_reserve)
 
     def _checkpoint(self) -> None:
+        if self.machine.quorum_room is Room.NONE:
+            return  # A flush that failed would end this life, which can still serve queries.
         needed = applied = self._service.state.applied.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
@@ -341,6 +344,7 @@ class Life:
             table = RocksTable(folder)
             with contextlib.ExitStack() as unused:
                 unused.callback(table.close)
+                require_at(table, loan.position)
                 table.verify(b"", VERIFIED_AT_OPEN)
                 applied = self._service.state.applied.op
                 if not self._ended and self.machine.accepts_snapshot(
@@ -359,6 +363,7 @@ class Life:
         with self._step():
             position = self._volume.install(table)
             self._service.state = State(table, self._application)
+            self.machine.basis = basis(table)
             self.machine.restored(position.op)
             _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
 

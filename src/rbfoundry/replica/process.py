@@ -8,22 +8,25 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import os
 import shutil
 import signal
 import socket
 import sys
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
-from rbfoundry.ledger.health import RESERVE_BYTES, ReplicaStatus
-from rbfoundry.ledger.messages import Append, Standing
-from rbfoundry.ledger.storage.folder import lock, set_aside
+from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus
+from rbfoundry.ledger.space import LAST_RESERVE_BYTES
+from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
@@ -32,12 +35,30 @@ from rbfoundry.net.telemetry import Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life
-from rbfoundry.replica.vetting import Vetter
 from rbfoundry.system.processes import allow_many_files
 
 RETRY_SECONDS = 1.0
+MAX_LIVES_COUNTED = 1000
 
 _log = logging.getLogger(__name__)
+
+
+class _Restarts:
+    """Counts the lives of another replica, which cannot count its own: it may return with an empty disk."""
+
+    def __init__(self) -> None:
+        self._lives: dict[int, float] = {}
+
+    def heard(self, life: int) -> None:
+        if life not in self._lives:
+            self._lives[life] = time.monotonic() if self._lives else -math.inf
+            if len(self._lives) > MAX_LIVES_COUNTED:
+                del self._lives[next(iter(self._lives))]
+
+    @property
+    def recent(self) -> int:
+        since = time.monotonic() - RECENT_SECONDS
+        return sum(first_heard > since for first_heard in self._lives.values())
 
 
 class _Replica:
@@ -51,12 +72,13 @@ class _Replica:
     ) -> None:
         self._number = number
         self._folder = folder
-        self.vetter = Vetter(application)
-        self._intake = Intake(self.vetter)
+        self.intake = Intake(application)
         self._surroundings = addresses, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
+        self._problem_at = 0.0
         self._senders: dict[Peer, int] = {}
+        self._restarts = [_Restarts() for _ in range(REPLICAS)]
 
     async def live(self) -> None:
         """Run one life after another."""
@@ -65,15 +87,15 @@ class _Replica:
             try:
                 if damage is not None:
                     aside = set_aside(self._folder, str(damage))
-                    self._report(f"the disk was set aside in {aside}, because {damage}")
+                    _log.error("replica %d: its disk was set aside in %s: %s", self._number, aside, damage)
                     damage = None
                 await self._one_life()
             except DiskUnusable as error:
-                if damage is not None or self._problem is not None:
+                if damage is not None or last_set_aside(self._folder) is not None:
                     await asyncio.sleep(RETRY_SECONDS)
                 damage = error
             except OSError as error:
-                self._report(f"{self._folder}: {error.strerror or error}. It rejoins once the disk works")
+                self._report(f"{self._folder}: {error.strerror or error}")
                 await asyncio.sleep(RETRY_SECONDS)
                 while self._nearly_full():
                     await asyncio.sleep(RETRY_SECONDS)
@@ -92,18 +114,25 @@ class _Replica:
 
     def _nearly_full(self) -> bool:
         with contextlib.suppress(OSError):
-            return shutil.disk_usage(self._folder).free < RESERVE_BYTES // 2
+            return shutil.disk_usage(self._folder).free < LAST_RESERVE_BYTES
         return False
 
     def _report(self, problem: str) -> None:
         if problem != self._problem:
             _log.error("replica %d: %s", self._number, problem)
-        self._problem = problem
+        self._problem, self._problem_at = problem, time.monotonic()
 
     def _status(self) -> ReplicaStatus:
-        if (life := self._life) is None:
-            return ReplicaStatus(self._number, "disk fault", problem=self._problem)
-        return life.status(self._problem)
+        problems = []
+        if self._life is None and self._problem:
+            problems.append(f"{self._problem}. It rejoins once the disk works")
+        elif self._problem and (age := time.monotonic() - self._problem_at) < RECENT_SECONDS:
+            problems.append(f"its disk failed {age:.0f} s ago ({self._problem})")
+        if aside := last_set_aside(self._folder):
+            problems.append(f"{aside}. Check the disk, and delete that folder once all five are current")
+        status = self._life.status() if self._life else ReplicaStatus(self._number, "disk fault")
+        seen = tuple(restarts.recent for restarts in self._restarts)
+        return replace(status, problem="; ".join(problems) or None, restarts_seen=seen)
 
     def samples(self) -> list[Sample]:
         status = self._status()
@@ -115,6 +144,14 @@ class _Replica:
             Sample("replica_committed", "The last entry known to be saved.", status.commit),
             Sample("replica_applied", "The last entry applied.", status.applied),
             Sample("replica_disk_free_bytes", "Free space on the replica's disk.", status.free_bytes),
+            Sample(
+                "replica_disk_problem",
+                "1 after a disk error, or with a disk set aside.",
+                bool(status.problem),
+            ),
+            Sample(
+                "replica_peer_restarts", "The most recent restarts of any peer.", max(status.restarts_seen)
+            ),
         ]
 
     def handle(self, request: wire.Request, peer: Peer) -> object:
@@ -122,8 +159,8 @@ class _Replica:
         match request:
             case wire.Submit() | wire.Query() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
-            case wire.Submit() | wire.Bulk():
-                return self._intake.submit(life, request, peer.role) if life else wire.Redirect(None, 0)
+            case wire.Submit():
+                return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None, 0)
             case wire.Query():
                 return life.query(request, peer.role) if life else wire.Redirect(None, 0)
             case wire.Locate():
@@ -131,22 +168,18 @@ class _Replica:
             case wire.Inspect():
                 return self._status()
             case wire.Attest():
-                life = self._allow(peer, Role.OPERATOR)
-                life.attest(request)
-                return life.status(self._problem)
+                self._allow(peer, Role.OPERATOR).attest(request)
+                return self._status()
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).read_loan(request)
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
-        if isinstance(request, wire.Forward):
-            return self._intake.admit(life, request.command) if life else wire.Redirect(None, 0)
         self._senders[peer] = request.header.sender
+        self._restarts[request.header.sender].heard(request.header.life)
         if life is not None:
             life.receive(request)
-            if isinstance(request, Append) and life.machine.standing is Standing.RECOVERED:
-                self.vetter.note_logged(sum(len(entry.body) for entry in request.entries))
         return None
 
     def disconnected(self, peer: Peer) -> None:
@@ -190,7 +223,7 @@ async def serve_replica(
     finally:
         server.close()
         stopping.cancel()
-        replica.vetter.close()
+        replica.intake.close()
         living.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await living
@@ -217,6 +250,6 @@ def run_replica(
     # Batches make many short-lived objects and no cycles, so the collector's usual pace is wasted time.
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
-    # The thread that syncs the log would otherwise wait 5 ms for the interpreter, before and after.
+    # The loop and the threads that sync and vet would otherwise wait 5 ms for each other.
     sys.setswitchinterval(0.0005)
     uvloop.run(main())

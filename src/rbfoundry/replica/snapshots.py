@@ -12,15 +12,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from rbfoundry.ledger.disk import Identity, Position
-from rbfoundry.ledger.storage.segments import sync_path
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, TRANSFER_SECONDS
 from rbfoundry.net.ledger_wire import Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused
+from rbfoundry.system.durable import sync_path
 
 CHUNK_BYTES = 1 << 20
 CHUNKS_IN_FLIGHT = 4
-TRANSFER_SECONDS = 30.0
-IDLE_LOAN_SECONDS = 60.0
 MAX_LOANS = 8
 
 
@@ -39,8 +38,8 @@ class Lender:
         if len(self._lent) >= MAX_LOANS:
             self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
+        self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
         self._volume.table.copy_to(folder)
-        self._volume.scrub(restart=True)  # If the borrower finds damage, so will this replica.
         loan = Loan(folder.name, identity, applied, {f.name: f.stat().st_size for f in folder.iterdir()})
         self._lent[loan.name] = _Lent(loan, time.monotonic())
         return loan
@@ -93,7 +92,8 @@ async def download(channel: Channel, loan: Loan, folder: Path) -> None:
                     await asyncio.to_thread(file.write, await asked.popleft())
                 if file.tell() != size:
                     raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
-            await asyncio.to_thread(sync_path, folder / name)
+                file.flush()
+                await asyncio.to_thread(os.fsync, file.fileno())
         await asyncio.to_thread(sync_path, folder)
     finally:
         for task in asked:

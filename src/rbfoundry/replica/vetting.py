@@ -1,193 +1,117 @@
-"""The application's stateless tests of a command, before the log. Owns where they run, and in what order.
+"""Runs the application's stateless tests of a command, before the log. Owns where they run.
 
-A quiet replica runs them itself. A busy one starts assistant processes, since the log can apply only one
-command at a time, while any number can be vetted at once. Bulk waits its turn, and other commands pass it.
+None but the smallest runs on the event loop, where it would hold up heartbeats. Most run on a thread. Once
+bulk comes faster than that, it goes to processes, since any number of commands can be vetted at once.
 """
 
 import asyncio
 import contextlib
+import importlib
 import logging
 import socket
-import subprocess
-import sys
-import threading
-import time
-from collections import deque
-from collections.abc import Callable
+import struct
 
 import msgspec
 
-from rbfoundry.ledger import assistant
 from rbfoundry.ledger.application import Vetting
 from rbfoundry.ledger.state import Outcome, vet
-from rbfoundry.system.processes import usable_cores
+from rbfoundry.ledger.timing import VET_SECONDS
+from rbfoundry.system.processes import spawn, usable_cores
 
 SMALL_BYTES = 512
 """Vetting a command this small takes less time than handing it over would."""
-BEHIND_JOBS = 16
-"""Parts shorten a command's wait, and cost time that a replica cannot spare when this many are waiting."""
-BUSY_SHARE = 0.1
-BUSY_SECONDS = 0.25
-RUSH_BYTES = 256 << 10
-"""With this much logged in BUSY_SECONDS, a follower has assistants ready, since writers may move to it."""
-MAX_PARTS = 8
-MAX_ASSISTANTS = 8
-ANSWER_SECONDS = 10.0
-IDLE_SECONDS = 300.0
+BUSY_BYTES = 256 << 10
+"""With more bulk than this being vetted at once, a thread is too slow."""
+MAX_PROCESSES = 6
 
-_decode_outcome = msgspec.msgpack.Decoder(Outcome).decode
+_LENGTH = struct.Struct("!I")
 _log = logging.getLogger(__name__)
-
-_Job = tuple[bytes, asyncio.Future[Outcome]]
 
 
 class Vetter:
-    def __init__(self, application: object) -> None:
-        self._vetting = application if isinstance(application, Vetting) else None
-        self._loop = asyncio.get_running_loop()
-        self._jobs: deque[_Job] = deque()
-        self._assistants: asyncio.Task[None] | None = None
-        self._idle: list[_Assistant] = []
-        self._busy: dict[_Assistant, tuple[_Job, float]] = {}
-        self._own_turn_due = False
-        self._needed_at = self._period_start = self._period_used = 0.0
-        self._period_logged = 0
+    def __init__(self, application: Vetting) -> None:
+        self._application = application
+        self._bulk_bytes = 0
+        self._busy = False
+        self._processes = [_Process(type(application)) for _ in range(min(usable_cores() - 1, MAX_PROCESSES))]
+        self._idle: asyncio.LifoQueue[_Process] = asyncio.LifoQueue()
+        for process in self._processes:
+            self._idle.put_nowait(process)
 
-    async def prepare(self, command: bytes) -> tuple[Outcome, bool]:
-        """The findings on a command, or its rejection, and whether it is bulk."""
-        most = 1 if len(self._jobs) > BEHIND_JOBS and self._busy else MAX_PARTS
-        if self._vetting is None or not (parts := self._vetting.split(command, most)):
-            return await self._vet(command, urgent=True), False
-        findings = []
-        for answer in [self._vet(part) for part in parts]:
-            if (vetted := await answer).rejection is not None:
-                return vetted, True
-            findings.append(vetted.answer)
-        return Outcome(self._vetting.join(findings)), True
-
-    def note_logged(self, size: int) -> None:
-        self._count(0.0, size)
+    async def vet(self, command: bytes, *, bulk: bool) -> Outcome:
+        if len(command) <= SMALL_BYTES:
+            return vet(self._application, command)
+        size = len(command) if bulk else 0
+        self._bulk_bytes += size
+        self._busy |= self._bulk_bytes > BUSY_BYTES and bool(self._processes)
+        try:
+            outcome = await self._in_a_process(command) if bulk and self._busy else None
+            return outcome or await asyncio.to_thread(vet, self._application, command)
+        finally:
+            self._bulk_bytes -= size
 
     def close(self) -> None:
-        self._jobs.clear()
-        if self._assistants is not None:
-            self._assistants.cancel()
+        for process in self._processes:
+            process.stop()
 
-    def _vet(self, command: bytes, *, urgent: bool = False) -> asyncio.Future[Outcome]:
-        job: _Job = command, self._loop.create_future()
-        if urgent and (len(command) <= SMALL_BYTES or not (self._idle or self._busy)):
-            self._vet_here(job)
-        else:
-            (self._jobs.appendleft if urgent else self._jobs.append)(job)
-            self._dispatch()
-        return job[1]
-
-    def _dispatch(self) -> None:
-        while self._jobs and self._idle:
-            helper, job = self._idle.pop(), self._jobs.popleft()
-            self._needed_at = time.monotonic()
-            self._busy[helper] = job, self._needed_at
-            if not helper.transport.is_closing():  # Otherwise `_employ` is about to take the job back.
-                helper.transport.write(assistant.framed(job[0]))
-        if self._jobs and not self._busy and not self._own_turn_due:
-            self._own_turn_due = True
-            self._loop.call_soon(self._own_turn)
-
-    def _own_turn(self) -> None:
-        """One job at a time, so that heartbeats and urgent commands get in between."""
-        self._own_turn_due = False
-        if self._jobs:
-            self._vet_here(self._jobs.popleft())
-        self._dispatch()
-
-    def _vet_here(self, job: _Job) -> None:
-        used_before = time.thread_time()
-        _answer(job, vet(self._vetting, job[0]))
-        self._count(time.thread_time() - used_before, 0)
-
-    def _count(self, seconds: float, logged: int) -> None:
-        """Start assistants once a period has been busy."""
-        now = time.monotonic()
-        if now - self._period_start > BUSY_SECONDS:
-            self._period_start, self._period_used, self._period_logged = now, 0.0, 0
-        self._period_used += seconds
-        self._period_logged += logged
-        if self._vetting is not None and (
-            self._period_used > BUSY_SHARE * BUSY_SECONDS or self._period_logged > RUSH_BYTES
-        ):
-            self._needed_at = now
-            if self._assistants is None and (count := min(usable_cores() - 1, MAX_ASSISTANTS)):
-                self._assistants = self._loop.create_task(self._employ(count))
-
-    def _heard(self, helper: "_Assistant", message: bytes) -> None:
-        """An assistant's first message is empty, and says that it is ready."""
-        if message:
-            _answer(self._busy[helper][0], _decode_outcome(message))
-            del self._busy[helper]
-        self._idle.append(helper)
-        self._dispatch()
-
-    async def _employ(self, count: int) -> None:
-        """Keep assistants until there is no work. If one fails they all go, until the next rush."""
-        lost = asyncio.Event()
+    async def _in_a_process(self, command: bytes) -> Outcome | None:
+        process = await self._idle.get()
         try:
-            with contextlib.ExitStack() as cleanup:
-                for connection in _start_assistants(type(self._vetting), count, cleanup):
-                    transport, _ = await self._loop.create_connection(
-                        lambda: _Assistant(self._heard, lost), sock=connection
-                    )
-                    cleanup.callback(transport.abort)
-                while time.monotonic() - self._needed_at < IDLE_SECONDS:
-                    with contextlib.suppress(TimeoutError):
-                        await asyncio.wait_for(lost.wait(), ANSWER_SECONDS / 2)
-                    late = time.monotonic() - ANSWER_SECONDS
-                    if lost.is_set() or any(since < late for _, since in self._busy.values()):
-                        raise OSError("one has ended, or does not answer")
-        except OSError as error:
-            _log.warning("the replica takes over from its vetting assistants: %s", error)
-        self._jobs.extendleft(job for job, _ in self._busy.values())
-        self._idle, self._busy = [], {}
-        self._dispatch()
-        await asyncio.sleep(BUSY_SECONDS)
-        self._assistants = None
+            return await process.vet(command)
+        except (OSError, EOFError) as error:
+            _log.warning("a vetting process failed, and will be replaced: %r", error)
+            return None
+        finally:
+            self._idle.put_nowait(process)
 
 
-def _answer(job: _Job, outcome: Outcome) -> None:
-    if not job[1].done():
-        job[1].set_result(outcome)
+class _Process:
+    """It is started at its first command, and again after any failure."""
+
+    def __init__(self, kind: type) -> None:
+        self._kind = kind
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._cleanup = contextlib.ExitStack()
+
+    async def vet(self, command: bytes) -> Outcome:
+        try:
+            async with asyncio.timeout(VET_SECONDS):
+                reader, writer = self._streams = self._streams or await self._start()
+                if writer.is_closing():
+                    raise EOFError
+                writer.write(_framed(command))
+                (size,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
+                return msgspec.msgpack.decode(await reader.readexactly(size), type=Outcome)
+        except BaseException:
+            self.stop()  # Or its late answer would be taken for the next command's.
+            raise
+
+    def stop(self) -> None:
+        self._streams = None
+        self._cleanup.close()
+
+    async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        near, far = socket.socketpair()
+        self._cleanup.enter_context(near)
+        with far:
+            names = self._kind.__module__, self._kind.__name__
+            process = spawn(_serve, *names, str(far.fileno()), keep=[far.fileno()])
+        self._cleanup.callback(process.wait)
+        self._cleanup.callback(process.kill)
+        reader, writer = await asyncio.open_connection(sock=near)
+        self._cleanup.callback(writer.transport.abort)
+        return reader, writer
 
 
-def _start_assistants(kind: type, count: int, cleanup: contextlib.ExitStack) -> list[socket.socket]:
-    """A new interpreter, and no fork, because a replica has RocksDB's threads."""
-    with contextlib.ExitStack() as handed_over:
-        ours, theirs = [], []
-        for _ in range(count):
-            near, far = socket.socketpair()
-            ours.append(cleanup.enter_context(near))
-            theirs.append(handed_over.enter_context(far).fileno())
-        command = [sys.executable, "-P", "-m", assistant.__name__, kind.__module__, kind.__name__]
-        process = subprocess.Popen([*command, *map(str, theirs)], stdin=subprocess.DEVNULL, pass_fds=theirs)
-    threading.Thread(target=process.wait, daemon=True).start()
-    return ours
+def _serve(module: str, name: str, descriptor: str) -> None:
+    """A vetting process. It ends when its socket is closed, and so with its replica, however that ends."""
+    application = getattr(importlib.import_module(module), name)()
+    with contextlib.suppress(OSError), socket.socket(fileno=int(descriptor)) as replica:
+        incoming = replica.makefile("rb")
+        while len(header := incoming.read(_LENGTH.size)) == _LENGTH.size:
+            outcome = vet(application, incoming.read(_LENGTH.unpack(header)[0]))
+            replica.sendall(_framed(msgspec.msgpack.encode(outcome)))
 
 
-class _Assistant(asyncio.Protocol):
-    transport: asyncio.Transport
-
-    def __init__(self, heard: Callable[["_Assistant", bytes], None], lost: asyncio.Event) -> None:
-        self._heard, self._lost = heard, lost
-        self._received = b""
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = transport  # type: ignore[assignment]
-
-    def data_received(self, data: bytes) -> None:
-        """It never has more than one message under way."""
-        self._received += data
-        message = self._received[assistant.LENGTH.size :]
-        if self._received.startswith(assistant.LENGTH.pack(len(message))):
-            self._received = b""
-            self._heard(self, message)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._lost.set()
+def _framed(message: bytes) -> bytes:
+    return _LENGTH.pack(len(message)) + message

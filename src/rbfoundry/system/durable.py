@@ -74,6 +74,11 @@ def new_folder(folder: Path) -> Iterator[Path]:
     try:
         yield draft
         sync_tree(draft)
-        move(draft, folder)
+        draft.rename(folder)
+        try:
+            sync_path(folder.parent)
+        except OSError:
+            folder.rename(draft)  # Or the next caller would find it, and take it for saved.
+            raise
     finally:
         shutil.rmtree(draft, ignore_errors=True)

@@ -3,16 +3,19 @@
 import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 import click
+import msgspec
+import uvloop
 
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.replicas import find_ledger, ledger_options
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
+from rbfoundry.replica import admin
 
 Result = TypeVar("Result")
 
@@ -33,7 +36,6 @@ def command() -> None:
 @_data_option
 def format_(data: Path) -> None:
     """Make a new, empty ledger. Move each replica's folder to its machine afterwards."""
-    from rbfoundry.ledger.storage.folder import format_ledger
 
     format_ledger(data)
     click.echo(f"Made an empty ledger in {data}/replica-1 to replica-5")
@@ -44,7 +46,6 @@ def format_(data: Path) -> None:
 @json_option
 def status(as_json: bool, **where: Any) -> None:
     """Show each replica, and what to do if there is no quorum. Exits with 1 unless writes are being saved."""
-    import msgspec
 
     health = _as_operator(where, lambda client: client.health())
     if as_json:
@@ -65,14 +66,16 @@ def attest(current: str, **where: Any) -> None:
 
     If one of them is an old copy, saved records can be lost. Every disk left out is fenced for good.
     """
-    from rbfoundry.replica import admin as ledger_admin
 
     try:
         numbers = [int(part) for part in current.split(",")]
     except ValueError:
         raise InputError(f"--current {current!r}: expected replica numbers, such as 1,2,3") from None
-    _as_operator(where, lambda client: ledger_admin.attest(client, numbers))
-    click.echo(f"The ledger runs again on replicas {current}. Start the others with empty folders.")
+    attested = _as_operator(where, lambda client: admin.attest(client, numbers))
+    click.echo(
+        f"The ledger runs again on replicas {','.join(map(str, attested))}. "
+        "The others are filled from these when they run."
+    )
 
 
 @command.command()
@@ -80,9 +83,8 @@ def attest(current: str, **where: Any) -> None:
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
-    from rbfoundry.replica import admin as ledger_admin
 
-    entries = _as_operator(where, lambda client: ledger_admin.back_up(client, destination))
+    entries = _as_operator(where, lambda client: admin.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
 
@@ -91,17 +93,13 @@ def backup(destination: Path, **where: Any) -> None:
 @_data_option
 def restore(source: Path, data: Path) -> None:
     """Make a new ledger from SOURCE, a backup or a stopped replica's folder."""
-    from rbfoundry.ledger.storage import restore
 
-    entries = restore.restore(source, data)
+    entries = admin.restore(source, data)
     click.echo(f"Restored the ledger through entry {entries} in {data}/replica-1 to replica-5")
+    click.echo("Earlier tokens do not open it, and it serves each protocol only after proving it again.")
 
 
-def _as_operator(where: dict[str, Any], work: "Callable[[LedgerClient], Awaitable[Result]]") -> Result:
-    import uvloop
-
-    from rbfoundry.net.credentials import Credentials, Role
-    from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
+def _as_operator(where: dict[str, Any], work: Callable[[LedgerClient], Awaitable[Result]]) -> Result:
 
     async def run() -> Result:
         addresses, credentials = find_ledger(**where)

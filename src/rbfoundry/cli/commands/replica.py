@@ -4,8 +4,12 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.catalog.application import Catalog
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.roles import listen_at, metrics_option
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.telemetry import start_logging
+from rbfoundry.replica.process import run_replica
 
 
 @click.command()
@@ -25,10 +29,6 @@ def command(
     It never formats: a missing or empty folder is a replacement disk, which is filled from the other
     replicas.
     """
-    from rbfoundry.catalog.application import Catalog
-    from rbfoundry.net.credentials import Credentials, Role
-    from rbfoundry.net.telemetry import start_logging
-    from rbfoundry.replica.process import run_replica
 
     start_logging(f"replica-{number}")
     sockets = [listen_at(address) if address else None for address in (bind, metrics)]

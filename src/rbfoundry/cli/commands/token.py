@@ -1,11 +1,21 @@
 """`rbfoundry token`: issue or revoke an engineer's token."""
 
+import asyncio
 from pathlib import Path
 
 import click
+import uvloop
 
+from rbfoundry.api import Engineer, Unavailable
+from rbfoundry.catalog.commands import Revoke
 from rbfoundry.cli.connect import data_option
+from rbfoundry.cli.replicas import parse_addresses
 from rbfoundry.core.errors import InputError
+from rbfoundry.launch import local
+from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Layout
+from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens, token_id
 
 REVOKE_SECONDS = 10.0
 
@@ -38,9 +48,6 @@ def command(
 
     A token opens the HTTP API, and can never write a verdict.
     """
-    from rbfoundry.api import Engineer
-    from rbfoundry.launch import local
-    from rbfoundry.net.tokens import Tokens, token_id
 
     if (name is None) == (revoke is None):
         raise InputError("expected an engineer's NAME, or --revoke TOKEN, and not both")
@@ -58,17 +65,6 @@ def command(
 
 
 def _revoke(identity: str, folder: Path, replicas: str) -> None:
-    import asyncio
-
-    import uvloop
-
-    from rbfoundry.api import Unavailable
-    from rbfoundry.catalog.commands import Revoke
-    from rbfoundry.cli.replicas import parse_addresses
-    from rbfoundry.net.clients import CatalogClient
-    from rbfoundry.net.credentials import Credentials, Role
-    from rbfoundry.net.layout import Layout
-    from rbfoundry.net.tokens import REVOCATION_SECONDS
 
     async def save() -> None:
         layout = Layout(folder, tuple(parse_addresses(replicas)), ())

@@ -1,8 +1,9 @@
 """The layout of a ledger's folders, and the only ways in which a ledger comes to exist.
 
-Owns the meta file, formatting and setting a disk aside. Imports no database, so a launcher can use it early.
+Owns the meta and floor files, formatting and setting a disk aside.
 """
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -16,13 +17,14 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.ledger.storage.segments import sync_path
+from rbfoundry.system.durable import make_folder, sync_path, write_file
 
-FORMAT_VERSION = 3
-"""Each format only adds kinds of row and of entry to the last. Opening a folder raises its format."""
+FORMAT_VERSION = 4
+"""Each format reads the rows and entries of those before it. Opening a folder raises its format."""
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 ASIDE_PREFIX = "set-aside-"
+_REASON_FILE = "reason.txt"
 _FORMATTING = ".formatting"
 
 
@@ -52,6 +54,22 @@ def floor_record(op: int) -> bytes:
     return with_checksum(b"%020d" % op)
 
 
+def read_floor(folder: Path, label: Label) -> int:
+    try:
+        stored = (folder / FLOOR_FILE).read_bytes()
+    except FileNotFoundError:
+        raise DiskUnusable(f"its {FLOOR_FILE} file is missing") from None
+    if (content := checked(stored)) is not None and content.isdigit():
+        return int(content)
+    if label.format <= 3 and not stored.strip(b"\0"):  # Those began it empty, and never synced it.
+        return 0
+    raise DiskUnusable(f"its {FLOOR_FILE} file fails its checksum")
+
+
+def write_floor(folder: Path, op: int) -> None:
+    write_file(folder / FLOOR_FILE, floor_record(op))
+
+
 def read_label(folder: Path) -> Label | None:
     try:
         content = checked((folder / META_FILE).read_bytes())
@@ -69,13 +87,7 @@ def read_label(folder: Path) -> Label | None:
 
 
 def write_label(folder: Path, label: Label) -> None:
-    draft = folder / f"{META_FILE}.new"
-    with draft.open("wb") as file:
-        file.write(with_checksum(msgspec.json.encode(label)))
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(folder / META_FILE)
-    sync_path(folder)
+    write_file(folder / META_FILE, with_checksum(msgspec.json.encode(label)))
 
 
 def state_folder(folder: Path, label: Label) -> Path:
@@ -85,7 +97,7 @@ def state_folder(folder: Path, label: Label) -> Path:
 def lock(folder: Path, *, wait: bool = False) -> int:
     """Keep other processes out of a folder, which is made if need be, until the descriptor is closed."""
     try:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(folder, secret=True)
         descriptor = os.open(folder, os.O_RDONLY)
     except OSError as error:
         raise InputError(f"{folder}: expected a writable folder ({error.strerror})") from error
@@ -110,8 +122,17 @@ def set_aside(folder: Path, reason: str) -> Path:
     for path in own_files(folder):  # The meta file goes first: without it, the rest is never used.
         path.rename(aside / path.name)
         sync_path(folder)
-    (aside / "reason.txt").write_text(reason + "\n")
+    (aside / _REASON_FILE).write_text(reason + "\n")
     return aside
+
+
+def last_set_aside(folder: Path) -> str | None:
+    """Describes the latest disk that was set aside in this folder, until an operator deletes it."""
+    with contextlib.suppress(OSError):
+        if reason := max(folder.glob(f"{ASIDE_PREFIX}*/{_REASON_FILE}"), default=None):
+            why = reason.read_text(errors="replace").strip()
+            return f"its disk was set aside in {reason.parent}, because {why}"
+    return None
 
 
 def replica_folders(data: Path) -> list[Path]:
@@ -127,11 +148,13 @@ def format_ledger(data: Path, fill: Callable[[Path], Label] | None = None) -> li
     identity = Identity(os.urandom(8).hex())
     draft = data / f"{_FORMATTING}-draft"
     try:
+        make_folder(data)
         shutil.rmtree(draft, ignore_errors=True)
         for folder in replica_folders(draft):
             folder.mkdir(mode=0o700, parents=True)
+            if fill is None:
+                write_floor(folder, 0)
             label = Label() if fill is None else fill(folder)
-            (folder / FLOOR_FILE).touch()
             meta = Meta(identity, label.meta.view, blank=False)
             write_label(folder, Label(meta=meta, state=label.state))
         sync_path(draft)

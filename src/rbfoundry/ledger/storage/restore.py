@@ -4,30 +4,40 @@ A backup has the layout of a replica's folder. The new ledger gets a new identit
 one can ever be mistaken for one of its own.
 """
 
+import contextlib
 import os
 import shutil
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.disk import DiskUnusable, Entry
 from rbfoundry.ledger.storage import folder as layout
-from rbfoundry.ledger.storage.segments import sync_path
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
+from rbfoundry.system.durable import sync_tree
 
 
-def verify(folder: Path) -> int:
-    """Test every checksum in a folder that nothing is using. Returns its last op. Raises DiskUnusable."""
-    volume = Volume(folder)
-    try:
-        while volume.scrub(size=VERIFIED_AT_OPEN):
+def verify(folder: Path, last_entry: bytes | None = None) -> int:
+    """Test every checksum in a folder that nothing is using, and perhaps add an entry to its log.
+
+    Returns the last op before that. Raises DiskUnusable.
+    """
+    with contextlib.closing(Volume(folder)) as volume:
+        while volume.scrub(VERIFIED_AT_OPEN):
             pass
-        return volume.log.last.op
-    finally:
-        volume.close()
+        last = volume.log.last
+        if last_entry is not None:
+            volume.log.append([Entry(last.view, last_entry)])
+            (job := volume.log.begin_sync()).run()
+            volume.log.end_sync(job)
+            volume.note_commit(volume.log.last.op)
+        return last.op
 
 
-def restore(source: Path, data: Path) -> int:
-    """Make `data`/replica-1 to 5 from `source`, which is left as it is. Returns the number of entries."""
+def restore(source: Path, data: Path, last_entry: bytes) -> int:
+    """Make `data`/replica-1 to 5 from `source`, which is left as it is. Returns how many entries it had.
+
+    `last_entry` is added to the log, so the new ledger applies it before it answers anything.
+    """
     if not (source / layout.META_FILE).is_file():
         raise InputError(f"{source}: expected a backup or a replica's folder, with a {layout.META_FILE} file")
     entries = 0
@@ -39,9 +49,8 @@ def restore(source: Path, data: Path) -> int:
             raise DiskUnusable("it is a replacement that never caught up")
         for path in layout.own_files(source):
             (shutil.copytree if path.is_dir() else shutil.copyfile)(path, folder / path.name)
-        entries = verify(folder)
-        for path in sorted(folder.rglob("*"), reverse=True):
-            sync_path(path)
+        entries = verify(folder, last_entry)
+        sync_tree(folder)
         return label
 
     descriptor = layout.lock(source)

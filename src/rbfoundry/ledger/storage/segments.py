@@ -3,12 +3,17 @@
 Owns the record format. Each record has a checksum, a length, its op and its view. A file's first record is
 empty and repeats the position before it, which links the chain. A record that fails its checksum ends the
 log.
+
+After a failed sync the page cache shows bytes that the disk lacks, and no later sync writes them. A process
+cannot tell whether that happened to the one before it. So opening a log writes again whatever is not known to
+have been synced.
 """
 
 import bisect
+import errno
+import mmap
 import os
 import struct
-import threading
 import zlib
 from array import array
 from collections import OrderedDict
@@ -16,6 +21,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from rbfoundry.ledger.disk import DiskUnusable, Entry, Position
+from rbfoundry.system.durable import sync_path
 
 SEGMENT_BYTES = 8 << 20
 RECENT_BYTES = 4 << 20
@@ -23,19 +29,6 @@ RECENT_BYTES = 4 << 20
 _CHECKSUM = struct.Struct("!I")
 _FIELDS = struct.Struct("!IQQ")  # body bytes, view, op
 _HEADER_BYTES = _CHECKSUM.size + _FIELDS.size
-
-
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def _close_all(descriptors: list[int]) -> None:
-    for descriptor in descriptors:
-        os.close(descriptor)
 
 
 def _record(position: Position, body: bytes) -> bytes:
@@ -95,6 +88,18 @@ class _Segment:
         del self.views[op - self.base.op + 1 :], self.ends[op - self.base.op + 1 :]
         os.ftruncate(self.descriptor, self.ends[-1])
 
+    def rewrite(self, after: int) -> None:
+        """Write the entries after this op again, in place, so that the next sync covers them."""
+        if self.last.op <= after and self.base.op < after:
+            return
+        start = self.ends[after - self.base.op] if self.base.op < after else 0
+        content = os.pread(self.descriptor, self.ends[-1] - start, start)
+        if sum(_HEADER_BYTES + len(body) for _, body in _records(content)) != self.ends[-1] - start:
+            raise OSError(errno.EIO, f"{self.path.name} changed while it was being opened")
+        # The file system's notes on a page that it failed to write go with the page.
+        os.posix_fadvise(self.descriptor, start - start % mmap.PAGESIZE, 0, os.POSIX_FADV_DONTNEED)
+        self.write(content, start)
+
     def delete(self) -> None:
         os.close(self.descriptor)
         self.path.unlink(missing_ok=True)
@@ -113,7 +118,8 @@ class SyncJob:
             for descriptor in self._descriptors:
                 os.fsync(descriptor)
         finally:
-            _close_all(self._descriptors)
+            for descriptor in self._descriptors:
+                os.close(descriptor)
 
 
 class SegmentLog:
@@ -153,9 +159,9 @@ class SegmentLog:
             raise DiskUnusable(f"its log is readable up to entry {reached}, but held {floor} entries")
         for path in set(paths) - {segment.path for segment in chain}:
             path.unlink()
-        # What a killed process left in the page cache is not durable yet.
         for segment in chain:
             segment.cut(segment.last.op)
+            segment.rewrite(floor)
             os.fsync(segment.descriptor)
         if paths:
             sync_path(self._folder)
@@ -225,15 +231,12 @@ class SegmentLog:
 
     def trim(self, op: int, keep_bytes: int) -> None:
         """Drop old files that end by `op`, while the log is larger than `keep_bytes`."""
-        spare, dropped = self.size_bytes - keep_bytes, []
+        spare = self.size_bytes - keep_bytes
         while len(self._segments) > 1 and self._segments[0].last.op <= min(op, self.synced):
             if (spare := spare - self._segments[0].ends[-1]) < 0:
                 break
-            self._segments[0].path.unlink(missing_ok=True)
-            dropped.append(self._segments.pop(0).descriptor)
+            self._segments.pop(0).delete()
             self.base = self._segments[0].base
-        if dropped:  # Closing a deleted file frees its pages and blocks, which takes milliseconds.
-            threading.Thread(target=_close_all, args=[dropped], daemon=True).start()
 
     def bytes_after(self, op: int) -> int:
         if op >= self.last.op:

@@ -2,7 +2,8 @@
 
 Owns its tuning and the meaning of its errors. RocksDB's own write-ahead log is off: the ledger's log plays
 that part, so after a crash the table is at some earlier entry, never at a mixture, and the rest is applied
-again.
+again. RocksDB never syncs a file twice after a failure: it stops taking writes, and the next opening starts a
+new manifest, which names only files whose syncs succeeded.
 """
 
 import contextlib
@@ -79,7 +80,7 @@ def _translating() -> Iterator[None]:
 
 
 class RocksTable:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, *, read_only: bool = False) -> None:
         self.folder = folder
         self._flusher = ThreadPoolExecutor(1)
         self._flush: Future[None] | None = None
@@ -88,7 +89,8 @@ class RocksTable:
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
             options = _options()
-            self._db: Any = rocksdict.Rdict(str(folder), options, {"default": options})
+            access = rocksdict.AccessType.read_only() if read_only else rocksdict.AccessType.read_write()
+            self._db: Any = rocksdict.Rdict(str(folder), options, {"default": options}, access)
 
     def get(self, key: bytes) -> bytes | None:
         try:

@@ -11,19 +11,21 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import DiskUnusable, Meta, Position
-from rbfoundry.ledger.state import applied_position
+from rbfoundry.ledger.state import applied_position, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
-from rbfoundry.ledger.storage.segments import SegmentLog, sync_path
+from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.system.durable import sync_path
 
 VERIFIED_AT_OPEN = 96 << 20
 """Bytes checked before a table is used. `scrub` checks the rest."""
-SCRUB_BYTES = 32 << 10
-"""About a tenth of a millisecond of work, since queries wait behind it."""
+SCRUB_BYTES = 128 << 10
+"""About half a millisecond of work, since queries wait behind it."""
 MAX_UNFLUSHED_BYTES = 48 << 20
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
+_SCRUBBED_COPY = "lent-to-scrub"
 
 
 class Volume:
@@ -43,27 +45,30 @@ class Volume:
         if label is None:
             if any(path.name != layout.FLOOR_FILE for path in layout.own_files(folder)):
                 raise DiskUnusable(f"its {layout.META_FILE} file is missing")
-            (folder / layout.FLOOR_FILE).write_bytes(b"")
-            layout.write_label(folder, label := layout.Label())
-        elif not (folder / layout.FLOOR_FILE).exists():
-            raise DiskUnusable(f"its {layout.FLOOR_FILE} file is missing")
-        self._label = label
-        if label.format != layout.FORMAT_VERSION:  # So that an earlier release refuses what it cannot read.
-            self._relabel(replace(label, format=layout.FORMAT_VERSION))
-        self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_RDWR)
-        undo.callback(os.close, self._floor_file)
-        floor = layout.checked(os.pread(self._floor_file, len(layout.floor_record(0)), 0)) or b""
-        self._floor = int(floor) if floor.isdigit() else 0
+            layout.write_floor(folder, 0)
+            label = layout.Label()
+        self._floor = layout.read_floor(folder, label)
+        self._relabel(label)  # Its last sync may have failed, and left it in the page cache alone.
 
         self.table = RocksTable(layout.state_folder(folder, label))
         undo.callback(self.table.close)
         self._scrub_from = self.table.verify(b"", VERIFIED_AT_OPEN)
+        self._scrubbed_copy: RocksTable | None = None
         applied = applied_position(self.table)
         self.log = SegmentLog(folder, applied, self._floor)
+        undo.callback(self.log.close)
+        if label.format != layout.FORMAT_VERSION:  # From now on an earlier release refuses the folder.
+            note_upgrade(self.table, label.format)
+            self.table.flush(wait=True)
+            layout.write_floor(folder, self._floor)
+            self._relabel(replace(label, format=layout.FORMAT_VERSION))
+        self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         self._durable = self._flushing = applied.op
         for leftover in (*folder.glob("state-[0-9]*"), *folder.glob("lent-*")):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
+        for draft in (*folder.glob(f".{layout.META_FILE}.*"), *folder.glob(f".{layout.FLOOR_FILE}.*")):
+            draft.unlink()
 
     @property
     def meta(self) -> Meta:
@@ -75,7 +80,8 @@ class Volume:
     def note_commit(self, commit: int) -> None:
         """Record how long the log must be, so that a damaged one is not taken for one that a crash cut short.
 
-        It is not synced: it is written after the entries are, so a stale value is only too low.
+        It is not synced: it is written after the entries are, so a stale value is only too low. The
+        record is overwritten in place, within one sector, so a power cut leaves the old or the new.
         """
         floor = min(commit, self.log.synced)
         if floor > self._floor:
@@ -97,12 +103,24 @@ class Volume:
         self.log.trim(min(self._durable, needed_after), keep)
         self.log.trim(self._durable, MAX_PINNED_LOG_BYTES)
 
-    def scrub(self, *, restart: bool = False, size: int = SCRUB_BYTES) -> bool:
+    def begin_scrub(self) -> None:
+        """Open a copy of the table as a restart or a borrower would, and let `scrub` read that.
+
+        The open table would not do. It never reads its manifest or its files' footers again, and its cache
+        hides blocks that have rotted since. A scrub that is under way goes on from where it was.
+        """
+        self._drop_scrubbed_copy()
+        self.table.copy_to(folder := self.folder / _SCRUBBED_COPY)
+        self._scrubbed_copy = RocksTable(folder, read_only=True)
+        require_at(self._scrubbed_copy, applied_position(self.table))
+        self._scrub_from = self._scrub_from or b""
+
+    def scrub(self, size: int = SCRUB_BYTES) -> bool:
         """Verify a little more of the table. Returns whether any is left."""
-        if restart and self._scrub_from is None:
-            self._scrub_from = b""
         if self._scrub_from is not None:
-            self._scrub_from = self.table.verify(self._scrub_from, size)
+            self._scrub_from = (self._scrubbed_copy or self.table).verify(self._scrub_from, size)
+            if self._scrub_from is None:
+                self._drop_scrubbed_copy()
         return self._scrub_from is not None
 
     def incoming_folder(self) -> Path:
@@ -119,6 +137,7 @@ class Volume:
         self._relabel(replace(self._label, state=self._label.state + 1))
         old, self.table = self.table, table
         old.close()
+        self._drop_scrubbed_copy()
         shutil.rmtree(old.folder, ignore_errors=True)
         self.log.fit(applied)
         self._durable = self._flushing = applied.op
@@ -126,10 +145,23 @@ class Volume:
         return applied
 
     def close(self) -> None:
+        self._drop_scrubbed_copy()
         self.log.close()
         self.table.close()
         os.close(self._floor_file)
 
+    def _drop_scrubbed_copy(self) -> None:
+        if self._scrubbed_copy is not None:
+            self._scrubbed_copy.close()
+            self._scrubbed_copy = None
+        shutil.rmtree(self.folder / _SCRUBBED_COPY, ignore_errors=True)
+
     def _relabel(self, label: layout.Label) -> None:
         layout.write_label(self.folder, label)
         self._label = label
+
+
+def require_at(copy: RocksTable, position: Position) -> None:
+    """RocksDB takes some damage to a manifest for a torn write, and opens at an earlier state."""
+    if (found := applied_position(copy)) != position:
+        raise DiskUnusable(f"its state is damaged: a copy at entry {position.op} opens at entry {found.op}")
