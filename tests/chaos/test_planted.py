@@ -15,6 +15,7 @@ class Bug(NamedTuple):
     fault: str
     promise: int
     symptom: str
+    options: tuple[str, ...] = ()
 
 
 BUGS = {
@@ -33,6 +34,15 @@ BUGS = {
         "power-loss",
         2,
         "was acknowledged",
+    ),
+    "trusting a second sync": Bug(
+        "ledger/storage/segments.py",
+        "            segment.rewrite(floor)\n",
+        "",
+        "failed-syncs",
+        12,
+        "disks hold its data",
+        ("--patience", "20"),
     ),
     "voting before recovery": Bug(
         "ledger/machine.py",
@@ -57,6 +67,6 @@ BUGS = {
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     bug = BUGS[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, source=source)
+    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, *bug.options, source=source)
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report

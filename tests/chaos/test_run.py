@@ -209,16 +209,6 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert cut_short.outcome == "untested"
 
 
-def test_a_history_in_format_1_is_asked_only_for_what_it_could_hold(tmp_path: Path) -> None:
-    (tmp_path / "history").write_bytes(b'{"type":"Began","format":1,"seed":0}\n')
-    findings = judge(h.History.read([tmp_path / "history"])).findings
-    assert [finding.promise for finding in findings] == list(PROMISES)[:12]
-    lacking = "\n".join(what for finding in findings for what in finding.lacking)
-    assert "final readings" in lacking
-    assert "unbalanced" not in lacking
-    assert "sent back" not in lacking
-
-
 def test_an_empty_history_tests_nothing(tmp_path: Path) -> None:
     h.Recorder(tmp_path / "history", seed=0).close()
     done = rbfoundry_command("chaos", "check", tmp_path / "history")
@@ -230,8 +220,8 @@ def test_an_empty_history_tests_nothing(tmp_path: Path) -> None:
     ("content", "complaint"),
     [
         (b"", "line 1: expected the start"),
-        (b'{"type":"Began","format":3,"seed":0}\n', "in format 1 or 2"),
-        (b'{"type":"Began","format":1,"seed":0}\n\xff{', "line 2: expected a history's event"),
+        (b'{"type":"Began","format":2,"seed":0}\n', "in format 3"),
+        (b'{"type":"Began","format":3,"seed":0}\n\xff{', "line 2: expected a history's event"),
     ],
 )
 def test_a_damaged_history_is_refused(content: bytes, complaint: str, tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""What can go wrong around a running process: its disk is slow, or its clock is set wrong.
+"""What can go wrong around a running process: its disk is slow or failing, or its clock is set wrong.
 
 The rig writes them to a small file, which the process and its children have mapped. Only the wall clock
 moves, as on a real machine.
@@ -9,12 +9,14 @@ import struct
 import time
 from pathlib import Path
 
-_FIELDS = struct.Struct("dd")
+_FIELDS = struct.Struct("dd?")
 
 
-def set_conditions(file: Path, *, sync_seconds: float = 0.0, clock_ahead: float = 0.0) -> None:
+def set_conditions(
+    file: Path, *, sync_seconds: float = 0.0, clock_ahead: float = 0.0, failing_syncs: bool = False
+) -> None:
     with file.open("r+b" if file.exists() else "wb") as opened:
-        opened.write(_FIELDS.pack(sync_seconds, clock_ahead))
+        opened.write(_FIELDS.pack(sync_seconds, clock_ahead, failing_syncs))
 
 
 class Conditions:
@@ -30,3 +32,7 @@ class Conditions:
     def wait_for_disk(self) -> None:
         if seconds := _FIELDS.unpack(self._shared)[0]:
             time.sleep(seconds)
+
+    @property
+    def failing_syncs(self) -> bool:
+        return bool(_FIELDS.unpack(self._shared)[2])

@@ -3,9 +3,13 @@
 A process that runs under `note_syncs` leaves a line for each sync, with the file and its length. A
 power cut takes each file back to its last such length. RocksDB syncs in native code, out of this module's
 sight, so subfolders are left as they are.
+
+A sync that fails does as Linux does. The bytes stay readable, and no later sync saves them unless they are
+written again.
 """
 
 import contextlib
+import errno
 import os
 import shutil
 import threading
@@ -15,26 +19,50 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from rbfoundry.chaos.conditions import set_conditions
+import msgspec
+
+from rbfoundry.chaos.conditions import Conditions, set_conditions
 
 
-def note_syncs(notes: Path, before_each: Callable[[], None]) -> None:
+class _Sync(msgspec.Struct, array_like=True):
+    path: str
+    inode: int
+    size: int
+    written_from: int | None = None
+    """The lowest offset that `os.pwrite` wrote since the last sync."""
+    failed: bool = False
+
+
+def note_syncs(notes: Path, conditions: Conditions) -> None:
     """Call this in the process that is to be watched."""
-    one_at_a_time = threading.Lock()
+    one_at_a_time, pwrite = threading.Lock(), os.pwrite
+    written_from: dict[int, int] = {}
+
+    def watched_pwrite(descriptor: int, data: Any, offset: int) -> int:
+        inode = os.fstat(descriptor).st_ino
+        written_from[inode] = min(offset, written_from.get(inode, offset))
+        return pwrite(descriptor, data, offset)
 
     def noted(sync: Callable[[Any], None], file: Any) -> None:
+        descriptor = file if isinstance(file, int) else file.fileno()
         with one_at_a_time:
-            before = os.fstat(file if isinstance(file, int) else file.fileno())
-            before_each()
-            sync(file)
-            _note(notes, before)
+            before, path = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
+            note = _Sync(path, before.st_ino, before.st_size, written_from.pop(before.st_ino, None))
+            conditions.wait_for_disk()
+            note.failed = conditions.failing_syncs
+            if not note.failed:
+                sync(file)
+            _add(notes, note)
+        if note.failed:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     os.fsync, os.fdatasync = partial(noted, os.fsync), partial(noted, os.fdatasync)
+    os.pwrite = watched_pwrite
 
 
-def _note(notes: Path, file: os.stat_result) -> None:
-    with notes.open("a") as lines:
-        lines.write(f"{file.st_ino} {file.st_size}\n")
+def _add(notes: Path, note: _Sync) -> None:
+    with notes.open("ab") as lines:
+        lines.write(msgspec.json.encode(note) + b"\n")
 
 
 class Disk:
@@ -48,12 +76,20 @@ class Disk:
 
     def lose_unsynced(self, spared: int = 0) -> None:
         """The first `spared` bytes of each unsynced tail stay, so that a log may end inside a record."""
-        synced = {
-            int(inode): int(size) for inode, size in map(str.split, self.notes.read_text().splitlines())
-        }
+        synced: dict[int, int] = {}
+        holes: dict[str, int] = {}  # Where the bytes begin that a failed sync dropped.
+        for note in msgspec.json.Decoder(_Sync).decode_lines(self.notes.read_bytes()):
+            if not note.failed:
+                synced[note.inode] = note.size
+                whole_to = note.size if note.written_from is None else min(note.size, note.written_from)
+                if whole_to <= holes.get(note.path, -1):
+                    del holes[note.path]
+            elif (saved := synced.get(note.inode, 0)) < note.size:
+                holes.setdefault(note.path, saved)
         for path in self._top_files():
             file = path.stat()
-            os.truncate(path, min(file.st_size, synced.get(file.st_ino, 0) + spared))
+            kept = holes.get(str(path.resolve()), synced.get(file.st_ino, 0) + spared)
+            os.truncate(path, min(file.st_size, kept))
         self._count_as_synced()
 
     def empty(self) -> None:
@@ -77,9 +113,9 @@ class Disk:
         shutil.move(other, self.folder)
         self._count_as_synced()
 
-    def rot(self, random: Random) -> None:
-        """Flip a bit in each file of the log and the table, in place, so that a running replica meets it."""
-        for path in sorted([*self.folder.glob("log-*"), *self.folder.glob("state-*/*.sst")]):
+    def rot(self, random: Random, *patterns: str) -> None:
+        """Flip a bit in each of these files, in place, so that a running replica meets it."""
+        for path in sorted(path for pattern in patterns for path in self.folder.glob(pattern)):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 place = random.randrange(os.fstat(file.fileno()).st_size or 1)
                 if byte := os.pread(file.fileno(), 1, place):
@@ -87,7 +123,7 @@ class Disk:
 
     def corrupt(self, random: Random) -> None:
         """Flip a bit in one file of the log or the table, cut it short, or delete it."""
-        patterns = ("meta", "log-*", "state-*/*.sst", "state-*/MANIFEST-*")
+        patterns = ("meta", "floor", "log-*", "state-*/*.sst", "state-*/MANIFEST-*")
         kinds = [found for pattern in patterns if (found := sorted(self.folder.glob(pattern)))]
         path = random.choice(random.choice(kinds))
         content = bytearray(path.read_bytes())
@@ -107,4 +143,5 @@ class Disk:
     def _count_as_synced(self) -> None:
         self.notes.write_text("")
         for path in self._top_files():
-            _note(self.notes, path.stat())
+            file = path.stat()
+            _add(self.notes, _Sync(str(path.resolve()), file.st_ino, file.st_size))

@@ -9,22 +9,21 @@ import contextlib
 import itertools
 import signal
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from random import Random
-from typing import cast
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import Receipt
-from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Tail, Target
+from rbfoundry.chaos import samples
+from rbfoundry.chaos.history import Recorder
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
-from rbfoundry.chaos.writers import BUILD
+from rbfoundry.chaos.steps import CLOCK_JUMPS, OUTAGE_SECONDS, TORN_BYTES, NotRecovering, Steps
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import admin as ledger_admin
 
-OUTAGE_SECONDS = (2.0, 4.0)
-"""Longer than an election or a coordinator's takeover."""
+__all__ = ["CLOCK_JUMPS", "LEDGER_FAULTS", "NotRecovering", "Striker"]
+
 RIVAL_SECONDS = (4.5, 7.0)
 """A silent worker's job has gone to another by then, but its own lease still runs."""
 LEASE_SECONDS = (10.5, 13.0)
@@ -36,23 +35,16 @@ LATER_ROLE_FAULTS = ("cut off one way", "cut off from its kind", "full disk", "c
 """These join in once each of the others has come."""
 FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 SLOW_SYNC_SECONDS = (0.2, 2.0)
-CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
 STORM_FAULTS = 8
 POWER_LOSSES = 3
-TORN_BYTES = 600
-ENTRIES = 40
-"""How far the log must grow before a fault goes on, so that there is always something new to lose."""
+BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 140, 250_000
+"""Together they are more than one frame can carry."""
 
 
-class NotRecovering(Exception):
-    """The cluster stays down though it is owed a recovery."""
-
-
-class Striker:
+class Striker(Steps):
     def __init__(self, rig: Rig, calls: Path, log: Recorder, seed: int, patience: float) -> None:
-        """`calls` is the history that the clients are writing."""
-        self._rig, self._calls, self._log, self._patience = rig, calls, log, patience
-        self._random, self._other_random = Random(f"{seed}/ledger"), Random(f"{seed}/others")
+        super().__init__(rig, calls, log, Random(f"{seed}/ledger"), patience)
+        self._other_random = Random(f"{seed}/others")
         self._hit: set[str] = set()
 
     async def strike(self, names: Sequence[str], rounds: int) -> None:
@@ -121,10 +113,32 @@ class Striker:
     async def rotten_source(self, order: list[str]) -> None:
         """The leader's disk goes bad under it, just as an empty replica needs a copy."""
         self._rig.disks[(await self._stop("empty disk", order[1:2]))[0]].empty()
-        self._rig.disks[self._struck("corrupt disk", order[:1])[0]].rot(self._random)
+        self._rig.disks[self._struck("corrupt disk", order[:1])[0]].rot(
+            self._random, "log-*", "state-*/*.sst"
+        )
         self._rig.start(REPLICAS)
         await self._outage()
         await self._stop("kill", order[:1])  # It checks its files at a start, so no damage is left unseen.
+
+    async def rotten_manifest(self, order: list[str]) -> None:
+        """The leader never reads that file again, so only a copy shows it. Nobody restarts the leader."""
+        self._rig.disks[(await self._stop("empty disk", order[1:2]))[0]].empty()
+        self._rig.disks[self._struck("rotten manifest", order[:1])[0]].rot(self._random, "state-*/MANIFEST-*")
+        self._rig.start(REPLICAS)
+        await self._back_up()
+        await self._recovered()
+        await self._stop("kill", order[:1])  # In case another had taken the lead, and made the copies.
+
+    async def failed_syncs(self, order: list[str]) -> None:
+        """Syncs fail at three to five, and some of those are killed. Later writes then meet a power loss."""
+        failing = self._struck("failed syncs", self._random.sample(order, self._random.randint(3, 5)))
+        with self._rig.under(failing, failing_syncs=True):
+            await self._outage()
+            await self._stop("kill", self._random.sample(failing, self._random.randint(1, len(failing) - 1)))
+        self._rig.start(REPLICAS)
+        await self._recovered()
+        await self._acknowledged()
+        await self._lose_power(order)
 
     async def full_disks(self, order: list[str]) -> None:
         with self._rig.without_room(
@@ -147,15 +161,23 @@ class Striker:
             await self.kill(order)
 
     async def backup(self, order: list[str]) -> None:
-        """It is asked for just as the leader dies, and restored when the run is over."""
+        """It is asked for just as the leader dies."""
         await self._stop("kill", order[:1])
-        since, backup = time.monotonic(), self._rig.folder / f"backup-{len(self._rig.backups) + 1}"
-        async with self._owed("no backup had been made"):
-            while not backup.exists():
-                with contextlib.suppress(LedgerUnavailable):
-                    await ledger_admin.back_up(self._rig.ledger, backup)
-        self._rig.backups.append(backup)
-        self._log.add(BackedUp(since, time.monotonic()))
+        await self._back_up()
+
+    async def full_backlog(self, order: list[str]) -> None:
+        """Large checks queue, and then the leader and both coordinators die."""
+        client, question = self._rig.client, samples.padded_check(self._random, BACKLOG_CHECK_BYTES)
+        names = [f"backlog-{self._random.getrandbits(48):x}" for _ in range(BACKLOG_CHECKS)]
+        async with self._owed("a full backlog had not been taken"):
+            for name in names:
+                await self._answered(client.submit_check, question, name)
+        self._rig.start(await self._stop("kill with a full backlog", [order[0], *COORDINATORS]))
+        async with self._owed("the full backlog was not served"):
+            for name in reversed(names):
+                check = await self._answered(client.cancel_check, name)
+                if check.question != question or check.state not in ("cancelled", "done"):
+                    raise NotRecovering(f"check {name} came back changed, or stayed open when cancelled")
 
     async def old_disks(self, order: list[str]) -> None:
         await self._rig.copy_disks(order[:2])
@@ -290,96 +312,6 @@ class Striker:
                         return
             await asyncio.sleep(0.5)
 
-    # Steps
-
-    def _struck(self, fault: str, victims: list[str], during: tuple[str, ...] = ()) -> list[str]:
-        if crashed := self._rig.crashed(self._rig.everyone):
-            raise NotRecovering(f"{', '.join(crashed)} ended without being killed: see its log")
-        roles = cast(tuple[Target, ...], tuple({name.partition("-")[0] for name in victims}))
-        self._log.add(Struck(time.monotonic(), fault, roles, tuple(victims), during))
-        return victims
-
-    async def _inflict(self, kind: str, victims: list[str], seconds: float, random: Random) -> None:
-        """Strike a fault that any role can have, and heal it after `seconds`."""
-        rig = self._rig
-        async with contextlib.AsyncExitStack() as undo:
-            if kind == "pause":
-                undo.enter_context(rig.paused(victims))
-            elif kind.startswith("cut off"):
-                role = victims[0].partition("-")[0] if kind.endswith("its kind") else ""
-                others = [name for name in rig.everyone if name not in victims and name.startswith(role)]
-                sides = random.sample([victims, others], 2)
-                await undo.enter_async_context(rig.network.cut(*sides, one_way=kind.endswith("one way")))
-            elif kind == "full disk":
-                undo.enter_context(rig.without_room(victims, random))
-            elif kind == "clock jump":
-                undo.enter_context(rig.under(victims, clock_ahead=random.choice(CLOCK_JUMPS)))
-            else:
-                await rig.kill(victims)
-                undo.callback(rig.start, victims)
-                for name in victims if kind == "power loss" else ():
-                    rig.disks[name].lose_unsynced(random.randrange(TORN_BYTES))
-            await asyncio.sleep(seconds)
-
-    async def _stop(self, fault: str, victims: list[str], how: signal.Signals = signal.SIGKILL) -> list[str]:
-        await self._rig.kill(self._struck(fault, victims), how)
-        return victims
-
-    async def _lose_power(self, victims: list[str]) -> None:
-        for name in await self._stop("power loss", victims):
-            self._rig.disks[name].lose_unsynced()
-
-    async def _acknowledged(self) -> None:
-        """Return the moment that a writer hears of new verdicts saved. The log also grows without any."""
-        tail = Tail(self._calls)
-        async with self._owed("no new verdict was acknowledged"):
-            while not any(
-                write.got == Receipt() and write.verdicts[0].build == BUILD for write in tail.writes()
-            ):
-                await asyncio.sleep(0.002)
-
-    async def _outage(self) -> None:
-        await asyncio.sleep(self._random.uniform(*OUTAGE_SECONDS))
-
-    async def _leader_first(self) -> list[str]:
-        order = self._random.sample(REPLICAS, len(REPLICAS))
-        leader = await self._written()
-        return sorted(order, key=lambda name: name != leader)
-
-    async def _written(self, among: Sequence[str] = REPLICAS) -> str:
-        """Wait until a leader among these has saved more entries, and return its name."""
-        first: dict[int, int] = {}
-        async with self._owed("no writes were saved"):
-            while True:
-                health = await self._rig.ledger.health()
-                for name, replica in zip(REPLICAS, health.replicas, strict=True):
-                    leads = name in among and replica.state == "leader"
-                    if leads and replica.commit >= first.setdefault(replica.view, replica.head) + ENTRIES:
-                        return name
-                await asyncio.sleep(0.05)
-
-    async def _running(self, names: Sequence[str]) -> None:
-        async with self._owed(f"{', '.join(names)} did not start"):
-            while True:
-                health = await self._rig.ledger.health()
-                if all(health.replicas[REPLICAS.index(name)].running for name in names):
-                    return
-                await asyncio.sleep(0.05)
-
-    async def _recovered(self) -> None:
-        async with self._owed("the five replicas had not all caught up"):
-            while not await self._rig.ledger.settle(1.0):
-                await asyncio.sleep(0.05)
-
-    @contextlib.asynccontextmanager
-    async def _owed(self, otherwise: str) -> AsyncIterator[None]:
-        try:
-            async with asyncio.timeout(self._patience):
-                yield
-        except TimeoutError:
-            health = await self._rig.ledger.health()
-            raise NotRecovering(f"after {self._patience:g} s {otherwise} ({health.summary})") from None
-
 
 LEDGER_FAULTS: dict[str, Callable[[Striker, list[str]], Awaitable[None]]] = {
     fault.__name__.replace("_", "-"): fault
@@ -393,10 +325,13 @@ LEDGER_FAULTS: dict[str, Callable[[Striker, list[str]], Awaitable[None]]] = {
         Striker.empty_disks,
         Striker.corrupt_disks,
         Striker.rotten_source,
+        Striker.rotten_manifest,
+        Striker.failed_syncs,
         Striker.full_disks,
         Striker.slow_disks,
         Striker.clock_jumps,
         Striker.backup,
+        Striker.full_backlog,
         Striker.old_disks,
         Striker.old_majority,
         Striker.forgetful_voter,

@@ -20,8 +20,8 @@ from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.health import Health
 
-FORMAT = 2
-"""Format 1 has no unsound passes, no verdicts sent again at the end, and no outsider."""
+FORMAT = 3
+"""A history is judged by the release that recorded it."""
 Action = Literal["submit", "read", "cancel"]
 DiskState = Literal["new", "kept", "old", "empty"]
 Target = Literal["replica", "coordinator", "worker", "learner", "node"]
@@ -318,6 +318,6 @@ def _read(path: Path) -> list[Event]:
         raise InputError(f"{path}: expected a readable history ({error.strerror})") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{path}, line {len(events) + 1}: expected a history's event ({error})") from error
-    if not events or not isinstance(events[0], Began) or not 1 <= events[0].format <= FORMAT:
-        raise InputError(f"{path}, line 1: expected the start of a history in format 1 or {FORMAT}")
+    if not events or not isinstance(events[0], Began) or events[0].format != FORMAT:
+        raise InputError(f"{path}, line 1: expected the start of a history in format {FORMAT}")
     return events

@@ -16,5 +16,5 @@ _PR_SET_PDEATHSIG = 1
 
 if __name__ == "__main__":
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0)
-    note_syncs(Path(sys.argv.pop(1)), Conditions(Path(sys.argv.pop(1))).wait_for_disk)
+    note_syncs(Path(sys.argv.pop(1)), Conditions(Path(sys.argv.pop(1))))
     runpy.run_module("rbfoundry", run_name="__main__")

@@ -11,7 +11,7 @@ import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from random import Random
-from typing import IO
+from typing import IO, Any
 
 import psutil
 
@@ -70,7 +70,7 @@ class Processes:
                 _signal(process, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def under(self, names: Sequence[str], **conditions: float) -> Iterator[None]:
+    def under(self, names: Sequence[str], **conditions: Any) -> Iterator[None]:
         for name in names:
             set_conditions(self.disks[name].conditions, **conditions)
         try:

@@ -82,6 +82,13 @@ def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:
     return api.CheckQuestion(source, random.randint(4, 12), random.choice(["byzantine:1", "crash:1"]))
 
 
+def padded_check(random: Random, size: int) -> api.CheckQuestion:
+    """A file of about this size that takes seconds to check, so that many of them queue."""
+    return api.CheckQuestion(
+        f"{_RIGHT}# {random.randbytes(size // 2).hex()}\n", 13, "byzantine:2", reduce="order"
+    )
+
+
 class Verdicts:
     """True verdicts on random protocols, so that audits pass them. No key comes twice."""
 

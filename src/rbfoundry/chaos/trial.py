@@ -7,11 +7,12 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from rbfoundry.chaos import rig as rigs
-from rbfoundry.chaos.faults import NotRecovering, Striker
+from rbfoundry.chaos.faults import Striker
 from rbfoundry.chaos.history import Recorder, Stuck
 from rbfoundry.chaos.logs import bugs_in
 from rbfoundry.chaos.record import Load
 from rbfoundry.chaos.restore import keep_survivors, restore_and_read
+from rbfoundry.chaos.steps import NotRecovering
 from rbfoundry.core.errors import InputError
 
 

@@ -37,8 +37,7 @@ def judge(history: History) -> Report:
     facts, calls = Facts(history), history.of(Call)
     seconds = max((call.ended for call in calls), default=0) - min((c.started for c in calls), default=0)
     summary = f"{len(calls):,} calls in {seconds:.0f} s, {len(facts.stored):,} verdicts read back, {faults}"
-    promises = dict(list(PROMISES.items())[:-1]) if facts.in_format_1 else PROMISES
-    return _report(facts, promises, summary)
+    return _report(facts, PROMISES, summary)
 
 
 def _report(facts: F, promises: Mapping[str, Callable[[F, Finding], None]], summary: str) -> Report:

@@ -8,7 +8,6 @@ from typing import Any
 
 from rbfoundry import api
 from rbfoundry.chaos.history import (
-    Began,
     CheckCall,
     Ended,
     HealthCall,
@@ -45,7 +44,6 @@ class Facts:
 
     def __init__(self, history: History) -> None:
         self.history = history
-        self.in_format_1 = all(began.format == 1 for began in history.of(Began))
         self.end = next(iter(history.of(Ended)), None)
         self.stored = history.of(Stored)
         self.marks = {one.position: Mark.of(one.record) for one in self.stored}

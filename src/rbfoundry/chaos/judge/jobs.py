@@ -32,7 +32,7 @@ def none_is_lost(facts: Facts, finding: Finding) -> None:
     submitted = Counter(call.id for call in calls if call.action == "submit" and call.got)
     finding.rests_on(len(submitted), "requests, checks and audits", 10)
     finding.rests_on(submitted.total() - len(submitted), "ids sent again")
-    finding.rests_on(_bursts(history.of(RequestCall)), "bursts of requests", 0 if facts.in_format_1 else 1)
+    finding.rests_on(_bursts(history.of(RequestCall)), "bursts of requests")
     finding.rests_on(sum(call.action == "cancel" for call in calls), "cancels", 0)
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
     finding.rests_on(facts.faults("worker"), "faults of workers")

@@ -36,7 +36,7 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
             twin.learn(record.note or b"", record.outcome == "verified", trace and Trace.from_json(trace))
         clean, fed = hashlib.sha256(twin.weights()).hexdigest()[:16], len(feed) - len(unread)
         finding.demand(
-            learned == fed and (digest == clean or facts.in_format_1),  # Its release may learn otherwise.
+            learned == fed and digest == clean,
             f"at position {position:,} the learner had weights {digest} from {learned:,} verdicts, "
             f"and a clean reading gives {clean} from {fed:,}",
         )
@@ -64,11 +64,7 @@ def _each_is_new_once(facts: Facts, finding: Finding) -> None:
     for again in resent:
         for key in again.unknown:
             finding.breaches.append(f"{again.ledger} held {key[:16]}, and did not know it for a repeat")
-    finding.rests_on(
-        sum(again.verdicts for again in resent),
-        "verdicts read and sent back",
-        0 if facts.in_format_1 else 100,
-    )
+    finding.rests_on(sum(again.verdicts for again in resent), "verdicts read and sent back", 100)
 
 
 def _states(facts: Facts) -> list[tuple[int, int, str]]:

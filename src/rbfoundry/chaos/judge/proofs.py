@@ -62,7 +62,7 @@ def passes_are_accounted_for(facts: Facts, finding: Finding) -> None:
         finding.demand(
             refused and mark not in facts.positions, f"the unbalanced pass on {mark.key[:16]} was not refused"
         )
-    finding.rests_on(len(unsound), "unbalanced passes offered", 0 if facts.in_format_1 else 1)
+    finding.rests_on(len(unsound), "unbalanced passes offered")
     sharded = [check for check, _ in facts.check_verdicts("verified") if check.question.shards]
     finding.rests_on(len(sharded), "sharded passes")
     finding.rests_on(len(_interrupted(facts)), "sharded checks that met a worker's fault")

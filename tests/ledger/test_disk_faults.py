@@ -1,0 +1,182 @@
+"""Real replicas whose disks fail a sync, rot or fill up, and what the operator is told."""
+
+import asyncio
+import os
+import shutil
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from rbfoundry.chaos.conditions import Conditions, set_conditions
+from rbfoundry.chaos.disks import Disk, note_syncs
+from testbed.ledger.rig import ALL, read, write
+from tests.ledger.test_processes import (
+    PATIENCE,
+    command,
+    fill,
+    keep_little_log,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
+
+__all__ = ["rig"]
+MIB = 1 << 20
+
+
+def watch(notes: Path, conditions: Path) -> None:
+    note_syncs(notes, Conditions(conditions))
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_nothing_acknowledged_after_a_failed_sync_is_lost_with_the_power(rig, restarted):
+    disks = [Disk(folder) for folder in rig.folders]
+
+    def start() -> None:
+        for number, disk in zip(ALL, disks, strict=True):
+            rig.start(number, prepare=partial(watch, disk.notes, disk.conditions))
+
+    @trial
+    async def run(rig, client):
+        start()
+        assert await client.settle(PATIENCE)
+        saved = await fill(client, "before", 5)
+        assert await client.settle(PATIENCE)
+        for disk in disks:
+            set_conditions(disk.conditions, failing_syncs=True)
+        saved[b"struck"] = os.urandom(50_000)
+        struck = asyncio.create_task(write(client, {b"struck": saved[b"struck"]}))
+        await until(client, lambda health: sum(r.state == "disk fault" for r in health.replicas) >= 3)
+        assert not struck.done()
+        if restarted:
+            rig.kill(*ALL)
+        for disk in disks:
+            set_conditions(disk.conditions)
+        if restarted:
+            start()
+        await struck
+        saved |= await fill(client, "after", 40)
+        assert restarted or any("disk failed" in line for line in (await client.health()).warnings)
+        rig.kill(*ALL)
+        for disk in disks:
+            disk.lose_unsynced()
+        start()
+        await client.ready(PATIENCE)
+        assert await read(client, saved) == saved
+        assert not list(rig.data.glob("*/set-aside-*"))
+
+    run(rig)
+
+
+def flip(file: Path, place: int) -> None:
+    with file.open("r+b") as opened:
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, place)[0] ^ 1]), place)
+
+
+@pytest.mark.parametrize("first", ["rebuild", "backup"])
+def test_a_leader_whose_manifest_has_rotted_heals_itself_and_warns(rig, first):
+    @trial
+    async def run(rig, client):
+        await start_settled(rig, client, *ALL, prepare=keep_little_log)
+        saved = {}
+        while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
+            saved |= await fill(client, f"{len(saved)}", 20, size=5000)
+        leader = (await client.health()).leader
+        for file in rig.folders[leader - 1].glob("state-0/MANIFEST-*"):
+            flip(file, 20)
+        if first == "rebuild":
+            rig.kill(empty := leader % len(ALL) + 1)
+            rig.wipe(empty)
+            await start_settled(rig, client, empty)
+        assert (result := await command("backup", rig.data / "backup", *rig.options)).exit_code == 0, result
+        assert await client.settle(PATIENCE)
+        assert await read(client, saved) == saved
+        [warning] = [line for line in (await client.health()).warnings if "set aside" in line]
+        assert warning.startswith(f"replica {leader} ")
+        for aside in rig.folders[leader - 1].glob("set-aside-*"):
+            shutil.rmtree(aside)
+        assert not any("set aside" in line for line in (await client.health()).warnings)
+
+    run(rig)
+
+
+async def restart_with_three_disks_behind(rig, client) -> dict[bytes, bytes]:
+    """Only replica 5 still holds what is returned, and it has just been restarted."""
+    await start_settled(rig, client, *ALL)
+    rig.kill(3)
+    rig.copy_disk(3)
+    await start_settled(rig, client, 3)
+    rig.kill(1, 2)
+    saved = await fill(client, "saved", 30)
+    rig.kill(3, 4, 5)
+    rig.put_back_old_disk(3)
+    rig.start(1, 2, 3, 5)
+    await until(client, lambda health: sum(replica.running for replica in health.replicas) == 4)
+    return saved
+
+
+@trial
+async def test_attesting_gives_up_nothing_that_a_restarted_replica_holds(rig, client):
+    saved = await restart_with_three_disks_behind(rig, client)
+    refused = await command("attest", *rig.options, "--current", "1,2,3")
+    assert (refused.exit_code, "replica 5 holds" in refused.output) == (2, True)
+    assert (await command("attest", *rig.options, "--current", "1,2,3,5")).exit_code == 0
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_replica_that_is_killed_again_and_again_is_reported(rig, client):
+    await start_settled(rig, client, *ALL)
+    for restarts in range(1, 4):
+        assert not any("restarted" in line for line in (await client.health()).warnings)
+        rig.kill(2)
+        await start_settled(rig, client, 2)
+        assert [replica.restarts for replica in (await client.health()).replicas] == [0, restarts, 0, 0, 0]
+    assert "replica 2 has restarted 3 times in the last 10 minutes" in (await client.health()).warnings
+
+
+def free_as_written(file: Path) -> None:
+    shutil.disk_usage = lambda _: SimpleNamespace(free=int(file.read_text()), total=1 << 40)
+
+
+def set_free(file: Path, free: int) -> None:
+    file.with_suffix(".new").write_text(str(free))
+    file.with_suffix(".new").replace(file)
+
+
+@trial
+async def test_as_disks_fill_verdicts_stop_first_and_queries_never(rig, client):
+    set_free(file := rig.data / "free", 1 << 39)
+    await start_settled(rig, client, *ALL, prepare=partial(free_as_written, file))
+    saved, waiting = await fill(client, "saved", 5), []
+    kinds = [(10, True), (50_000, False), (10, False)]
+    steps = [(900 * MIB, "verdicts wait"), (40 * MIB, "large files wait"), (10 * MIB, "writes wait")]
+    for step, (free, said) in enumerate(steps):
+        set_free(file, free)
+        await until(client, lambda health, said=said: said in health.explanation)
+        size, bulk = kinds[step]
+        waiting.append(asyncio.create_task(write(client, {b"waits %d" % step: bytes(size)}, bulk=bulk)))
+        for size, bulk in kinds[step + 1 :]:
+            assert await write(client, {b"passes %d %d" % (step, size): bytes(size)}, bulk=bulk) == 1
+        assert await read(client, [b"waits %d" % step], wait=0.5) == {b"waits %d" % step: None}
+        assert await read(client, saved) == saved
+    assert (await client.health()).leader is not None
+    assert not any(call.done() for call in waiting)
+    set_free(file, 1 << 39)
+    assert await asyncio.gather(*waiting) == [1, 1, 1]
+
+
+@trial
+async def test_one_full_disk_holds_nothing_back_even_at_the_leader(rig, client):
+    for number in ALL:
+        set_free(rig.data / f"free-{number}", 1 << 39)
+        rig.start(number, prepare=partial(free_as_written, rig.data / f"free-{number}"))
+    leader = (await until(client, lambda health: health.margin == 2 and health.available)).leader
+    set_free(rig.data / f"free-{leader}", 0)
+    health = await until(client, lambda health: health.replicas[leader - 1].free_bytes == 0)
+    assert any(f"replica {leader} has only 0 MiB" in warning for warning in health.warnings)
+    await fill(client, "saved", 5)
+    assert await write(client, {b"bulk": b""}, bulk=True) == 1
