@@ -5,46 +5,71 @@ It is as untrusted as the rest of the search. What it returns is what the two ch
 
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
+from functools import cache
+from random import Random
 
-from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Action, Protocol, Rule, Test
-from rbfoundry.language.roles import listeners, with_roles
+from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol, Rule
+from rbfoundry.language.roles import with_roles
+from rbfoundry.search.tidy.guesses import guesses, lines_of, nudged
 from rbfoundry.search.tidy.restate import restated
 
 Accept = Callable[[Protocol], bool]
 """Whether a protocol is right, and no dearer or slower than the one being tidied."""
 
-_Head = tuple[int, tuple[Test, ...]]
+_NUDGES, _SLACK = 60, 3  # between two descents, and the lines that they may add
+_SHORT_ENOUGH = 12  # lines
 
 
-def tidy(protocol: Protocol, accept: Accept | None = None, seconds: float = math.inf) -> Protocol:
+def tidy(protocol: Protocol, accept: Accept | None = None, seconds: float | None = None) -> Protocol:
     """Without `accept`, only changes that keep a verified protocol verified are made.
 
-    With it, bolder ones are tried too, for about `seconds`.
+    With it, bolder ones are tried until none helps or `seconds` are over. If there is time left, it goes to
+    random changes that get it out of that dead end.
     """
-    deadline, n = time.monotonic() + seconds, protocol.n
-    best = min(with_roles(n, protocol.rules), _shortest(n, protocol.rules) or protocol, key=length)
-    refused: set[tuple[Rule, ...]] = set()
-    improved, skip = accept is not None, 0
-    while improved and accept:
-        improved, guesses = False, list(_guesses(best))
-        # Go on where the last gain was, since the guesses before it have just failed.
-        for index in (*range(skip, len(guesses)), *range(min(skip, len(guesses)))):
-            if time.monotonic() > deadline:
-                break
-            shorter = _shortest(n, guesses[index])
-            if shorter is None or length(shorter) >= length(best) or shorter.rules in refused:
-                continue
-            if accept(shorter):
-                best, improved, skip = shorter, True, index
-                break
-            refused.add(shorter.rules)
+    best = min(
+        with_roles(protocol.n, protocol.rules), _shortest(protocol.n, protocol.rules) or protocol, key=length
+    )
+    if accept is None:
+        return best
+    trials, chance = _Trials(protocol.n, accept, seconds), Random(0)
+    best = current = trials.descend(best)
+    while seconds is not None and trials.has_time() and length(best)[0] > _SHORT_ENOUGH:
+        for _ in range(_NUDGES):
+            current = trials.attempt(nudged(current, chance), (length(best)[0] + _SLACK, 0, 0)) or current
+        current = trials.descend(current)
+        best = min(best, current, key=length)
     return best
+
+
+class _Trials:
+    def __init__(self, n: int, accept: Accept, seconds: float | None) -> None:
+        self._n, self._accept = n, cache(accept)
+        self._deadline = math.inf if seconds is None else time.monotonic() + seconds
+
+    def has_time(self) -> bool:
+        return time.monotonic() < self._deadline
+
+    def attempt(self, rules: list[Rule], below: tuple[int, int, int]) -> Protocol | None:
+        tried = _shortest(self._n, rules) if self.has_time() else None
+        return tried if tried and length(tried) < below and self._accept(tried) else None
+
+    def descend(self, protocol: Protocol) -> Protocol:
+        start = 0
+        while True:
+            changes, bar = list(enumerate(guesses(protocol))), length(protocol)
+            # Go on from the last gain, since the guesses before it have just failed.
+            for index, rules in changes[start:] + changes[:start]:
+                if shorter := self.attempt(rules, bar):
+                    protocol, start = shorter, index
+                    break
+            else:
+                return protocol
 
 
 def length(protocol: Protocol) -> tuple[int, int, int]:
     """Its lines of roles and rules; then its tests and its actions."""
-    heads = _lines(protocol)
+    heads = lines_of(protocol)
     roles = sum(role.name != "others" for role in protocol.roles[1:])
     return roles + len(heads), sum(len(tests) for _, tests in heads), len(protocol.rules)
 
@@ -54,72 +79,3 @@ def _shortest(n: int, rules: Sequence[Rule]) -> Protocol | None:
     if not again or len(again) > MAX_RULES or any(len(rule.tests) > MAX_TESTS for rule in again):
         return None
     return with_roles(n, again)
-
-
-def _lines(protocol: Protocol) -> dict[_Head, list[Rule]]:
-    lines: dict[_Head, list[Rule]] = {}
-    for rule in protocol.rules:
-        lines.setdefault((rule.at, rule.tests), []).append(rule)
-    return lines
-
-
-def _guesses(protocol: Protocol) -> Iterator[list[Rule]]:
-    """Changes that often leave a found protocol right, those that save most first."""
-    lines = {head: rules for head, rules in _lines(protocol).items() if head[1]}
-
-    def replacing(head: _Head, rules: list[Rule]) -> list[Rule]:
-        return [rule for rule in protocol.rules if (rule.at, rule.tests) != head] + rules
-
-    yield from _like_listeners(protocol)
-    yield from _fewer_types(protocol)
-    for head in lines:
-        yield replacing(head, [])
-    for (at, tests), rules in lines.items():
-        for place in range(len(tests) if len(tests) > 1 else 0):
-            fewer = tests[:place] + tests[place + 1 :]
-            yield replacing((at, tests), [rule._replace(tests=fewer) for rule in rules])
-    for (at, tests), rules in lines.items():
-        delivers = all(rule.action is Action.DELIVER for rule in rules)
-        for (other_at, other), theirs in lines.items():
-            shares = other_at & at or (delivers and theirs[-1].action is Action.DELIVER)
-            if shares and other != tests:
-                yield replacing((at, tests), [rule._replace(tests=other) for rule in rules])
-
-
-def _like_listeners(protocol: Protocol) -> Iterator[list[Rule]]:
-    """One role of listeners does as another, and is sent the same."""
-    silent = listeners(protocol.n, protocol.rules)
-    roles = [role.members for role in protocol.roles if role.members & silent]
-
-    def like(nodes: int, role: int, model: int) -> int:
-        return nodes | role if nodes & model else nodes & ~role
-
-    for role in roles:
-        for model in (other for other in roles if other != role):
-            yield [r._replace(at=like(r.at, role, model), to=like(r.to, role, model)) for r in protocol.rules]
-
-
-def _fewer_types(protocol: Protocol) -> Iterator[list[Rule]]:
-    """A node sends one of its types in place of another, so that the two share a lock."""
-    for rank in range(protocol.n):
-        kinds = {rule.type for rule in protocol.rules if rule.at >> rank & 1 and rule.to}
-        for old in kinds:
-            for new in kinds - {old}:
-                yield [again for rule in protocol.rules for again in _retyped(rule, 1 << rank, old, new)]
-
-
-def _retyped(rule: Rule, node: int, old: int, new: int) -> Iterator[Rule]:
-    """The rule, and beside it the ways in which it holds with the node's message under its new type."""
-    triggers: list[tuple[Test, ...]] = [()]
-    for test in rule.tests:
-        ways: list[tuple[Test, ...]] = [(test,)]
-        if test.type == old and test.senders & node:
-            rest = (Test(old, test.count - 1, test.senders & ~node),) * (test.count > 1)
-            ways.append((*rest, Test(new, 1, node)))
-        triggers = [trigger + way for trigger in triggers for way in ways]
-    for tests in triggers:
-        if rule.to and rule.type == old and rule.at & node:
-            yield rule._replace(tests=tests, at=node, type=new)
-            yield rule._replace(tests=tests, at=rule.at & ~node)
-        else:
-            yield rule._replace(tests=tests)
