@@ -20,7 +20,7 @@ def blocks(page, language):
 
 
 def test_getting_started(tmp_path):
-    (tmp_path / "tests").symlink_to(ROOT / "tests")
+    (tmp_path / "testbed").symlink_to(ROOT / "testbed")
     env = {name: value for name, value in os.environ.items() if not name.startswith("XDG_")}
     env |= {"HOME": str(tmp_path), "PATH": f"{Path(sys.executable).parent}{os.pathsep}{env['PATH']}"}
     script = "\n".join(blocks("getting-started.md", "sh"))
