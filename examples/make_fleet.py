@@ -34,7 +34,7 @@ def main() -> None:
     with Path(__file__).with_name("fleet.csv").open("w", newline="", encoding="utf-8") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerows([["Controller inventory (made-up example)"], []])
-        writer.writerow(["Controller ID", "Group", "Failure kind", "Count", "Message budget"])
+        writer.writerow(["Controller ID", "Group", "Failure kind", "Count", "Message budget", "Address"])
         serials = iter(range(1, CONTROLLERS + 1))
         for number, n in enumerate(group_sizes(chance), 1):
             fitting = [requirement for requirement in REQUIREMENTS if requirement[3] <= n]
@@ -42,7 +42,9 @@ def main() -> None:
             budget = each * n + constant
             budget = chance.choice((budget, (budget // 50 + 1) * 50))
             group, kind = f"{chance.choice(REGIONS)} {number:03}", chance.choice(spellings)
-            writer.writerows([f"C{next(serials):04}", group, kind, count, budget] for _ in range(n))
+            network = f"127.{1 + number // 256}.{number % 256}"  # Loopback, so that it runs on one machine.
+            for host in range(1, n + 1):
+                writer.writerow([f"C{next(serials):04}", group, kind, count, budget, f"{network}.{host}"])
         writer.writerow(["Total", CONTROLLERS])
 
 

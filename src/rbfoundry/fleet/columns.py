@@ -61,9 +61,14 @@ _NAMES = {
         rf"|({_UNIT}|service|operational|life ?cycle) state|(is )?(active|in service|in use)",
     ),
     "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
+    "address": (
+        r"(\w+ )?ip( ?v[46])?( addr(ess)?)?|endpoint|host port",
+        r"(network )?addr(ess)?|host( ?name)?",
+    ),
+    "port": (r"(tcp |listen(ing)? )?port( number)?",),
 }
 ROLES = tuple(_NAMES)
-_ADVISORY = ("status", "region")  # they give no value, so a second such column is harmless
+_ADVISORY = ("status", "region", "address", "port")  # a search needs none, so a second one does not stop it
 # A rate, a share, money, another unit or a part: not a plain count.
 _NOT_A_COUNT = re.compile(
     r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£%]"

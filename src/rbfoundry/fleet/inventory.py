@@ -12,9 +12,11 @@ from pathlib import Path
 from typing import TypeVar
 
 from rbfoundry.api import Question
+from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells, members
+from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.cells import Both, Kind, Unreadable
 from rbfoundry.fleet.columns import ROLES, Layout, find_layout
 from rbfoundry.fleet.doubts import cast_doubts
@@ -24,7 +26,7 @@ from rbfoundry.fleet.sheets import fold, read_sheets, tidy
 
 T = TypeVar("T")
 
-_VALUE_CELLS = itemgetter(*(role for role in ROLES if role not in ("group", "region")))
+_VALUE_CELLS = itemgetter(*(role for role in ROLES if role not in ("group", "region", "address", "port")))
 _FAULT_CELLS = itemgetter("kind", "count", "liars", "crashes", "uniform")
 
 
@@ -45,7 +47,10 @@ class ReadOptions:
 
 @dataclass(frozen=True)
 class Group:
-    """One group as read. With several `faults`, one protocol must survive each of them."""
+    """One group as read. With several `faults`, one protocol must survive each of them.
+
+    A `roster_problem` stops only its rollout.
+    """
 
     name: str
     place: str
@@ -54,6 +59,8 @@ class Group:
     budget: int | None
     problem: str | None
     max_steps: int | None = None
+    roster: tuple[Member, ...] = ()
+    roster_problem: str | None = None
 
     @property
     def fault(self) -> str | None:
@@ -152,7 +159,11 @@ class _GroupReader:
             except InputError as error:
                 problems.append(f"{entries[0].place}: {error}")
         problem = "; ".join(problems) or None
-        return Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps)
+        group = Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps)
+        try:
+            return replace(group, roster=read_roster(entries, n)) if n else group
+        except Unsettled as error:
+            return replace(group, roster_problem=str(error))
 
     def _size(self, listing: Listing, entries: list[Entry]) -> int:
         if listing.doubts:

@@ -3,23 +3,32 @@
 import sys
 import tempfile
 from collections import Counter
+from dataclasses import replace
+from functools import cache
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
+from msgspec.structs import asdict
 
+from rbfoundry.api import Found, NotFound
 from rbfoundry.cli.asking import EXIT_CODES, seconds_option, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
+from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
+from rbfoundry.client import Client
+from rbfoundry.controller.bundle import Bundle, signing_key
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.fleet.cells import Both
-    from rbfoundry.fleet.inactive import Inactive
-    from rbfoundry.fleet.inventory import Inventory
-    from rbfoundry.fleet.report import Cell
-    from rbfoundry.fleet.solve import Result
+from rbfoundry.core.model import Model
+from rbfoundry.explain.answers import live_result
+from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.cells import Both
+from rbfoundry.fleet.inactive import Inactive
+from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.report import Cell, protocol_id, write_report
+from rbfoundry.fleet.rollout import Change, Rollout
+from rbfoundry.fleet.solve import Result, solve
+from rbfoundry.system.durable import make_folder
 
 _NOTES_SHOWN = 12
 _ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "Why not", "Most steps")
@@ -49,8 +58,8 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     multiple=True,
     callback=_pairs,
     help=(
-        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, status or region "
-        "from this column: a header, a letter, or none."
+        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, status, region, "
+        "address or port from this column: a header, a letter, or none."
     ),
 )
 @click.option("--sheet", "sheets", metavar="NAME", multiple=True, help="Read this sheet. May be repeated.")
@@ -72,6 +81,22 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     type=click.Choice(["skip", "count"]),
     help="What to do with rows that are hidden, struck out, or have a status such as retired.",
 )
+@click.option(
+    "--rollout",
+    metavar="DIR",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Also write the folder that each controller starts from. Groups that have changed get a new epoch.",
+)
+@click.option(
+    "--key",
+    "key_file",
+    metavar="FILE",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The key that signs the rollout's bundles. It is made on first use.  [default: DIR/foundry.key]",
+)
+@click.option(
+    "--renew", metavar="GROUP", multiple=True, help="Give this group new keys and its cheapest protocol."
+)
 @seconds_option
 @seed_option
 @cluster_options
@@ -84,8 +109,11 @@ def command(
     columns: dict[str, str],
     sheets: tuple[str, ...],
     meanings: dict[str, str],
-    both: "Both | None",
-    inactive: "Inactive | None",
+    both: Both | None,
+    inactive: Inactive | None,
+    rollout: Path | None,
+    key_file: Path | None,
+    renew: tuple[str, ...],
     seconds: float | None,
     seed: int | None,
     cluster: str | None,
@@ -96,14 +124,19 @@ def command(
     """Answer every group of a CSV or xlsx inventory.
 
     FILE has one row for each controller or for each group. Writes a table, an HTML report and the protocols.
-    Exits with 0 if every group got a protocol, and with 20 if some did not.
+    Exits with 0 if every group got a protocol (and its folders), and with 20 if some did not.
     """
-    from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-
     inventory = read_inventory(file, ReadOptions(columns, sheets, meanings, both, inactive))
     reading = {"columns": inventory.columns, "sheets": inventory.sheets, "notes": inventory.notes}
     if not as_json:
         _print_reading(inventory)
+    if (key_file or renew) and not rollout:
+        raise InputError("--key and --renew belong to a rollout: expected --rollout DIR as well")
+    if unknown := set(map(file_name, renew)) - {file_name(group.name) for group in inventory.groups}:
+        raise InputError(f"--renew {min(unknown)}: the inventory has no such group")
+    if rollout:  # Its problems then stop a group like any other, and show in a dry run.
+        groups = [replace(one, problem=one.problem or one.roster_problem) for one in inventory.groups]
+        inventory = replace(inventory, groups=groups)
     if dry_run and as_json:
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
@@ -114,9 +147,6 @@ def command(
 
     folder = _writable(out or Path(f"{file.stem}-report"), file)
     with connected(cluster, data, workers) as client, status_line() as show:
-        from rbfoundry.fleet.report import write_report
-        from rbfoundry.fleet.solve import solve
-
         results = solve(
             client,
             inventory.groups,
@@ -124,23 +154,56 @@ def command(
             seed,
             lambda waiting: show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer"),
         )
-    try:
-        answers = write_report(folder, printable(file.name), inventory, results)
-    except OSError as error:
-        raise InputError(
-            f"cannot write {error.filename}: {error.strerror}. The answers are saved in the ledger"
-        ) from error
+        try:
+            answers = write_report(folder, printable(file.name), inventory, results)
+            changes = _rollout(client, folder, rollout, key_file).write(results, renew) if rollout else []
+        except OSError as error:
+            raise InputError(
+                f"cannot write {error.filename}: {error.strerror}. The answers are saved in the ledger"
+            ) from error
     if as_json:
         print_json(
             {
                 "groups": [_to_json(result) for result in results],
                 "report": str(folder / "report.html"),
+                "rollout": [one._asdict() | {"folder": one.folder and str(one.folder)} for one in changes],
                 **reading,
             }
         )
     else:
         _print_results(results, answers, folder)
-    sys.exit(EXIT_CODES["found" if all(result.winner for result in results) else "none-found"])
+        _print_changes(changes)
+    complete = all(result.winner for result in results) and all(one.state != "blocked" for one in changes)
+    sys.exit(EXIT_CODES["found" if complete else "none-found"])
+
+
+def _rollout(client: Client, report: Path, folder: Path, key_file: Path | None) -> Rollout:
+    bundles: dict[str, Bundle] = {}
+
+    def prove(found: Found, models: list[Model]) -> Bundle:
+        if (name := protocol_id(found)) not in bundles:
+            bundles[name] = prove_bundle(report / "protocols" / f"{name}.rbp", models)
+        return bundles[name]
+
+    @cache
+    def is_doubted(key: str) -> bool:
+        try:
+            return client.show(key).standing in ("disputed", "withdrawn", "failed")
+        except NotFound:  # It came from another ledger.
+            return False
+
+    make_folder(folder, secret=True)
+    return Rollout(folder, signing_key(key_file or folder / "foundry.key"), prove, is_doubted)
+
+
+def _print_changes(changes: list[Change]) -> None:
+    for group, state, folder, why in changes:
+        if state == "unlisted":
+            paragraph(f"{group} is no longer in the inventory. Its folders are left as they were.", "- ")
+        elif why:
+            paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
+    if states := Counter(change.state for change in changes):
+        click.echo(f"Rollout: {', '.join(f'{count:,} {state}' for state, count in states.most_common())}.")
 
 
 def _writable(folder: Path, file: Path) -> Path:
@@ -155,7 +218,7 @@ def _writable(folder: Path, file: Path) -> Path:
     return folder
 
 
-def _print_reading(inventory: "Inventory") -> None:
+def _print_reading(inventory: Inventory) -> None:
     sheets = "".join(f'Sheet "{name}". ' for name in inventory.sheets)
     columns = ", ".join(f'{role}="{name}"' for role, name in inventory.columns.items())
     paragraph(f"{sheets}Columns: {columns}. Change them with --column.")
@@ -166,11 +229,7 @@ def _print_reading(inventory: "Inventory") -> None:
     click.echo()
 
 
-def _to_json(result: "Result") -> dict[str, object]:
-    from msgspec.structs import asdict
-
-    from rbfoundry.explain.answers import live_result
-
+def _to_json(result: Result) -> dict[str, object]:
     winner = result.winner
     return result.group.to_json() | {
         "outcome": result.outcome,
@@ -180,7 +239,7 @@ def _to_json(result: "Result") -> dict[str, object]:
     }
 
 
-def _print_results(results: list["Result"], rows: list[dict[str, "Cell"]], folder: Path) -> None:
+def _print_results(results: list[Result], rows: list[dict[str, Cell]], folder: Path) -> None:
     titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
     table(titles, ([cells[title] for title in titles] for cells in rows))
     click.echo()
