@@ -1,5 +1,6 @@
 """The entry point: readies a command's process, and hands over to `cli`."""
 
+import atexit
 import gc
 import os
 import sys
@@ -11,6 +12,7 @@ def main() -> None:
     _open_closed_streams()
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.
     gc.set_threshold(100_000, 50, 100)
+    atexit.register(gc.freeze)  # Python would search every object for cycles on its way out.
     # Each worker has one core, and a thread pool in each would only fight over it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     cli(prog_name="rbfoundry")

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.cli import commands
+from rbfoundry.cli.main import cli
 from rbfoundry.ledger.storage.folder import format_ledger
 
 EASY = "--n", 5, "--fault", "crash:1", "--budget", 12, "--first"
@@ -21,6 +22,11 @@ def test_help_lists_every_command():
     files = Path(commands.__file__).parent.glob("[a-z]*.py")
     listed = {line.split()[0] for line in run("--help").stdout.splitlines() if line.startswith("  ")}
     assert {file.stem.replace("_", "-") for file in files} <= listed
+
+
+@pytest.mark.parametrize("name", cli.list_commands(None))
+def test_every_listed_command_loads(name):
+    assert cli.get_command(None, name).help
 
 
 @pytest.mark.parametrize("words", [["requests"], ["show", "0" * 8], ["fetch", "a"], ["audit"]])

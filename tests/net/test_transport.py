@@ -168,7 +168,9 @@ def test_files_from_two_sets_are_refused(tmp_path):
 async def test_a_server_whose_certificate_has_expired_is_reported_as_such(folder, channel):
     with mock.patch("rbfoundry.net.credentials.VALID_FOR", datetime.timedelta(days=-1)):
         ensure_credentials(folder.parent / "old")
-    with mock.patch("rbfoundry.net.credentials._require_in_date"):  # Both started before it expired.
+    with mock.patch(
+        "rbfoundry.net.credentials.Credentials._require_in_date"
+    ):  # Both started before it expired.
         old, listener = Credentials(folder.parent / "old", Role.WORKER), listen(Address("127.0.0.1", 0))
         server = Server(old, Echo, answer)
         await server.start(listener)

@@ -26,7 +26,7 @@ from testbed.known import source
 from tests.web.staged import HOSTILE
 
 ROOT = Path(__file__).parents[2]
-HOPELESS = ("--n", "10", "--fault", "byzantine:2", "--budget", "35")
+HOPELESS = ("--n", "10", "--fault", "byzantine:2", "--budget", "45", "--time", "600")
 
 
 class Cluster:
@@ -83,12 +83,12 @@ def test_an_answer_is_proven_under_each_model_and_run_live(cluster):
 
 
 def test_none_found_names_the_cheapest_protocol_over_the_budget(cluster):
-    group = ("--n", 4, "--fault", "crash:1,uniform")
-    known = cluster.json("search", *group, "--budget", 12, "--first")["protocols"][0]
-    # The other worker may save a cheaper one meanwhile, but none of 6: the origin must hear from someone too.
-    answer = cluster.json("search", *group, "--budget", 6, "--time", 0, code=20)
+    group = ("--n", 7, "--fault", "byzantine:2")
+    known = cluster.json("search", *group, "--budget", 90, "--first")["protocols"][0]
+    # A worker may save a cheaper one meanwhile, but none that meets the lower bound of 30.
+    answer = cluster.json("search", *group, "--budget", 30, "--time", 0, code=20)
     named = answer["cheapest_over_budget"]
-    later = cluster.json("search", *group, "--budget", 12, "--time", 0)["protocols"][0]
+    later = cluster.json("search", *group, "--budget", 90, "--time", 0)["protocols"][0]
     assert later["messages"] <= named["messages"] <= known["messages"]
     assert f"{named['messages']} messages" in answer["reason"]
 

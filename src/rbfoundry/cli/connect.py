@@ -54,7 +54,7 @@ def connected(
     with ExitStack() as stack:
         token, ca_file = None, None
         if cluster is None:
-            from rbfoundry.launch.local import local_cluster  # With --cluster, this would add 60 ms.
+            from rbfoundry.launch.local import local_cluster  # With --cluster, this would add 50 ms.
 
             access = stack.enter_context(local_cluster(data, 1 if small else workers, load_web))
             cluster, token, ca_file = ",".join(access.addresses), access.token, access.ca_file

@@ -12,12 +12,50 @@ FAILED = 1
 BAD_INPUT = 2
 INTERRUPTED = 130
 
+# The summaries are here, since loading every command for its own would make `--help` take half a second.
 _SECTIONS = {
-    "Find and check protocols": "search fleet check replay show export console login",
-    "Requests that you do not wait for": "submit requests follow fetch cancel",
-    "Controllers": "live keys bundle node live-host",
-    "Run a cluster": "up down status token audit withdraw ledger chaos",
-    "Run one role of a cluster": "credentials replica coordinator learner worker",
+    "Find and check protocols": {
+        "search": "Find proven protocols within a message budget.",
+        "fleet": "Answer every group of a CSV or xlsx inventory.",
+        "atlas": "Show the best protocols known, and how far each is from its lower bound.",
+        "check": "Check protocol files against every run and every placement of faults.",
+        "replay": "Replay a counterexample, and tell it as a story.",
+        "show": "Show a saved protocol, its verdict and its evidence.",
+        "export": "Write an evidence folder for a verified protocol.",
+        "console": "Print a link that opens the web console and signs you in.",
+        "login": "Remember your token for a cluster.",
+    },
+    "Requests that you do not wait for": {
+        "submit": "Submit a request without waiting, and print its id.",
+        "requests": "List requests, newest first.",
+        "follow": "Watch a request until it is answered.",
+        "fetch": "Print a request's answer, without waiting.",
+        "cancel": "Cancel a request.",
+    },
+    "Controllers": {
+        "live": "Run a protocol on real processes, with faults injected.",
+        "keys": "Make a group's file and its pairwise keys.",
+        "bundle": "Prove a protocol and sign it for controllers.",
+        "node": "Run one controller of a group.",
+        "live-host": "Run nodes for `live --host` on this machine.",
+    },
+    "Run a cluster": {
+        "up": "Start a whole cluster on this machine.",
+        "down": "Stop the local cluster.",
+        "status": "Show the replicas, coordinators, workers, learner, counts and alarms.",
+        "token": "Make or revoke an engineer's token.",
+        "audit": "Replay every saved trace, and re-check every saved pass.",
+        "withdraw": "Take what a build decided out of answers, for good.",
+        "ledger": "Format, inspect, attest, back up or restore the ledger.",
+        "chaos": "Test a new cluster's promises under load and faults.",
+    },
+    "Run one role of a cluster": {
+        "credentials": "Make a cluster's TLS credentials.",
+        "replica": "Run one replica of the ledger.",
+        "coordinator": "Run one coordinator.",
+        "learner": "Run the learner, which trains the search on saved verdicts.",
+        "worker": "Run workers, which search, check, audit and do live runs.",
+    },
 }
 
 
@@ -33,17 +71,15 @@ def _load(name: str) -> click.Command:
 
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return " ".join(_SECTIONS.values()).split()
+        return [name for section in _SECTIONS.values() for name in section]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         return _load(cmd_name) if cmd_name in self.list_commands(ctx) else None
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        for title, names in _SECTIONS.items():
+        for title, summaries in _SECTIONS.items():
             with formatter.section(title):
-                formatter.write_dl(
-                    [(f"{name:11}", _load(name).get_short_help_str(200)) for name in names.split()]
-                )
+                formatter.write_dl([(f"{name:11}", summary) for name, summary in summaries.items()])
 
     def invoke(self, ctx: click.Context) -> object:
         try:

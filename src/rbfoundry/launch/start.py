@@ -19,26 +19,28 @@ from rbfoundry.system.processes import Child, allow_many_files, fork, usable_cor
 def launch(
     data: Path, workers: int | None, load_web: WebLoader, lasting: Lasting | None, locks: Locks
 ) -> Running:
-    """The new processes take over `locks`. No role runs until `cluster.json` is written."""
+    """The new processes take over `locks`. They load their code, and then wait for the files made here."""
     workers = usable_cores() if workers is None else workers
     allow_many_files(workers)
     with contextlib.ExitStack() as cleanup:
         plan, listeners = make_plan(data, workers, lasting, cleanup)
-        _provide_credentials(plan)
+        _check_credentials(plan.layout.credentials)
         described, describing = os.pipe()
         cleanup.callback(os.close, described)
         cleanup.callback(os.close, describing)
         run = partial(supervise, plan, listeners, locks, load_web, described)
         keep = [*locks, described, *(sock.fileno() for sock in listeners.values())]
-        running = _describe(plan, fork(Child("supervisor", run, keep), outlives_parent=True))
+        pid = fork(Child("supervisor", run, keep), outlives_parent=True)
+        hosts = [plan.advertise, *filter(str.isascii, [socket.gethostname()])]
+        ensure_credentials(plan.layout.credentials, hosts)
+        running = _describe(plan, pid)
         os.write(describing, b"!")
         return running
 
 
-def _provide_credentials(plan: Plan) -> None:
-    """A role with a damaged or expired certificate would die at every start, out of the user's sight."""
-    folder = plan.layout.credentials
-    if not ensure_credentials(folder, [plan.advertise, *filter(str.isascii, [socket.gethostname()])]):
+def _check_credentials(folder: Path) -> None:
+    """A role with a damaged or expired certificate would fail out of the user's sight."""
+    if (folder / AUTHORITY_FILE).exists():
         for role in Role:
             Credentials(folder, role).check()
 

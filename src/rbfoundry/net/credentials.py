@@ -5,22 +5,18 @@ Owns the roles, the files in a credentials folder and the TLS settings. A folder
 The authority's key is thrown away once it has signed, so nobody can add a certificate later.
 """
 
+import contextlib
 import datetime
 import enum
 import errno
-import ipaddress
-import os
 import ssl
-from collections.abc import Iterator, Mapping, Sequence
+import time
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
-
+from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import new_folder
 
@@ -62,7 +58,15 @@ class Credentials:
 
     def check(self) -> None:
         """Raise InputError if peers would refuse these files. A role would otherwise retry in silence."""
-        _ = self.client_context
+        there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client = self.client_context.wrap_bio(back, there)
+        server = self.server_context.wrap_bio(there, back, server_side=True)
+        try:
+            for side in (client, server, client):  # A handshake with itself, as far as the first certificate.
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    side.do_handshake()
+        except ssl.SSLCertVerificationError as error:
+            raise InputError(f"{self.certificate_file} cannot be used: {why_untrusted(error)}") from error
 
     def _context(self, serves: bool) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if serves else ssl.PROTOCOL_TLS_CLIENT)
@@ -75,30 +79,25 @@ class Credentials:
         try:
             context.load_verify_locations(self.authority_file)
             context.load_cert_chain(self.certificate_file)
-            authorities = x509.load_pem_x509_certificates(self.authority_file.read_bytes())
-            own = x509.load_pem_x509_certificate(self.certificate_file.read_bytes())
-        except (OSError, ValueError) as error:
+        except OSError as error:
             raise InputError(
                 f"{self.folder}: expected a readable {AUTHORITY_FILE} and {self.certificate_file.name}, "
                 f"as made by `rbfoundry credentials` ({error})"
             ) from error
-        if not (issuers := [authority for authority in authorities if authority.subject == own.issuer]):
-            raise InputError(
-                f"{self.certificate_file} was not signed by {AUTHORITY_FILE}: expected files from one set"
-            )
-        _require_in_date(own, self.certificate_file)
-        _require_in_date(issuers[0], self.authority_file)
+        for authority in context.get_ca_certs():  # All the certificates of a set have the same dates.
+            self._require_in_date(str(authority["notBefore"]), str(authority["notAfter"]))
         return context
 
-
-def _require_in_date(certificate: x509.Certificate, file: Path) -> None:
-    now = datetime.datetime.now(datetime.UTC)
-    clock = f"this machine's clock says {now:%F %R} UTC. Correct the clock, or {_RENEWAL}"
-    if now > certificate.not_valid_after_utc:
-        raise InputError(f"{file} expired at {certificate.not_valid_after_utc:%F %R} UTC, and {clock}")
-    if now < certificate.not_valid_before_utc:
+    def _require_in_date(self, valid_from: str, valid_until: str) -> None:
+        if time.time() > ssl.cert_time_to_seconds(valid_until):
+            problem = f"expired at {valid_until}"
+        elif time.time() < ssl.cert_time_to_seconds(valid_from):
+            problem = f"are not valid until {valid_from}"
+        else:
+            return
         raise InputError(
-            f"{file} is not valid until {certificate.not_valid_before_utc:%F %R} UTC, and {clock}"
+            f"the credentials in {self.folder} {problem}, and this machine's clock says "
+            f"{time.strftime('%b %d %H:%M:%S %Y GMT', time.gmtime())}. Correct the clock, or {_RENEWAL}"
         )
 
 
@@ -114,59 +113,19 @@ def ensure_credentials(folder: Path, hosts: Sequence[str] = ()) -> bool:
     """
     if (folder / AUTHORITY_FILE).exists():
         return False
+
+    from rbfoundry.net.certificates import issue  # It takes 50 ms to load, and only a first start needs it.
+
+    names = list(dict.fromkeys(["localhost", "127.0.0.1", "::1", *hosts]))
+    hosts_by_role = {role.value: names if role is Role.COORDINATOR else [] for role in Role}
+    now = datetime.datetime.now(datetime.UTC)
     try:
         with new_folder(folder) as draft:
-            for name, content in _issue(hosts):
-                (draft / name).touch(0o600)
-                (draft / name).write_bytes(content)
+            for name, content in issue(hosts_by_role, now - CLOCK_ALLOWANCE, now + VALID_FOR):
+                (draft / f"{name}.pem").touch(0o600)
+                (draft / f"{name}.pem").write_bytes(content)
     except OSError as error:
         if error.errno == errno.ENOTEMPTY and (folder / AUTHORITY_FILE).exists():
             return False  # Another command made them first.
         raise InputError(f"{folder}: expected a new or empty folder for credentials ({error})") from error
     return True
-
-
-def _issue(hosts: Sequence[str]) -> Iterator[tuple[str, bytes]]:
-    now = datetime.datetime.now(datetime.UTC)
-    authority_key = ec.generate_private_key(ec.SECP256R1())
-    authority_name = f"rbfoundry authority {os.urandom(4).hex()}"
-
-    def named(common_name: str) -> x509.Name:
-        return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
-
-    def host_name(host: str) -> x509.GeneralName:
-        try:
-            return x509.IPAddress(ipaddress.ip_address(host))
-        except ValueError:
-            if not host.isascii():
-                raise InputError(f"host {host!r}: expected an IP address or an ASCII host name") from None
-            return x509.DNSName(host)
-
-    def sign(name: str, key: ec.EllipticCurvePrivateKey, *extensions: x509.ExtensionType) -> bytes:
-        builder = (
-            x509.CertificateBuilder()
-            .subject_name(named(name))
-            .issuer_name(named(authority_name))
-            .public_key(key.public_key())
-            .serial_number(x509.random_serial_number())
-            .not_valid_before(now - CLOCK_ALLOWANCE)
-            .not_valid_after(now + VALID_FOR)
-            .add_extension(x509.BasicConstraints(ca=key is authority_key, path_length=None), critical=True)
-        )
-        for extension in extensions:
-            builder = builder.add_extension(extension, critical=False)
-        return builder.sign(authority_key, hashes.SHA256()).public_bytes(Encoding.PEM)
-
-    signs_certificates = x509.KeyUsage(False, False, False, False, False, True, False, False, False)
-    key_id = x509.SubjectKeyIdentifier.from_public_key(authority_key.public_key())
-    yield AUTHORITY_FILE, sign(authority_name, authority_key, signs_certificates, key_id)
-    for role in Role:
-        extensions: list[x509.ExtensionType] = [
-            x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(key_id)
-        ]
-        if role is Role.COORDINATOR:
-            names = dict.fromkeys(["localhost", "127.0.0.1", "::1", *hosts])
-            extensions.append(x509.SubjectAlternativeName([host_name(host) for host in names]))
-        key = ec.generate_private_key(ec.SECP256R1())
-        secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-        yield f"{role}.pem", secret + sign(role.value, key, *extensions)
