@@ -14,9 +14,9 @@ from random import Random
 
 from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS
-from rbfoundry.chaos.faults import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.record import Load
+from rbfoundry.chaos.steps import CLOCK_JUMPS, NotRecovering
 from rbfoundry.core.model import Model
 
 FAULTS = (

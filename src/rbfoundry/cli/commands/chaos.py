@@ -9,7 +9,7 @@ from rbfoundry.chaos import record as recording
 from rbfoundry.chaos.faults import LEDGER_FAULTS
 from rbfoundry.chaos.record import Load
 from rbfoundry.chaos.trial import RecorderFailed, run_trial
-from rbfoundry.cli.commands import chaos_controllers
+from rbfoundry.cli import chaos_controllers
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.trials import (
