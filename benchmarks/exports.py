@@ -4,8 +4,6 @@
 """
 
 import argparse
-import re
-import subprocess
 import sys
 import tempfile
 from collections import Counter
@@ -19,31 +17,7 @@ from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.reader import Faults
 from testbed.known import ANSWERS
-
-TIMED_OUT = 124
-
-
-def run(command: list[str], folder: Path, seconds: int) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(["timeout", str(seconds), *command], cwd=folder, capture_output=True, text=True)
-
-
-def tlc(jar: Path, folder: Path, seconds: int) -> str:
-    """The violated property, "verified" or "undecided". TLC's own errors are raised."""
-    result = run(
-        ["java", "-XX:+UseSerialGC", "-Xmx1g", "-cp", str(jar), "tlc2.TLC", "Broadcast"], folder, seconds
-    )
-    if violated := re.search(r"Invariant (\w+) is violated", result.stdout):
-        return violated[1].lower()
-    if result.returncode == 0 and "No error has been found" in result.stdout:
-        return "verified"
-    if result.returncode == TIMED_OUT:
-        return "undecided"
-    raise RuntimeError(result.stdout + result.stderr)
-
-
-def spin(folder: Path, seconds: int) -> str:
-    code = run(["sh", "run-spin.sh"], folder, seconds).returncode
-    return {0: "verified", 10: "failed"}.get(code, "undecided")
+from testbed.model_checkers import spin, tlc
 
 
 def judge(options: argparse.Namespace, case: dict[str, Any]) -> str:
@@ -55,7 +29,7 @@ def judge(options: argparse.Namespace, case: dict[str, Any]) -> str:
         jar = options.tla2tools
         said = tlc(jar.resolve(), folder, options.time) if jar else spin(folder, options.time)
     if said not in ("undecided", case["verdict"], *case["violations"]):
-        print(f"{case['name']}, n={model.n}, {model.fault}: {said}, not {case['verdict']}", flush=True)
+        print(f"n={model.n}, {model.fault}: {said}, not {case['verdict']}\n{case['source']}", flush=True)
         return "DISAGREE"
     return f"{'undecided' if said == 'undecided' else 'agree'} on {case['verdict']}"
 

@@ -1,70 +1,85 @@
-"""How long a re-check takes: on the kinds of protocol that a search hands over, and on the largest groups.
+"""How long a re-check takes: on the records, on fresh protocols, and on the largest groups.
 
-    python -m benchmarks.recheck_latency [--unrolled]
+    python -m benchmarks.recheck_latency [--against lazy|unrolled]
 
-Every answer is checked. With --unrolled, the design that was not chosen takes turns with the shipped one.
+Every answer is checked. With --against, an earlier design decides the same protocols, and must agree.
 """
 
 import statistics
-import subprocess
-import sys
 import time
 
 import click
 
-from benchmarks.alternatives.recheck_unrolled import recheck_unrolled
+from benchmarks.alternatives.recheck_lazy.decide import recheck_lazy
 from rbfoundry.core.model import Model
 from rbfoundry.recheck import recheck
 from rbfoundry.recheck.reader import Faults
-from testbed.near_misses import ACKED_RING, COMMITTEE, DATA, found_protocols
+from testbed import per_node
+from testbed.known import ANSWERS, source
+from testbed.near_misses import ACKED_RING, COMMITTEE
+from testbed.recheck_unrolled import recheck_unrolled
 
-IMPORT = "import time; t = time.perf_counter(); import rbfoundry.recheck; print(time.perf_counter() - t)"
+Case = tuple[str, Model, str]
+"""A protocol, its model and the expected outcome."""
+
+WALK_LENGTH = 60
 
 
-def _suites() -> dict[str, list[tuple[str, Model]]]:
-    def source(name: str) -> str:
-        return (DATA / "protocols" / f"{name}.rbp").read_text()
+def _shipped(text: str, n: int, faults: Faults, seconds: float) -> str:
+    return recheck(text, n, *faults, seconds=seconds).outcome
 
+
+DESIGNS = {"shipped": _shipped, "lazy": recheck_lazy, "unrolled": recheck_unrolled}
+
+
+def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
     kinds = [(COMMITTEE, fault) for fault in ("byzantine:1", "byzantine:2", "byzantine:1,crash:1")]
     kinds += [(source("ring"), "crash:1"), (source("ring"), "crash:3"), (ACKED_RING, "crash:3,uniform")]
     large = [("bracha", "byzantine:10"), ("bracha", "byzantine:5,crash:5,uniform"), ("arx-4f", "byzantine:8")]
     large += [("optimistic", "byzantine:10"), ("imbs-raynal", "byzantine:6"), ("ring", "crash:15")]
+    known = [(case["source"], Model.parse(case["n"], case["fault"]), case["verdict"]) for case in ANSWERS]
+    fresh = [
+        (text, model, answer.outcome)
+        for number in range(walks)
+        for text, model, answer in per_node.walk(f"{seed}/{number}", WALK_LENGTH)
+    ]
     return {
-        "committees and rings": [(text, Model.parse(n, f)) for text, f in kinds for n in (7, 9, 12, 16)],
-        "known passes, n >= 7": [(text, model) for text, model in found_protocols() if model.n >= 7],
-        "textbook, n = 32": [(source(name), Model.parse(32, fault)) for name, fault in large],
+        "records": [(text, model, "verified") for _, text, model in per_node.records()],
+        "fresh per-node passes": [case for case in fresh if case[2] == "verified"],
+        "other fresh per-node": [case for case in fresh if case[2] != "verified"],
+        "committees and rings": [
+            (t, Model.parse(n, f), "verified") for t, f in kinds for n in (7, 9, 12, 16)
+        ],
+        "known passes, n >= 7": [case for case in known if case[1].n >= 7 and case[2] == "verified"],
+        "textbook, n = 32": [(source(name), Model.parse(32, fault), "verified") for name, fault in large],
     }
 
 
-def _milliseconds(design: str, text: str, model: Model, seconds: float) -> tuple[float, bool]:
-    faults = Faults(model.liars, model.crashes, model.uniform)
-    started = time.perf_counter()
-    if design == "shipped":
-        outcome: str = recheck(text, model.n, *faults, seconds=seconds).outcome
-    else:
-        outcome = recheck_unrolled(text, model.n, faults, seconds)
-    if outcome == "failed":
-        raise click.ClickException(f"the {design} design fails a correct protocol under {model}:\n{text}")
-    return 1000 * (time.perf_counter() - started), outcome == "verified"
+def _milliseconds(design: str, case: Case, seconds: float) -> tuple[float, bool]:
+    text, model, expected = case
+    started = time.process_time()
+    outcome = DESIGNS[design](text, model.n, per_node.faults_of(model), seconds)
+    if outcome not in (expected, "inconclusive"):
+        raise click.ClickException(f"the {design} design says {outcome} under {model}:\n{text}")
+    return 1000 * (time.process_time() - started), outcome != "inconclusive"
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--unrolled", is_flag=True, help="Time the unrolled design too, on every tenth known pass.")
-@click.option("--repeats", default=3)
+@click.option("--against", type=click.Choice(["lazy", "unrolled"]), help="An earlier design to run too.")
+@click.option("--seed", default=0, help="Seeds the fresh protocols.")
+@click.option("--walks", default=20, help=f"Random walks of {WALK_LENGTH} fresh protocols each.")
 @click.option("--seconds", default=5.0, help="The limit for one protocol.")
-def main(unrolled: bool, repeats: int, seconds: float) -> None:
-    """Time the re-checker."""
-    for _ in range(repeats):
-        click.echo(f"import: {1000 * float(subprocess.check_output([sys.executable, '-c', IMPORT])):.1f} ms")
-        for name, suite in _suites().items():
-            cases = suite[::10] if unrolled and len(suite) > 100 else suite
-            for design in ("shipped", "unrolled") if unrolled else ("shipped",):
-                times, decided = zip(*(_milliseconds(design, *case, seconds) for case in cases), strict=True)
-                click.echo(
-                    f"{name:22} {design:9} {len(cases):4} protocols, "
-                    f"median {statistics.median(times):7.1f} ms, slowest {max(times):7.1f} ms, "
-                    f"{decided.count(False)} undecided"
-                )
+def main(against: str | None, seed: int, walks: int, seconds: float) -> None:
+    """Time the re-checker, in CPU time."""
+    for name, cases in _suites(seed, walks).items():
+        for design in ("shipped", against) if against else ("shipped",):
+            results = sorted(_milliseconds(design, case, seconds) for case in cases)
+            times, decided = zip(*results, strict=True)
+            click.echo(
+                f"{name:22} {design:9} {len(cases):4} protocols, median {statistics.median(times):7.1f} ms, "
+                f"p99 {times[len(times) * 99 // 100]:7.1f} ms, slowest {times[-1]:7.1f} ms, "
+                f"{decided.count(False)} undecided"
+            )
 
 
 if __name__ == "__main__":

@@ -3,29 +3,26 @@ import random
 import shutil
 import subprocess
 import sys
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 import rbfoundry
-from benchmarks.alternatives.recheck_unrolled import recheck_unrolled
 from rbfoundry.core.model import Model
 from rbfoundry.recheck import build_id, recheck
-from rbfoundry.recheck.circuit import Circuit
 from rbfoundry.recheck.decide import TRUSTED_MODULES, find_violation
 from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.reader import Faults, read
 from rbfoundry.recheck.run import Adversary, Run
+from rbfoundry.recheck.solver import solve
 from rbfoundry.recheck.wiring import Wiring
+from testbed import per_node
 from testbed.known import ANSWERS, source
 from testbed.near_misses import walk
+from testbed.per_node import faults_of
+from testbed.recheck_unrolled import recheck_unrolled
 
 PACKAGE = Path(rbfoundry.__file__).parent
-
-
-def faults_of(model):
-    return Faults(model.liars, model.crashes, model.uniform)
 
 
 def decide(text, n, fault, **options):
@@ -88,7 +85,7 @@ def test_sends_that_only_justify_each_other_are_no_violation():
     )
 
 
-def test_a_circle_that_comes_back_in_every_permutation_is_unrolled():
+def test_a_circle_that_one_node_can_start_does_not_carry_the_others():
     text = """protocol permuted
     on broadcast: send A to others, deliver
     at others on A from origin: send B to others
@@ -111,14 +108,16 @@ def test_two_relays_cannot_each_wait_for_a_lock_that_needs_the_other():
     at b on T from a: send U to origin, deliver
     """
     faults = Faults(1, 0, False)
-    with closing(Circuit(math.inf)) as circuit:
-        encoding = Encoding(circuit, Wiring(3, read(text, 3, faults)), faults)
-        for index, node, value in [(0, 1, 1), (1, 1, 0), (2, 2, 0), (3, 2, 1)]:
-            circuit.require(encoding.fired[value][index][node])
-            circuit.require(-encoding.fired[1 - value][index][node])
-        assert circuit.solve()
-        encoding.forbid_circle(encoding.claimed())
-        assert not circuit.solve()
+    encoding = Encoding(Wiring(3, read(text, 3, faults)), faults)
+    a_locks_0, b_locks_1 = -encoding.locks[1, "T"], encoding.locks[2, "U"]
+    relays = [
+        encoding.acted(0, 1, 1),
+        -encoding.acted(0, 1, 0),
+        encoding.acted(2, 2, 0),
+        -encoding.acted(2, 2, 1),
+    ]
+    assert solve(encoding.program, encoding.program.all(relays), math.inf) is not None
+    assert solve(encoding.program, encoding.program.all([*relays, a_locks_0, b_locks_1]), math.inf) is None
 
 
 @pytest.mark.parametrize(
@@ -159,10 +158,22 @@ def test_agrees_with_the_unrolled_encoding(seed):
     assert outcomes == {"verified", "failed"}
 
 
-def test_unrolling_from_the_first_circle_changes_no_answer(monkeypatch):
-    monkeypatch.setattr("rbfoundry.recheck.decide.CIRCLES_BEFORE_UNROLLING", 0)
-    for case in ANSWERS[::2]:
-        assert decide(case["source"], case["n"], case["fault"]).outcome == case["verdict"]
+def test_every_record_is_verified_at_its_cost():
+    for name, text, model in per_node.records():
+        answer = recheck(text, model.n, *faults_of(model))
+        messages, _, steps = name.split("-")[-3:]
+        assert (answer.outcome, answer.messages) == ("verified", int(messages)), name
+        assert answer.steps <= int(steps)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_agrees_with_the_unrolled_encoding_on_edited_records(seed):
+    outcomes = set()
+    for number in range(3):
+        for text, model, answer in per_node.walk(f"edited/{seed}/{number}", 8, most_nodes=7):
+            assert recheck_unrolled(text, model.n, faults_of(model), math.inf) == answer.outcome, text
+            outcomes.add(answer.outcome)
+    assert outcomes == {"verified", "failed"}
 
 
 def random_adversary(rng, wiring, faults):
@@ -180,8 +191,8 @@ def random_adversary(rng, wiring, faults):
     return Adversary(sum(chosen[: faults.liars]), sum(chosen), takes, locks)
 
 
-def test_no_clause_excludes_a_real_violation():
-    """The property that every pass rests on, with arbitrary sets forbidden as circles."""
+def test_every_played_violation_has_a_solution_with_the_same_faulty_nodes():
+    """The property that every pass rests on: no simplification loses a violation."""
     rng = random.Random(0)
     tried = 0
     for case in [case for case in ANSWERS if case["verdict"] == "failed" and case["n"] <= 9] * 3:
@@ -193,25 +204,15 @@ def test_no_clause_excludes_a_real_violation():
         if run.violation(faults) is None:
             continue
         tried += 1
-        with closing(Circuit(math.inf)) as circuit:
-            encoding = Encoding(circuit, wiring, faults)
-            pinned = [(encoding.liar, run.adversary.liars), (encoding.faulty, run.adversary.faulty)]
-            for value in encoding.values:
-                sends = zip(wiring.rules, encoding.fired[value], run.fired[value], strict=True)
-                pinned += [(literals, nodes) for rule, literals, nodes in sends if rule.type]
-            for literals, nodes in pinned:
-                for node, literal in enumerate(literals):
-                    circuit.require(literal if nodes >> node & 1 else -literal)
-            for _ in range(4):
-                masks = (0, wiring.everyone, rng.getrandbits(wiring.n))
-                encoding.forbid_circle(
-                    [
-                        [rule.at & rng.choice(masks) if rule.type else 0 for rule in wiring.rules]
-                        for _ in (0, 1)
-                    ]
-                )
-            encoding.unroll(2)
-            assert circuit.solve(), case
+        encoding = Encoding(wiring, faults)
+        for literals, nodes in [
+            (encoding.liar, run.adversary.liars),
+            (encoding.faulty, run.adversary.faulty),
+        ]:
+            for node, literal in enumerate(literals):
+                encoding.program.forbid(-literal if nodes >> node & 1 else literal)
+        violated = encoding.program.any([encoding.unsafe, encoding.stuck])
+        assert solve(encoding.program, violated, math.inf) is not None, case
     assert tried > 100
 
 

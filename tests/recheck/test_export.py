@@ -13,7 +13,6 @@ import tree_sitter
 import tree_sitter_tlaplus
 from click.testing import CliRunner
 
-from benchmarks.exports import tlc
 from rbfoundry import api
 from rbfoundry.cli.commands import export as export_command
 from rbfoundry.cli.main import cli
@@ -26,6 +25,7 @@ from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.reader import Faults
 from testbed.known import ANSWERS, DATA, source
+from testbed.model_checkers import tlc
 from testbed.near_misses import ACKED_RING, COMMITTEE
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20

@@ -55,7 +55,7 @@ def test_arithmetic(expression, value):
         "on broadcast: deliver\nrole a = 4",
         "on M from " + "(" * 5000 + "1" + ")" * 5000 + " of all: deliver",
         "on M from " + "9" * 5000 + " of all: deliver",
-        "on broadcast: deliver\n" * 129,
+        "on broadcast: deliver\n" * 513,
         "".join(f"on broadcast: send T{k} to all\n" for k in range(17)),
         "on " + " and ".join(["M from all"] * 9) + ": deliver",
     ],

@@ -1,26 +1,22 @@
-"""The re-checker's entry point and its loop: solve, play the solution, forbid what did not play."""
+"""The re-checker's entry point. A pass is a program with no solution, and a failure is a played run."""
 
 import functools
 import hashlib
 import math
 import os
 import time
-from contextlib import closing
 from typing import Literal, NamedTuple
 
-import pysat
-
-from rbfoundry.recheck.circuit import SOLVER, Circuit, NoAnswerError
 from rbfoundry.recheck.cost import count_messages, count_steps
-from rbfoundry.recheck.encoding import Encoding, Steps
+from rbfoundry.recheck.encoding import Encoding
+from rbfoundry.recheck.placement import nodes_in
 from rbfoundry.recheck.reader import Faults, UnreadableError, read
-from rbfoundry.recheck.run import Run
+from rbfoundry.recheck.run import Adversary, Run
+from rbfoundry.recheck.solver import SOLVER, NoAnswerError, solve
 from rbfoundry.recheck.wiring import Wiring
 
 DEFAULT_SECONDS = 600.0
-# Circles are cheap and nearly always enough, but one can come back in every permutation of the nodes.
-CIRCLES_BEFORE_UNROLLING = 8
-TRUSTED_MODULES = ("circuit", "cost", "decide", "encoding", "placement", "reader", "run", "wiring")
+TRUSTED_MODULES = ("cost", "decide", "encoding", "placement", "program", "reader", "run", "solver", "wiring")
 
 
 class Recheck(NamedTuple):
@@ -37,52 +33,39 @@ class Recheck(NamedTuple):
 @functools.cache
 def build_id() -> str:
     """A hash of the sources that decide a verdict and of the solver's version."""
-    digest = hashlib.sha256(f"{SOLVER} python-sat {pysat.__version__}".encode())
+    digest = hashlib.sha256(SOLVER.encode())
     for module in TRUSTED_MODULES:
         with open(os.path.join(os.path.dirname(__file__), f"{module}.py"), "rb") as source:
             digest.update(hashlib.sha256(source.read()).digest())
     return f"recheck-{digest.hexdigest()[:16]}"
 
 
-def _circles(wiring: Wiring, claimed: Steps, played: Steps) -> list[Steps]:
-    """Sets of sends to forbid as circles. The last, those claimed and not played, excludes this solution.
-
-    Before it, for each value, come the rules and classes in which nobody played: forbidding those also
-    excludes the many solutions that differ only in which nodes form the circle.
-    """
-    unplayed = [[c & ~p for c, p in zip(*pair, strict=True)] for pair in zip(claimed, played, strict=False)]
-    nothing = [0] * len(wiring.rules)
-    circles: list[Steps] = []
-    for value, missing in enumerate(unplayed):
-        whole = [
-            rule.at if nodes and not done else sum(c for c in wiring.classes if c & nodes and not c & done)
-            for rule, nodes, done in zip(wiring.rules, missing, played[value], strict=True)
-        ]
-        circles.append([nothing, whole] if value else [whole, nothing])
-    return [circle for circle in (*circles, [*unplayed, nothing][:2]) if any(map(any, circle))]
+def _adversary(encoding: Encoding, solution: set[int]) -> Adversary:
+    takes = {}
+    for (node, kind, cell), number in encoding.takes.items():
+        takes[node, kind, 0, cell] = len(solution.intersection(number))
+        takes[node, kind, 1, cell] = encoding.faults.total
+    return Adversary(
+        liars=nodes_in(solution, encoding.liar),
+        faulty=nodes_in(solution, encoding.faulty),
+        takes=takes,
+        locks={lock: int(choice in solution) for lock, choice in encoding.locks.items()},
+    )
 
 
 def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | None:
     """A property that a run violates, or None when the solver has shown that there is no such run."""
-    with closing(Circuit(deadline)) as circuit:
-        encoding = Encoding(circuit, wiring, faults)
-        forbidden: list[Steps] = []
-        while circuit.solve():
-            run = Run(wiring, encoding.adversary())
-            rounds = run.finish(patient=True)
-            circles = _circles(wiring, encoding.claimed(), run.fired)
+    encoding = Encoding(wiring, faults)
+    for goal in (encoding.unsafe, encoding.stuck):
+        solution = solve(encoding.program, goal, deadline)
+        if solution is not None:
+            run = Run(wiring, _adversary(encoding, solution))
+            run.finish(patient=True)
             run.finish()
             if violation := run.violation(faults):
                 return violation
-            fresh = [circle for circle in circles if circle not in forbidden]
-            if not fresh:
-                raise NoAnswerError("a solution neither played to a violation nor held a new circle")
-            for circle in fresh[:-1] or fresh:
-                encoding.forbid_circle(circle)
-                forbidden.append(circle)
-            if len(forbidden) > CIRCLES_BEFORE_UNROLLING:
-                encoding.unroll(rounds)
-        return None
+            raise NoAnswerError("a solution did not play to a violation")
+    return None
 
 
 def recheck(

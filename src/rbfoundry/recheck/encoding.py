@@ -1,219 +1,195 @@
-"""Clauses that every violating final state satisfies, so that no solution means no violation.
+"""A logic program whose solutions are a protocol's final states, so that no solution means no violation.
 
 Any violating run can be continued to a final state that still violates a property, with crashers acting like
-correct nodes whose further messages are lost. A solution describes such a state, with no rounds and so no
-bound on them. Its one flaw may be sends that only justify each other; `_require_progress` removes those as
-they turn up. docs/evidence.md has the argument in full.
+correct nodes whose further messages are lost. The adversary's choices fix such a state: the faulty nodes,
+each lock's value, and how many faulty senders' messages each node takes. The sends are derived from those, so
+there are no rounds and no bound on them. The numbered steps are those of the argument in export/ENCODING.md.
 """
 
-from collections.abc import Callable, Sequence
+from itertools import pairwise
 
-from rbfoundry.recheck.circuit import FALSE, TRUE, Circuit, Unary
 from rbfoundry.recheck.placement import choose_nodes
+from rbfoundry.recheck.program import FALSE, Program
 from rbfoundry.recheck.reader import Faults, ranks
-from rbfoundry.recheck.run import Adversary
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
-Steps = Sequence[Sequence[int]]
-"""A set of steps: `steps[value][rule]` is a set of nodes."""
+# A test with more senders than this gets a unary counter, which its receivers share. Without one, the
+# solver's argument that two quorums meet grows exponentially; with few senders a counter is only overhead.
+MOST_SENDERS_COUNTED_DIRECTLY = 8
 
-Table = list[list[list[int]]]
-"""A literal for each value, rule and node: whether the node sent that value by that rule."""
-
-
-class _Sends:
-    """All of a state's sends or a part of them, with the counters built on them so far."""
-
-    def __init__(self, table: Table) -> None:
-        self.table = table
-        self.senders: dict[tuple[Feeds, int], list[int]] = {}
-        self.arrived: dict[tuple[Feeds, int, int], Unary] = {}
-        self.offered: dict[tuple[Feeds, int, int, int], Unary] = {}
+Lock = tuple[int, str]
+"""A node and a type."""
 
 
 class Encoding:
-    def __init__(self, circuit: Circuit, wiring: Wiring, faults: Faults) -> None:
-        self.circuit, self.wiring, self.faults = circuit, wiring, faults
+    """`unsafe` is true where integrity or consistency fails, and `stuck` where a node is left without 0."""
+
+    def __init__(self, wiring: Wiring, faults: Faults) -> None:
+        self.wiring, self.faults = wiring, faults
+        self.program = Program()
         # Only a liar can bring a value other than 0 into being.
         self.values = (0, 1) if faults.liars else (0,)
-        self.faulty = choose_nodes(circuit, wiring, faults.total)
-        self.liar = choose_nodes(circuit, wiring, faults.liars) if faults.crashes else self.faulty
-        self.crasher = [
-            circuit.all([faulty, -liar]) if faults.crashes else FALSE
-            for faulty, liar in zip(self.faulty, self.liar, strict=True)
-        ]
-        for faulty, liar in zip(self.faulty, self.liar, strict=True):
-            circuit.require(faulty, -liar)
-        circuit.require(-circuit.at_least(self.crasher, faults.crashes + 1))
+        # Whether each lock that a `send` obeys holds 1. It is false for one that stays empty.
+        self.locks: dict[Lock, int] = {}
+        # By node, type and cell, a unary number: how many faulty senders' messages with 0 the node takes.
+        self.takes: dict[tuple[int, str, int], list[int]] = {}
+        # Whether every message on offer is taken.
+        self.flooded = self.program.choice()
+        self._acts: dict[tuple[int, str, int, int], int] = {}
+        self._senders: dict[tuple[Feeds, int], dict[int, int]] = {}
+        self._offers: dict[tuple[Feeds, int], list[int]] = {}
+        self._arrivals: dict[tuple[Feeds, int, int], list[int]] = {}
+        self._tests: dict[tuple[int, Inbox, int], int] = {}
+        self._place_faults()
+        self._derive_acts()
+        self._sort_classes()
+        self.unsafe, self.stuck = self._violations()
 
-        self._takes: dict[tuple[int, str, int, int], Unary] = {}
-        self._highest: dict[str, int] = {}
-        for rule in wiring.rules:
-            for test in rule.tests:
-                self._highest[test.type] = max(test.threshold, self._highest.get(test.type, 0))
-        # Whether each lock that a `send` obeys holds 1. One that stays empty may have either value.
-        self._locks = {
-            (node, rule.type): circuit.variable()
-            for rule in wiring.rules
-            for node in ranks(rule.at if rule.action == "send" and faults.liars else 0)
-        }
-        self.fired = self._table(lambda value, index, node: circuit.variable())
-        self._unrolled = [self._table(lambda value, index, node: FALSE)]
-        self._require_violation(self._require_final_state())
+    def _place_faults(self) -> None:
+        program, faults = self.program, self.faults
+        self.faulty = self.liar = choose_nodes(program, self.wiring, faults.total)
+        self.crasher = [FALSE] * self.wiring.n
+        if faults.crashes:
+            self.liar = choose_nodes(program, self.wiring, faults.liars)
+            for node, (faulty, liar) in enumerate(zip(self.faulty, self.liar, strict=True)):
+                program.forbid(liar, -faulty)
+                self.crasher[node] = program.all([faulty, -liar])
+            program.forbid(program.at_least(self.crasher, faults.crashes + 1))
 
-    def _table(self, literal: Callable[[int, int, int], int]) -> Table:
-        table = [[[FALSE] * self.wiring.n for _ in self.wiring.rules] for _ in self.values]
-        for index, node in self.wiring.inboxes:
-            self.circuit.check_clock()
-            for value in self.values if self.wiring.rules[index].type else ():
-                table[value][index][node] = literal(value, index, node)
-        return table
+    def acted(self, index: int, node: int, value: int) -> int:
+        """Whether the node has made this rule's sends, or may deliver. Rules with one effect share it."""
+        rule = self.wiring.rules[index]
+        effect = node, rule.type, rule.targets[node] if rule.type else 0, value
+        if effect not in self._acts:
+            self._acts[effect] = self.program.atom()
+        return self._acts[effect]
 
-    def _senders(self, sends: _Sends, feeds: Feeds, value: int) -> list[int]:
-        """For each node, whether it has sent the value by one of these feeds."""
-        if (feeds, value) not in sends.senders:
-            ways: list[list[int]] = [[] for _ in range(self.wiring.n)]
+    def _sent(self, feeds: Feeds, value: int) -> dict[int, int]:
+        """By sender, whether it has sent the value by one of these feeds."""
+        if (feeds, value) not in self._senders:
+            ways: dict[int, list[int]] = {}
             for index, senders in feeds:
                 for sender in ranks(senders):
-                    ways[sender].append(sends.table[value][index][sender])
-            sends.senders[feeds, value] = [self.circuit.any(way) if way else FALSE for way in ways]
-        return sends.senders[feeds, value]
+                    ways.setdefault(sender, []).append(self.acted(index, sender, value))
+            self._senders[feeds, value] = {sender: self.program.any(ways[sender]) for sender in sorted(ways)}
+        return self._senders[feeds, value]
 
-    def _from_correct(self, sends: _Sends, inbox: Inbox, value: int) -> Unary:
-        """How many correct senders' messages arrive: all that were sent."""
-        cap = self._highest[inbox.test.type]
-        key = inbox.feeds, value, cap
-        if key not in sends.arrived:
-            pairs = zip(self._senders(sends, inbox.feeds, value), self.faulty, strict=True)
-            arrived = [self.circuit.all([sent, -faulty]) for sent, faulty in pairs if sent != FALSE]
-            sends.arrived[key] = self.circuit.count(arrived, cap)
-        return sends.arrived[key]
-
-    def _from_faulty(self, sends: _Sends, inbox: Inbox, value: int, node: int, cell: int) -> Unary:
-        """How many faulty senders' messages arrive from a cell: as many on offer as the node takes."""
-        circuit, cap = self.circuit, min(self.faults.total, self._highest[inbox.test.type])
-        offer, take = (inbox.feeds, value, cell, cap), (node, inbox.test.type, value, cell)
-        if offer not in sends.offered:
-            sent = self._senders(sends, inbox.feeds, value)
+    def _offered(self, feeds: Feeds, cell: int) -> list[int]:
+        """A unary number: how many of a cell's faulty senders have a message with 0 on offer."""
+        if (feeds, cell) not in self._offers:
+            program, sent = self.program, self._sent(feeds, 0)
             offers = [
-                circuit.any([self.liar[s], circuit.all([self.crasher[s], sent[s]])]) for s in ranks(cell)
+                program.any([self.liar[sender], program.all([self.crasher[sender], sent.get(sender, FALSE)])])
+                for sender in ranks(cell)
             ]
-            sends.offered[offer] = circuit.count(offers, cap)
-        if take not in self._takes:
-            suspects = sum(self.faulty[sender] != FALSE for sender in ranks(cell))
-            self._takes[take] = circuit.number(min(suspects, cap))
-        return tuple(circuit.all(pair) for pair in zip(sends.offered[offer], self._takes[take], strict=False))
+            most = min(len(offers), self.faults.total)
+            self._offers[feeds, cell] = [program.at_least(offers, k + 1) for k in range(most)]
+        return self._offers[feeds, cell]
 
-    def _trigger(self, sends: _Sends, value: int, index: int, node: int) -> int:
-        """Whether a rule holds, given these sends, at a node that is no liar."""
-        inboxes = self.wiring.inboxes[index, node]
-        if not inboxes and value != 0:
-            return FALSE
-        needs = [-self.liar[node]]
+    def _taken(self, node: int, inbox: Inbox, cell: int) -> list[int]:
+        """A unary number: how many of those messages reach the node."""
+        program, offered, key = self.program, self._offered(inbox.feeds, cell), (node, inbox.test.type, cell)
+        if key not in self.takes:
+            self.takes[key], fewer = [], -self.liar[node]
+            for enough in offered:
+                more = program.choice(fewer, enough)
+                program.forbid(self.flooded, -self.liar[node], enough, -more)  # step 5
+                program.forbid(-self.flooded, -self.faulty[0], more)  # step 7
+                self.takes[key].append(more)
+                fewer = more
+        if not self.faults.crashes:
+            return self.takes[key]
+        # A crasher's message counts only once its send is derived.
+        return [program.all(pair) for pair in zip(self.takes[key], offered, strict=True)]
+
+    def _arrived(self, inbox: Inbox, value: int) -> list[int]:
+        """The messages that are sure to arrive: the correct senders', and with 1 the crashers' (step 6)."""
+        key = inbox.feeds, inbox.test.senders, value
+        if key not in self._arrivals:
+            self._arrivals[key] = [
+                sent if value else self.program.all([sent, -self.crasher[sender]])
+                for sender, sent in self._sent(inbox.feeds, value).items()
+            ]
+        return self._arrivals[key]
+
+    def _test(self, node: int, inbox: Inbox, value: int) -> int:
+        program, test, arrived = self.program, inbox.test, self._arrived(inbox, value)
+        direct = len(arrived) <= MOST_SENDERS_COUNTED_DIRECTLY or test.threshold == 1
+        if value and direct:
+            sent = self._sent(inbox.feeds, value)
+            heard = [program.any([self.liar[s], sent.get(s, FALSE)]) for s in ranks(test.senders)]
+            return program.at_least(heard, test.threshold)
+        if value:
+            helped = [self.liar[sender] for sender in ranks(test.senders)]
+        else:
+            helped = [literal for cell in inbox.cells for literal in self._taken(node, inbox, cell)]
+        if direct:
+            return program.at_least(arrived + helped, test.threshold)
+        if value or len(inbox.cells) > 1:
+            helped = [program.at_least(helped, k + 1) for k in range(min(test.threshold, self.faults.total))]
+        return program.sum_reaches(program.count(arrived), helped, test.threshold)
+
+    def _trigger(self, node: int, inboxes: tuple[Inbox, ...], value: int) -> int:
+        tests = []
         for inbox in inboxes:
-            helped: Unary = ()
-            for cell in inbox.cells:
-                more = self._from_faulty(sends, inbox, value, node, cell)
-                helped = self.circuit.add(helped, more, self.faults.total) if helped else more
-            heard = self._from_correct(sends, inbox, value)
-            needs.append(self.circuit.reaches(heard, helped, inbox.test.threshold))
-        return self.circuit.all(needs)
+            key = node, inbox, value
+            if key not in self._tests:
+                self._tests[key] = self._test(*key)
+            tests.append(self._tests[key])
+        return self.program.all(tests)
 
-    def _locked(self, node: int, kind: str, value: int) -> int:
-        lock = self._locks.get((node, kind))
-        return TRUE if lock is None else lock if value else -lock
-
-    def _require_final_state(self) -> list[list[int]]:
-        """Every allowed send is made and no other. Returns, by value and node, whether it may deliver."""
-        circuit, sends = self.circuit, _Sends(self.fired)
-        triggers: dict[tuple[int, str, int], list[int]] = {}
-        for index, node in self.wiring.inboxes:
-            circuit.check_clock()
+    def _derive_acts(self) -> None:
+        """A node does all that its rules and locks allow, and nothing else (step 4)."""
+        program = self.program
+        took: dict[Lock, tuple[int, int]] = {}  # whether a send with 0, or with 1, took the lock
+        triggers: dict[tuple[int, str, Lock, int], list[int]] = {}
+        for (index, node), inboxes in self.wiring.inboxes.items():
             rule = self.wiring.rules[index]
-            for value in self.values:
-                allowed = self._trigger(sends, value, index, node)
-                triggers.setdefault((node, rule.type, value), []).append(allowed)
-                if rule.action != "deliver":
-                    lock = self._locked(node, rule.type, value) if rule.action == "send" else TRUE
-                    fired = self.fired[value][index][node]
-                    circuit.require(fired, -allowed, -lock)
-                    circuit.require(-fired, allowed)
-                    circuit.require(-fired, lock)
-        # A lock shuts one value out only if a rule could take it with the other.
-        for node, kind in self._locks:
-            for value in (0, 1):
-                for loser in triggers[node, kind, 1 - value]:
-                    circuit.require(-self._locked(node, kind, value), -loser, *triggers[node, kind, value])
-        nodes = range(self.wiring.n)
-        return [[circuit.any(triggers.get((node, "", value), ())) for node in nodes] for value in (0, 1)]
+            lock = node, rule.type
+            if rule.action == "send" and self.faults.liars and lock not in took:
+                took[lock] = program.atom(), program.atom()
+                self.locks[lock] = program.choice(took[lock][1])
+            for value in self.values if inboxes else (0,):
+                effect = self.acted(index, node, value), rule.action, lock, value
+                triggers.setdefault(effect, []).append(self._trigger(node, inboxes, value))
+        for (act, action, lock, value), ways in triggers.items():
+            allowed = program.all([-self.liar[lock[0]], program.any(ways)])
+            if lock not in took:
+                program.derive(act, allowed)
+                continue
+            agrees = self.locks[lock] if value else -self.locks[lock]
+            program.derive(act, allowed, agrees)
+            program.derive(took[lock][value], allowed, agrees)
+            program.forbid(allowed, -agrees, -took[lock][1 - value])
+            if action == "relay":
+                program.derive(act, allowed, took[lock][1 - value])
 
-    def _require_violation(self, may_deliver: list[list[int]]) -> None:
-        circuit = self.circuit
-        ignored = self.liar if self.faults.uniform else self.faulty
+    def _sort_classes(self) -> None:
+        """Within a class, the correct nodes' locks come in descending lexicographic order (step 9)."""
+        program = self.program
+        locks: list[list[int]] = [[] for _ in range(self.wiring.n)]
+        for (node, _), lock in self.locks.items():
+            locks[node].append(lock)
+        for members in self.wiring.classes:
+            for earlier, later in pairwise(ranks(members)):
+                tied = -self.faulty[earlier]
+                for first, second in zip(locks[earlier], locks[later], strict=True):
+                    program.forbid(tied, -first, second)
+                    tied = program.all([tied, program.any([-first, second])])
+
+    def _violations(self) -> tuple[int, int]:
+        program = self.program
+        ignored = list(enumerate(self.liar if self.faults.uniform else self.faulty))
         zero, one = (
-            [circuit.all([may, -skip]) for may, skip in zip(by_node, ignored, strict=True)]
-            for by_node in may_deliver
+            [program.all([self._acts.get((node, "", 0, value), FALSE), -skip]) for node, skip in ignored]
+            for value in (0, 1)
         )
-        either = [circuit.any(pair) for pair in zip(zero, one, strict=True)]
-        left_out = circuit.any(circuit.all([-a, -b]) for a, b in zip(either, self.faulty, strict=True))
-        two_nodes = circuit.at_least(either, 2) if self.faults.liars else FALSE
-        integrity = circuit.all([-self.liar[0], circuit.any(one)])
-        consistency = circuit.all([circuit.any(zero), circuit.any(one), two_nodes])
-        validity = circuit.all([-self.faulty[0], left_out])  # delivering 1 instead violates integrity
-        totality = circuit.all([circuit.any(either), left_out])
-        circuit.require(integrity, consistency, validity, totality)
-
-    def _require_progress(self, part: Table) -> Table:
-        """Require that if the state has sends beyond `part`, one of them is possible with only `part` sent.
-
-        This is true of every run, whichever of its sends `part` holds: look at the first of the others to
-        become possible. Returns the part together with the sends that it makes possible.
-        """
-        circuit, rules, sends = self.circuit, self.wiring.rules, _Sends(part)
-        missing, gained = [], []
-
-        def grown(value: int, index: int, node: int) -> int:
-            rule, fired, had = rules[index], self.fired[value][index][node], part[value][index][node]
-            if had == fired:
-                return had
-            needs = [fired, -had, self._trigger(sends, value, index, node)]
-            if rule.action == "relay" and (node, rule.type) in self._locks:
-                # It would take the lock, unless the other value has taken it already.
-                takers = [
-                    part[1 - value][i][node] for i, other in enumerate(rules) if other.type == rule.type
-                ]
-                needs.append(circuit.any([self._locked(node, rule.type, value), *takers]))
-            missing.append(circuit.all([fired, -had]))
-            gained.append(circuit.all(needs))
-            return circuit.any([had, gained[-1]])
-
-        larger = self._table(grown)
-        circuit.require(-circuit.any(missing), *gained)
-        return larger
-
-    def forbid_circle(self, steps: Steps) -> None:
-        """Exclude the solutions in which these sends rest only on each other."""
-
-        def outside(value: int, index: int, node: int) -> int:
-            return FALSE if steps[value][index] >> node & 1 else self.fired[value][index][node]
-
-        self._require_progress(self._table(outside))
-
-    def unroll(self, rounds: int) -> None:
-        """Exclude every solution that, played from the start, gets stuck within this many rounds."""
-        while len(self._unrolled) <= rounds + 1:
-            self._unrolled.append(self._require_progress(self._unrolled[-1]))
-
-    def adversary(self) -> Adversary:
-        """The choices in the last solution."""
-        circuit = self.circuit
-        return Adversary(
-            liars=circuit.true_set(self.liar),
-            faulty=circuit.true_set(self.faulty),
-            takes={key: circuit.true_set(number).bit_count() for key, number in self._takes.items()},
-            locks={key: int(circuit.is_true(lock)) for key, lock in self._locks.items()},
+        two_nodes = program.at_least([program.any(pair) for pair in zip(zero, one, strict=True)], 2)
+        integrity = program.all([-self.liar[0], program.any(one)])
+        consistency = program.all([program.any(zero), program.any(one), two_nodes])
+        left_out = program.any([program.all([-a, -b]) for a, b in zip(zero, self.faulty, strict=True)])
+        owed = program.any([-self.faulty[0], *zero])
+        return (
+            program.all([self.flooded, program.any([integrity, consistency])]),
+            program.all([-self.flooded, owed, left_out]),
         )
-
-    def claimed(self) -> Steps:
-        """The sends in the last solution."""
-        return [[self.circuit.true_set(nodes) for nodes in by_rule] for by_rule in self.fired]

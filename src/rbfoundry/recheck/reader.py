@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 MAX_NODES = 32
 MAX_TYPES = 16
-MAX_RULES = 128
+MAX_RULES = 512
 MAX_TESTS = 8
 ORIGIN = 1
 

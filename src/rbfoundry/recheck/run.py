@@ -1,4 +1,4 @@
-"""One concrete run, played in rounds under an adversary's choices. It knows nothing of SAT.
+"""One concrete run, played in rounds under an adversary's choices. It knows nothing of solvers.
 
 Every `failed` from the re-checker is a violation in the final state of such a run.
 """

@@ -1,4 +1,4 @@
-"""Who can hear what from whom: tables worked out once from the rules. It knows nothing of faults or SAT."""
+"""Who can hear what from whom, worked out once from the rules. It knows nothing of faults or solvers."""
 
 from typing import NamedTuple
 

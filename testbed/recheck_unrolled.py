@@ -1,4 +1,4 @@
-"""The re-check design that was not chosen: a variable for each faulty message, and rounds unrolled.
+"""The most literal re-check: a variable for each faulty message, and rounds unrolled.
 
 It is slower and more literal than the shipped encoding, so the tests also use it as an oracle. The bound on
 rounds is checked, not assumed: it grows until the solver shows that no run still changes in its last round.
@@ -9,8 +9,8 @@ from collections import defaultdict
 from contextlib import closing
 from functools import cache
 
-from rbfoundry.recheck.circuit import FALSE, TRUE, Circuit, NoAnswerError
 from rbfoundry.recheck.reader import Faults, Rule, ranks, read
+from testbed.circuit import FALSE, TRUE, Circuit, NoAnswerError
 
 FIRST_ROUNDS = 6
 

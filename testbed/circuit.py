@@ -1,4 +1,4 @@
-"""Boolean gates and unary numbers over one CaDiCaL instance. It knows nothing of protocols.
+"""Boolean gates and unary numbers over one CaDiCaL instance. The reference encodings share it.
 
 Every gate is an equivalence, so making one never removes a solution. Equal gates are made once.
 A unary number is a tuple whose item k means "more than k"; past its end it is false, unless it was capped.
@@ -7,28 +7,21 @@ A unary number is a tuple whose item k means "more than k"; past its end it is f
 import time
 from collections.abc import Iterable
 
-# python-sat's extension module. Its wrapper classes take longer to import than most re-checks take to run,
-# and they swap the SIGINT handler while solving.
-import pysolvers  # type: ignore[import-not-found]
+from pysat.solvers import Cadical195
 
-SOLVER = "cadical195"
+from rbfoundry.recheck.solver import NoAnswerError
+
 TRUE = 1
 FALSE = -1
 CONFLICTS_BETWEEN_CLOCK_CHECKS = 1000
-SATISFIABLE = 1
-UNSATISFIABLE = -1
 
 Unary = tuple[int, ...]
-
-
-class NoAnswerError(Exception):
-    """The re-check cannot go on: its time is up, or a solution did not play as it should."""
 
 
 class Circuit:
     def __init__(self, deadline: float) -> None:
         self._deadline = deadline
-        self._solver = pysolvers.cadical195_new()
+        self._solver = Cadical195()
         self._variables = TRUE
         self._clauses: list[list[int]] = [[TRUE]]
         self._gates: dict[frozenset[int], int] = {}
@@ -37,7 +30,7 @@ class Circuit:
         self._solution: set[int] = set()
 
     def close(self) -> None:
-        pysolvers.cadical195_del(self._solver, None)
+        self._solver.delete()
 
     def variable(self) -> int:
         self._variables += 1
@@ -118,16 +111,16 @@ class Circuit:
     def solve(self) -> bool:
         """Whether a solution exists. No answer by the deadline raises: it is never reported as False."""
         for clause in self._clauses:
-            pysolvers.cadical195_add_cl(self._solver, clause)
+            self._solver.add_clause(clause)
         self._clauses = []
         while True:
             self.check_clock()
-            pysolvers.cadical195_cbudget(self._solver, CONFLICTS_BETWEEN_CLOCK_CHECKS)
-            answer = pysolvers.cadical195_solve_lim(self._solver, [], 0)
-            if answer == UNSATISFIABLE:
+            self._solver.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
+            answer = self._solver.solve_limited()
+            if answer is False:
                 return False
-            if answer == SATISFIABLE:
-                self._solution = set(pysolvers.cadical195_model(self._solver))
+            if answer:
+                self._solution = set(self._solver.get_model())
                 return True
 
     def is_true(self, literal: int) -> bool:
