@@ -102,22 +102,19 @@ def test_two_relays_cannot_each_wait_for_a_lock_that_needs_the_other():
     text = """protocol deadlock
     role a = 1
     role b = 1
+    role c = 1
+    on broadcast: send A to a
     at a on A from origin: relay T to b
     at a on U from b: send T to origin
-    at b on A from origin: relay U to a
+    at b on A from c: relay U to a
     at b on T from a: send U to origin, deliver
     """
     faults = Faults(1, 0, False)
-    encoding = Encoding(Wiring(3, read(text, 3, faults)), faults)
-    a_locks_0, b_locks_1 = -encoding.locks[1, "T"], encoding.locks[2, "U"]
-    relays = [
-        encoding.acted(0, 1, 1),
-        -encoding.acted(0, 1, 0),
-        encoding.acted(2, 2, 0),
-        -encoding.acted(2, 2, 1),
-    ]
-    assert solve(encoding.program, encoding.program.all(relays), math.inf) is not None
-    assert solve(encoding.program, encoding.program.all([*relays, a_locks_0, b_locks_1]), math.inf) is None
+    encoding = Encoding(Wiring(4, read(text, 4, faults)), faults)
+    program, b_relays_0 = encoding.program, encoding.acted(3, 2, 0)
+    a_locks_1 = program.all([encoding.liar[3], -b_relays_0, encoding.locks[1, "T"]])
+    assert solve(program, a_locks_1, math.inf) is not None
+    assert solve(program, program.all([a_locks_1, -encoding.locks[2, "U"]]), math.inf) is None
 
 
 @pytest.mark.parametrize(
