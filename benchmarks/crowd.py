@@ -69,7 +69,7 @@ def read_layout(data: Path) -> Layout:
 @click.option("--seconds", default=20.0)
 def main(workers: int, processes: int, rate: float, seconds: float) -> None:
     allow_many_files()
-    bench, samples = Bench(1, 0, 0, 3600, seconds, None), real_verdicts(100)
+    bench, samples = Bench(1, 0, 0, 3600, seconds, None), real_verdicts()
     with bench.cluster() as cluster, cluster.client() as client:
         layout, names = read_layout(cluster.credentials.parent), [f"w{number}" for number in range(workers)]
         with multiprocessing.Pool(processes) as pool:

@@ -166,7 +166,7 @@ def cpu_seconds(rig: Rig, leader: int) -> list[float]:
 def main(
     rates: tuple[int, ...], workers: int, every: float, seconds: int, processes: int, faults: tuple[str, ...]
 ) -> None:
-    samples = real_verdicts(500)
+    samples = real_verdicts()
     passes = random.Random(1).sample([sample for sample in samples if sample.outcome == "verified"], 100)
     winners = itertools.cycle([Evidence(one, recheck_of(one)) for one in passes])
 

@@ -57,7 +57,7 @@ def main(slow: int, verdicts: int) -> None:
         await bench.look_up(100)
         ledger.close()
 
-    samples = real_verdicts(500)
+    samples = real_verdicts()
     with (
         tempfile.TemporaryDirectory() as data,
         Rig(Path(data), Catalog()) as rig,

@@ -1,13 +1,15 @@
 """Saved verdicts a second, failover, and the ledger at size: five replica processes with the real catalog.
 
-The verdicts are those of real searches, run first, each sent under a new key. Batches come unevenly, and a
-batch's latency counts from when it was due, so that a stall cannot hide. Every receipt is checked, and at the
-end the ledger's count and a sample of its keys are compared with what was acknowledged.
+The verdicts are 2,000 that real searches made, each sent under a new key. Nearly all are passes, which cost
+the most to vet. Batches come unevenly, and a batch's latency counts from when it was due, so that a stall
+cannot hide. Every receipt is checked, and at the end the ledger's count and a sample of its keys are compared
+with what was acknowledged.
 """
 
 import asyncio
 import hashlib
 import itertools
+import lzma
 import math
 import multiprocessing
 import random
@@ -30,19 +32,15 @@ from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.parcels import Vetted, wrap
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
-from rbfoundry.core.model import Model
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.search.goal import Goal
-from rbfoundry.search.searcher import Searcher
-from rbfoundry.worker.proving import record_of
 from testbed.ledger.rig import ALL, Rig
 
-SEARCHES = [(7, "byzantine:2", 66), (16, "byzantine:2", 120), (16, "crash:3", 60), (9, "crash:3,uniform", 72)]
+SAMPLES = Path(__file__).with_name("data") / "verdicts.msgpack.xz"
 BATCH_SIZES = [16, 32, 64, 128, 128, 256]
 MEAN_BATCH = sum(BATCH_SIZES) / len(BATCH_SIZES)
 PRELOAD_BATCH, PRELOAD_SHARE = 250, 50_000
@@ -54,14 +52,8 @@ class Batch(NamedTuple):
     verdicts: int
 
 
-def real_verdicts(each: int) -> list[VerdictRecord]:
-    records = []
-    for n, fault, budget in SEARCHES:
-        searcher, checked = Searcher(Goal(n, (Model.parse(n, fault),), budget), seed=1), []
-        while len(checked) < each:
-            checked += searcher.run(0.05).checked
-        records += [record_of(one.source, one.verdict, one.note) for one in checked[:each]]
-    return records
+def real_verdicts() -> list[VerdictRecord]:
+    return decode(lzma.decompress(SAMPLES.read_bytes()), list[VerdictRecord])
 
 
 def key_of(writer: str, number: int) -> str:
@@ -266,7 +258,7 @@ class Bench:
 
 
 @click.command(help=__doc__)
-@click.option("--rate", "rates", default=[10_000, 20_000], multiple=True, help="Verdicts a second, in turn.")
+@click.option("--rate", "rates", default=[10_000], multiple=True, help="Verdicts a second, in turn.")
 @click.option("--faults/--no-faults", default=True, help="Also time failover and a rebuild.")
 @click.option("--seconds", default=20, show_default=True, help="Time at each rate.")
 @click.option("--verdicts", default=500_000, show_default=True, help="Saved first, as fast as they go.")
@@ -286,7 +278,7 @@ def main(
     writers: int,
     folder: str | None,
 ) -> None:
-    samples = real_verdicts(500)
+    samples = real_verdicts()
     passes = sum(sample.outcome == "verified" for sample in samples) / len(samples)
     size = sum(len(s.source) + len(s.body) + len(s.note or b"") for s in samples) / len(samples)
     print(f"verdicts of {size:.0f} bytes on average, {passes:.0%} of them passes", flush=True)
@@ -303,16 +295,14 @@ def main(
         for rate in rates:
             await bench.load(f"offered {rate:,}", rate * seconds, rate)
         replicas = [psutil.Process(process.pid) for process in rig.processes.values()]
-        assistants = sum(one.memory_full_info().pss for r in replicas for one in r.children(recursive=True))
+        vetting = sum(one.memory_full_info().pss for r in replicas for one in r.children(recursive=True))
         await bench.look_up(2000)
         if faults:
             await bench.fail_over(rates[-1], "killed")
             await bench.fail_over(rates[-1], "frozen")
             await bench.rebuild()
             await bench.look_up(1000)
-        print(
-            f"largest replica: {bench.peak_memory / 1e9:.2f} GB of memory; assistants {assistants / 1e9:.2f}"
-        )
+        print(f"largest replica: {bench.peak_memory / 1e9:.2f} GB of memory; vetting {vetting / 1e9:.2f}")
         watching.cancel()
         bench.client.ledger.close()
 

@@ -53,7 +53,7 @@ def measure(table: RocksTable, batches: list[bytes], kind: Any, row_size: int) -
 
 
 def main() -> None:
-    verdicts = new_verdicts("writer", real_verdicts(500))
+    verdicts = new_verdicts("writer", real_verdicts())
     batches = [encode(list(itertools.islice(verdicts, ROW_VERDICTS))) for _ in range(BATCHES)]
     for _, (name, design) in itertools.product(range(3), DESIGNS.items()):
         with tempfile.TemporaryDirectory() as folder:
