@@ -4,10 +4,12 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 import tree_sitter
 import tree_sitter_tlaplus
@@ -21,6 +23,7 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
 from rbfoundry.recheck import build_id
+from rbfoundry.recheck.export.claims import RefutedError, claim_files
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.reader import Faults
@@ -30,6 +33,8 @@ from testbed.near_misses import ACKED_RING, COMMITTEE
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]
+TWO_MODELS = DATA / "records" / "byzantine2-or-crash3-n9-80-at-7.rbp"
+needs_cadical = pytest.mark.skipif(not shutil.which("cadical"), reason="needs cadical")
 needs_spin = pytest.mark.skipif(not (shutil.which("spin") and shutil.which("cc")), reason="needs spin and cc")
 
 
@@ -42,6 +47,14 @@ def files_for(text, n, fault):
     return model_files(text, n, Faults(model.liars, model.crashes, model.uniform))
 
 
+def contents(folder):
+    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def sat(folder):
+    return subprocess.run(["sh", folder / "run-sat.sh"], capture_output=True).returncode
+
+
 def spin(folder, **limits):
     return subprocess.run(
         ["sh", folder / "run-spin.sh"], env=os.environ | limits, capture_output=True
@@ -52,7 +65,7 @@ def test_the_folder_holds_the_exact_text_and_its_evidence(tmp_path):
     folder = tmp_path / "new" / "evidence"
     result = export(*BRACHA, "--out", folder, "--json")
     assert result.exit_code == 0, result.output
-    assert json.loads(result.stdout)["files"] == sorted(path.name for path in folder.iterdir())
+    assert json.loads(result.stdout)["files"] == sorted(contents(folder))
     assert (folder / "protocol.rbp").read_text() == source("bracha")
     verdict = json.loads((folder / "verdict.json").read_text())
     assert (verdict["verdict"], verdict["messages"], verdict["recheck_build"]) == ("verified", 27, build_id())
@@ -60,8 +73,8 @@ def test_the_folder_holds_the_exact_text_and_its_evidence(tmp_path):
     readme = (folder / "README.md").read_text()
     assert all(part in readme for part in (verdict["key"], verdict["build"], "Links are authenticated"))
     sums = dict(reversed(line.split()) for line in (folder / "SHA256SUMS").read_text().splitlines())
-    others = [path for path in folder.iterdir() if path.name != "SHA256SUMS"]
-    assert sums == {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in others}
+    others = {name: content for name, content in contents(folder).items() if name != "SHA256SUMS"}
+    assert sums == {name: hashlib.sha256(content).hexdigest() for name, content in others.items()}
 
 
 @pytest.mark.parametrize(
@@ -69,6 +82,9 @@ def test_the_folder_holds_the_exact_text_and_its_evidence(tmp_path):
     [
         ([*BRACHA[:-1], "byzantine:2"], 10),
         ([*BRACHA, "--time", "0"], 20),
+        ([*BRACHA, "--fault", "byzantine:2"], 2),
+        ([TWO_MODELS, "--n", "9", "--fault", "crash:3", "--fault", "crash:4"], 10),
+        ([], 2),
         (BRACHA[:1], 2),
         (BRACHA[:3], 2),
         (["missing.rbp", *BRACHA[1:]], 2),
@@ -84,7 +100,7 @@ def test_a_folder_in_use_is_left_alone(tmp_path):
     (tmp_path / "README.md").write_text("mine")
     assert export(*BRACHA, "--out", tmp_path).exit_code == 2
     with pytest.raises(OSError):
-        write_folder(tmp_path, {"README.md": "theirs"})
+        write_folder(tmp_path, {"a/b/c": "theirs", "README.md": "theirs"})
     assert [path.read_text() for path in tmp_path.iterdir()] == ["mine"]
 
 
@@ -119,6 +135,70 @@ def test_a_saved_key_is_exported_only_while_its_pass_stands(tmp_path, monkeypatc
         assert json.loads((tmp_path / "evidence" / "verdict.json").read_text())["recheck_build"] == build_id()
     else:
         assert not list(tmp_path.iterdir())
+
+
+def test_a_request_is_exported_under_all_of_its_models(tmp_path, monkeypatch):
+    text = source("ring").replace("next f", "next 2")
+    reports, proofs = {}, []
+    for model in (Model.parse(5, "crash:1"), Model.parse(5, "crash:2")):
+        saved_text = canonical(parse(text, model)).text
+        verdict = prove(saved_text, model)
+        saved = api.SavedVerdict(verdict.build, "worker", verdict.to_json())
+        reports[verdict.key] = api.KeyReport(verdict.key, 5, model.fault, saved_text, "verified", (saved,))
+        proofs.append(SimpleNamespace(key=verdict.key))
+    answer = api.Answer("found", (api.Found(proofs[0].key, 0, 0, text, tuple(proofs)),))
+    client = SimpleNamespace(show=reports.get, request=lambda name: SimpleNamespace(id=name, answer=answer))
+    monkeypatch.setattr(export_command, "consulted", lambda *_, **__: contextlib.nullcontext(client))
+    assert export("--request", "r", "--out", tmp_path / "all").exit_code == 0
+    files = contents(tmp_path / "all")
+    assert files["crash1/protocol.rbp"] == files["crash2/protocol.rbp"] == text.encode()
+    assert {"crash1/proof.drat", "crash2/proof.drat", "crash2/ledger.json"} <= files.keys()
+    assert export("0" * 8, "--request", "r", "--out", tmp_path / "none").exit_code == 2
+    reports[proofs[1].key] = msgspec.structs.replace(reports[proofs[1].key], standing="disputed")
+    assert export("--request", "r", "--out", tmp_path / "none").exit_code == 20
+    assert not (tmp_path / "none").exists()
+
+
+@needs_cadical
+def test_the_script_passes_a_record_under_both_models_and_fails_a_wrong_one(tmp_path):
+    models = ["--fault", "byzantine:2", "--fault", "crash:3"]
+    assert export(TWO_MODELS, "--n", 9, *models, "--out", tmp_path).exit_code == 0
+    before = contents(tmp_path)
+    assert sat(tmp_path) == PASSED
+    assert contents(tmp_path) == before
+    wrong = TWO_MODELS.read_text() + "at p1 on B from origin: deliver\n"
+    (tmp_path / "protocol.rbp").write_text(wrong)
+    assert sat(tmp_path) == NO_ANSWER
+    (tmp_path / "byzantine2" / "protocol.rbp").write_text(wrong)
+    assert sat(tmp_path) == VIOLATED
+
+
+@needs_cadical
+@pytest.mark.parametrize("spoiled", ["claim.cnf", "protocol.rbp"])
+def test_the_script_does_not_pass_a_spoiled_folder(tmp_path, spoiled):
+    assert export(*BRACHA, "--out", tmp_path).exit_code == 0
+    (tmp_path / spoiled).write_text("p cnf 1 2\n1 0\n-1 0\n")
+    assert sat(tmp_path) == NO_ANSWER
+
+
+def test_the_encoder_runs_without_any_installed_package(tmp_path):
+    assert export(*BRACHA, "--out", tmp_path).exit_code == 0
+    command = [sys.executable, "-S", "-E", "encoder/cnf.py", "protocol.rbp", "4", "1", "0", "0"]
+    assert subprocess.check_output(command, cwd=tmp_path) == (tmp_path / "claim.cnf").read_bytes()
+
+
+@pytest.mark.skipif(not shutil.which("drat-trim"), reason="needs drat-trim")
+def test_drat_trim_accepts_the_proof_and_no_other(tmp_path):
+    assert export(BRACHA[0], "--n", 7, "--fault", "byzantine:2", "--out", tmp_path).exit_code == 0
+    assert sat(tmp_path) == PASSED
+    (tmp_path / "proof.drat").write_text("0\n")
+    assert sat(tmp_path) == NO_ANSWER
+
+
+def test_a_wrong_protocol_gets_no_proof():
+    with pytest.raises(RefutedError):
+        claim_files(source("wrong-single-value"), 4, Faults(1, 0, False), 600)
+    assert "proof.drat" not in claim_files(source("bracha"), 4, Faults(1, 0, False), 0)
 
 
 each_model = pytest.mark.parametrize(

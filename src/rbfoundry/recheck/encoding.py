@@ -3,7 +3,7 @@
 Any violating run can be continued to a final state that still violates a property, with crashers acting like
 correct nodes whose further messages are lost. The adversary's choices fix such a state: the faulty nodes,
 each lock's value, and how many faulty senders' messages each node takes. The sends are derived from those, so
-there are no rounds and no bound on them. The numbered steps are those of the argument in export/ENCODING.md.
+there are no rounds and no bound on them. The numbered steps are those of the proof in export/ENCODING.md.j2.
 """
 
 from itertools import pairwise

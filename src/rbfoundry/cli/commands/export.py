@@ -3,28 +3,49 @@
 import re
 import sys
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn
+from typing import NamedTuple, NoReturn
 
 import click
+import msgspec
 
+from rbfoundry.api import Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.options import json_option, only_one
+from rbfoundry.cli.files import read_protocol
+from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, printable
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.api import KeyReport
-    from rbfoundry.core.verdict import Verdict
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.explain import claims
+from rbfoundry.explain.words import protocol_in_words
+from rbfoundry.language.canonical import canonical
+from rbfoundry.language.parse import parse
+from rbfoundry.proof.prove import confirm, prove
+from rbfoundry.recheck.export.claims import RefutedError
+from rbfoundry.recheck.export.folder import Evidence, evidence_files, write_folder
 
 FAILED = 10
 INCONCLUSIVE = 20
 
 
+class _Proven(NamedTuple):
+    """The verdict under one fault model, and the ledger's report if it came from there."""
+
+    verdict: Verdict
+    report: KeyReport | None = None
+
+
 @click.command()
-@click.argument("what", metavar="FILE|KEY")
+@click.argument("what", metavar="[FILE|KEY]", required=False)
 @click.option("--n", type=int, help="Nodes in the group, for a FILE.")
 @click.option(
-    "--fault", metavar="MODEL", multiple=True, callback=only_one, help="The fault model, for a FILE."
+    "--fault", "faults", metavar="MODEL", multiple=True, help="The fault model, for a FILE. May be repeated."
+)
+@click.option(
+    "--request",
+    "request_id",
+    metavar="ID",
+    help="Export this request's winner, or its protocol with KEY, under all of its fault models.",
 )
 @click.option(
     "--out",
@@ -39,14 +60,15 @@ INCONCLUSIVE = 20
     type=click.FloatRange(min=0),
     default=600.0,
     show_default=True,
-    help="The limit for the check, and again for the re-check.",
+    help="The limit for each check, re-check and proof.",
 )
 @cluster_options
 @json_option
 def command(
-    what: str,
+    what: str | None,
     n: int | None,
-    fault: str | None,
+    faults: tuple[str, ...],
+    request_id: str | None,
     out: Path | None,
     seconds: float,
     cluster: str | None,
@@ -55,36 +77,50 @@ def command(
 ) -> None:
     """Write an evidence folder for a verified protocol.
 
-    Give a FILE with --n and --fault to prove it now, or the KEY of a saved one. The folder holds the text,
-    the verdict and its accounts, the assumptions, and Promela and TLA+ models. Nothing is written for a
-    protocol that fails (exit 10) or is not proven (exit 20).
+    Give a FILE with --n and --fault to prove it now, the KEY of a saved one, or --request. The folder holds
+    the text, the verdict, the assumptions, the claim as CNF with a proof, and Promela and TLA+ models.
+    Nothing is written for a protocol that fails (exit 10) or is not proven (exit 20).
     """
     if out is not None:
         _require_room(out)
-    report = None
-    if n is not None and fault is not None:
-        if cluster or data:
-            raise InputError("a FILE is proven here, so --n and --fault cannot go with --cluster or --data")
-        text, verdict = _prove_file(what, n, fault, seconds)
-    elif n is None and fault is None and re.fullmatch(r"[0-9a-fA-F]{8,64}", what):
-        with consulted(cluster, data, small=True) as client:
-            report = client.show(what.lower())
-        if report.standing != "verified":
-            _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
-        text, verdict = report.source, _confirm_saved(report, seconds)
+    names_a_key = re.fullmatch(r"[0-9a-fA-F]{8,64}", what) if what is not None else request_id
+    if what is not None and n is not None and faults:
+        if cluster or data or request_id:
+            raise InputError(
+                "a FILE is proven here, so --n and --fault cannot go with --cluster, --data or --request"
+            )
+        text, proven = _prove_file(what, n, faults, seconds)
+    elif n is None and not faults and names_a_key:
+        text, reports = _fetch((what or "").lower(), request_id, cluster, data)
+        for report in reports:
+            if report.standing != "verified":
+                _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
+        proven = [_Proven(_confirm_saved(text, report, seconds), report) for report in reports]
     else:
         raise InputError(
-            f"{what!r}: expected a FILE with both --n and --fault, or 8 to 64 hex digits of a KEY"
+            f"{what or ''!r}: expected a FILE with both --n and --fault, 8 to 64 hex digits of a KEY, "
+            "or --request"
         )
-    if verdict.outcome != "verified":
-        _refuse(verdict.outcome, verdict.violation or verdict.detail or verdict.reason, as_json)
+    for verdict, _ in sorted(proven, key=lambda one: one.verdict.outcome != "failed"):
+        if verdict.outcome != "verified":
+            why = verdict.violation or verdict.detail or verdict.reason
+            _refuse(verdict.outcome, f"{why}, under {verdict.model.fault}" if proven[1:] else why, as_json)
+    try:
+        files = evidence_files(text, [_evidence(text, one) for one in proven], seconds)
+    except RefutedError as error:
+        _refuse("inconclusive", f"{error}. Do not use this protocol", as_json)
 
-    folder = out or Path(f"evidence-{verdict.key[:12]}")
-    names = _write(folder, text, verdict, report)
+    key = proven[0].verdict.key
+    folder = out or Path(f"evidence-{key[:12]}")
+    _require_room(folder)
+    try:
+        write_folder(folder, files)
+    except OSError as error:
+        raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
     if as_json:
-        print_json({"verdict": "verified", "key": verdict.key, "folder": str(folder), "files": names})
+        print_json({"verdict": "verified", "key": key, "folder": str(folder), "files": sorted(files)})
     else:
-        click.echo(printable(f"VERIFIED: wrote {len(names)} files to {folder}. Start with its README.md."))
+        click.echo(printable(f"VERIFIED: wrote {len(files)} files to {folder}. Start with its README.md."))
 
 
 def _refuse(standing: str, why: str, as_json: bool) -> NoReturn:
@@ -103,24 +139,42 @@ def _require_room(folder: Path) -> None:
         raise InputError(f"{str(folder)!r} is not empty: expected a new or empty folder for --out")
 
 
-def _prove_file(path: str, n: int, fault: str, seconds: float) -> tuple[str, "Verdict"]:
-    from rbfoundry.cli.files import read_protocol
-    from rbfoundry.core.model import Model
-    from rbfoundry.proof.prove import prove
+def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> tuple[str, list[_Proven]]:
+    first, *others = models = list(dict.fromkeys(Model.parse(n, fault) for fault in faults))
+    text, protocol = read_protocol(path, first)
+    for model in others:
+        if canonical(parse(text, model)).key(first) != canonical(protocol).key(first):
+            raise InputError(
+                f"{path!r} is a different protocol under {first.fault} and {model.fault}, as f differs. "
+                "Write its counts as numbers, or export each model by itself"
+            )
+    return text, [_Proven(prove(text, model, seconds=seconds)) for model in models]
 
-    model = Model.parse(n, fault)
-    text, _ = read_protocol(path, model)
-    return text, prove(text, model, seconds=seconds)
+
+def _fetch(
+    key: str, request_id: str | None, cluster: str | None, data: Path | None
+) -> tuple[str, list[KeyReport]]:
+    """A saved protocol's text, and the ledger's report for each of its fault models."""
+    with consulted(cluster, data, small=True) as client:
+        if request_id is None:
+            report = client.show(key)
+            return report.source, [report]
+        found = _chosen(client.request(request_id), key)
+        return found.source, [client.show(proof.key) for proof in found.proofs]
 
 
-def _confirm_saved(report: "KeyReport", seconds: float) -> "Verdict":
+def _chosen(request: Request, key: str) -> Found:
+    """The answer's first protocol that has a key with this prefix. The cheapest comes first."""
+    if request.answer is None:
+        raise InputError(f"request {request.id} has no answer yet: see `rbfoundry follow {request.id}`")
+    for found in (*request.answer.protocols, request.answer.simplest):
+        if found is not None and any(proof.key.startswith(key) for proof in found.proofs):
+            return found
+    raise InputError(f"the answer to request {request.id} holds no protocol {key}".rstrip())
+
+
+def _confirm_saved(text: str, report: KeyReport, seconds: float) -> Verdict:
     """The saved pass, once its accounts balance and the re-checker agrees on the text to be exported."""
-    from rbfoundry.core.model import Model
-    from rbfoundry.core.verdict import Reason, Verdict
-    from rbfoundry.language.canonical import canonical
-    from rbfoundry.language.parse import parse
-    from rbfoundry.proof.prove import prove
-
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)
     current = [Verdict.from_json(saved.verdict) for saved in report.verdicts if not saved.withdrawn]
@@ -128,28 +182,16 @@ def _confirm_saved(report: "KeyReport", seconds: float) -> "Verdict":
     if not passes:
         raise click.ClickException(f"the ledger calls {report.key} verified but gave no verdict that says so")
     saved = passes[0]
-    if (saved.key, saved.model) != (canonical(protocol).key(model), model):
+    keys = {canonical(protocol).key(model), canonical(parse(text, model)).key(model)}
+    if keys != {saved.key} or saved.model != model:
         return saved.doubted(Reason.ERROR, "the saved verdict is for another text or model")
     if flaw := saved.flaw(protocol):
         return saved.doubted(Reason.UNBALANCED, flaw)
-    return prove(report.source, model, checker=lambda *_, **__: saved, seconds=seconds)
+    return confirm(text, saved, seconds=seconds)
 
 
-def _write(folder: Path, text: str, verdict: "Verdict", report: "KeyReport | None") -> list[str]:
-    import msgspec
-
-    from rbfoundry.explain import claims
-    from rbfoundry.explain.words import protocol_in_words
-    from rbfoundry.language.parse import parse
-    from rbfoundry.recheck.export.folder import evidence_files, write_folder
-
-    model = verdict.model
+def _evidence(text: str, proven: _Proven) -> Evidence:
+    model = proven.verdict.model
     protocol = parse(text, model)
     words = {"The protocol in plain words": protocol_in_words(protocol), **claims.review(protocol, model)}
-    files = evidence_files(text, model.fault, verdict.to_json(), words, msgspec.to_builtins(report))
-    _require_room(folder)
-    try:
-        write_folder(folder, files)
-    except OSError as error:
-        raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
-    return sorted(files)
+    return Evidence(model.fault, proven.verdict.to_json(), words, msgspec.to_builtins(proven.report))

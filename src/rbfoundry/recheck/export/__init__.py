@@ -1,1 +1,1 @@
-"""Evidence for outsiders: a protocol as Promela and TLA+ models, in a folder that explains itself."""
+"""Evidence for outsiders: a protocol as CNF, Promela and TLA+, in a folder that explains itself."""

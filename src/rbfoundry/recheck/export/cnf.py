@@ -15,6 +15,13 @@ from rbfoundry.recheck.program import FALSE, TRUE, Derivation, Program
 from rbfoundry.recheck.reader import Faults, read
 from rbfoundry.recheck.wiring import Wiring
 
+# Ordering a cycle takes a third of the cube of its size in clauses.
+LARGEST_CYCLE = 200
+
+
+class TooLargeError(Exception):
+    """The formula would have millions of clauses."""
+
 
 def _by_head(program: Program) -> dict[int, list[Derivation]]:
     ways = defaultdict(list)
@@ -72,6 +79,8 @@ def _order_cycles(program: Program) -> None:
     below = {atom: _rests_on(ways, atom) for atom in program.derived}
     for atom in program.derived:
         members = [other for other in program.derived if other in below[atom] and atom in below[other]]
+        if len(members) > LARGEST_CYCLE:
+            raise TooLargeError(f"{len(members)} sends and locks depend on each other")
         if members and members[0] == atom:
             _Cycle(program, ways, members)
 

@@ -1,0 +1,57 @@
+"""The folder's SAT part: the claim as CNF, a DRAT proof of it, and the encoder that makes the CNF again."""
+
+import time
+from pathlib import Path
+
+from pysat.solvers import Cadical195
+
+from rbfoundry.recheck.export.cnf import TooLargeError, claim, dimacs
+from rbfoundry.recheck.export.models import TEMPLATES
+from rbfoundry.recheck.reader import Faults
+
+ENCODER = ("reader.py", "wiring.py", "program.py", "placement.py", "encoding.py", "export/cnf.py")
+# A proof grows by a few MB a second, so a longer one would be of no use in a folder.
+MOST_SECONDS_FOR_A_PROOF = 30.0
+CONFLICTS_BETWEEN_CLOCK_CHECKS = 20_000
+
+
+class RefutedError(Exception):
+    """The CNF has a solution, so it contradicts the verdict that was to be exported."""
+
+
+def _proof(clauses: list[list[int]], seconds: float) -> str | None:
+    deadline = time.monotonic() + seconds
+    with Cadical195(bootstrap_with=clauses, with_proof=True) as solver:
+        while time.monotonic() < deadline:
+            solver.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
+            solved = solver.solve_limited()
+            if solved:
+                raise RefutedError("the SAT solver found a violating run that both checks missed")
+            if solved is not None:
+                return "".join(f"{line}\n" for line in solver.get_proof())
+    return None
+
+
+def _encoder() -> dict[str, str]:
+    """The encoder's sources, changed only to import each other from one flat folder."""
+    paths = [Path(__file__).parent.parent / name for name in ENCODER]
+    return {
+        f"encoder/{path.name}": path.read_text("utf-8").replace("from rbfoundry.recheck.", "from ")
+        for path in paths
+    }
+
+
+def claim_files(text: str, n: int, faults: Faults, seconds: float) -> dict[str, str]:
+    """By file name. There is no proof if it takes too long, and nothing at all if the CNF is too large."""
+    try:
+        clauses = claim(text, n, faults)
+    except TooLargeError:
+        return {}
+    files = {
+        name: TEMPLATES.get_template(f"{name}.j2").render(n=n, faults=faults)
+        for name in ("ENCODING.md", "run-sat.sh")
+    }
+    files["claim.cnf"] = dimacs(clauses)
+    if (proof := _proof(clauses, min(seconds, MOST_SECONDS_FOR_A_PROOF))) is not None:
+        files["proof.drat"] = proof
+    return files | _encoder()
