@@ -34,6 +34,7 @@ class StagedService:
         self.checks = {}
         self.keys = {}
         self.raised = []
+        self.cells = ()
         self.health = api.Status(True, (), (), ())
         self.troubles = []  # each is raised by one call of submit, after the request is saved
 
@@ -57,7 +58,7 @@ class StagedService:
         return False
 
     async def submit(self, engineer, question, request_id, wait=0):
-        question.models()
+        question.require_askable()
         self.saved.setdefault(request_id, api.Request(request_id, engineer.name, question, "searching", 0.0))
         if self.troubles:
             raise self.troubles.pop()
@@ -72,9 +73,15 @@ class StagedService:
                     await asyncio.sleep(0.01)
         return self.saved[request_id]
 
-    async def requests(self, engineer=None, *, open_only=False, limit=100, before=None):
+    async def requests(
+        self, engineer=None, *, open_only=False, limit=100, before=None, text=None, n=None, outcome=None
+    ):
         ids = list(reversed(self.saved))
         older = [self.saved[name] for name in ids[ids.index(before) + 1 if before else 0 :]]
+        older = [
+            r for r in older if (text or "") in f"{r.id} {r.question.label}" and n in (None, r.question.n)
+        ]
+        older = [r for r in older if outcome in (None, r.state, r.answer and r.answer.outcome)]
         return [r for r in older if engineer in (None, r.engineer) and not (open_only and r.closed)][:limit]
 
     async def submit_check(self, engineer, question, check_id):
@@ -99,6 +106,9 @@ class StagedService:
             if report.key.startswith(key):
                 return report
         raise api.NotFound(f"nothing is saved under {key}")
+
+    async def atlas(self, after=None):
+        return api.Atlas(self.cells)
 
     async def status(self):
         return self.health

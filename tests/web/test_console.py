@@ -1,5 +1,7 @@
 """The console in a real browser, on staged states."""
 
+from itertools import combinations
+
 import pytest
 from playwright.sync_api import expect
 
@@ -167,3 +169,108 @@ def test_a_page_says_when_it_has_lost_the_cluster(page):
         page.goto(f"http://{address}/#token={TOKEN}")
         expect(page.get_by_text("No requests yet")).to_be_visible()
     expect(page.get_by_text("this page may be out of date")).to_be_visible()
+    expect(page.locator("body")).not_to_contain_text("fetch")
+    page.get_by_role("button", name="Find protocols").click()
+    expect(page.locator("[data-form=request] [data-error]")).to_contain_text("The cluster does not answer")
+
+
+def test_a_token_as_a_mail_program_leaves_it(page, address):
+    page.goto(f"http://{address}/")
+    page.get_by_label("Token").fill(f"\u201c{TOKEN[:5]} {TOKEN[5:]}\u200b\u201d")
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.get_by_text("No requests yet")).to_be_visible()
+
+
+def test_uniformity_against_liars_asks_for_crashes_too(console, service):
+    console.get_by_label("Uniform").check()
+    assert submit(console, service).question.faults == ("byzantine:2", "crash:2,uniform")
+
+
+def save(service, name, n=4, faults=("crash:1",), label="", **fields):
+    question = api.Question(n, faults, 99, max_steps=5, label=label)
+    service.saved[name] = api.Request(
+        name, "engineer", question, **{"state": "queued", "submitted": 0.0} | fields
+    )
+
+
+def test_a_refresh_keeps_the_focus_and_the_selection(console, service):
+    save(service, "first", label="Harbour")
+    link = console.locator("#request-first a").first
+    link.focus()
+    console.get_by_role("cell", name="Harbour").evaluate("cell => getSelection().selectAllChildren(cell)")
+    save(service, "second", label="Quarry")
+    service.change("first", state="cancelled")
+    expect(console.locator("tbody tr")).to_contain_text(["Quarry", "cancelled"])
+    expect(link).to_be_focused()
+    assert console.evaluate("getSelection().toString()") == "Harbour"
+
+
+def test_requests_are_found_by_label_size_outcome_and_id(console, service):
+    save(service, "aaa", label=f"Süd & {HOSTILE}")
+    save(service, "bbb", n=9)
+    save(service, "ccc", state="cancelled")
+    for name, field, value in (("aaa", "text", f"Süd & {HOSTILE}"), ("bbb", "n", "9"), ("ccc", "text", "cc")):
+        console.locator(f".filter [name={field}]").fill(value)
+        console.get_by_role("button", name="Filter").click()
+        expect(console.locator("tbody tr")).to_have_count(1)
+        expect(console.locator(f"#request-{name}")).to_be_visible()
+        console.get_by_role("link", name="All", exact=True).click()
+        expect(console.locator("tbody tr")).to_have_count(3)
+    console.get_by_label("Outcome to find").select_option("cancelled")
+    console.get_by_role("button", name="Filter").click()
+    expect(console.locator("tbody tr")).to_have_count(1)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        ("crash:3,uniform",),
+        ("byzantine:1,crash:1",),
+        ("byzantine:2", "crash:3"),
+        ("byzantine:1,crash:1", "crash:4"),
+    ],
+)
+def test_a_request_is_edited_and_asked_again(console, service, faults):
+    save(service, "old", 9, faults, HOSTILE, state="cancelled")
+    console.locator("#request-old a").first.click()
+    console.get_by_role("link", name="Edit and ask again").click()
+    console.get_by_label("Message budget").fill("77")
+    console.get_by_role("button", name="Find protocols").click()
+    expect(console.locator("h1")).to_contain_text("searching")
+    assert list(service.saved.values())[-1].question == api.Question(9, faults, 77, 5, label=HOSTILE)
+
+
+def test_an_answer_shows_its_bound_and_what_is_known_since(console, service):
+    eager, ring = (found(source(name), 7, "crash:1") for name in ("eager", "ring"))
+    answer = api.Answer("found", (eager,), lower_bound=12, simplest=eager)
+    save(service, "old", 7, state="done", answer=answer, lower_bound=12, cheaper=ring, failures=("ab" * 32,))
+    console.locator("#request-old a").first.click()
+    for words in (
+        "A cheaper protocol is now known: 12 messages",
+        "12the lower bound",
+        "simplest",
+        "abababab",
+    ):
+        expect(console.locator("#page")).to_contain_text(words)
+
+
+def test_a_key_is_saved_as_a_file(console, service):
+    key = service.save_verdict(source("bracha"), 4, "byzantine:1")
+    console.evaluate("key => location.hash = `#/keys/${key}`", key)
+    with console.expect_download() as download:
+        console.get_by_role("link", name="Save as a file").click()
+    assert download.value.path().read_text() == source("bracha")
+
+
+def test_the_atlas_and_no_label_on_another(console, service):
+    service.cells = tuple(
+        api.Cell(n, ("byzantine:2",), 5 * n - 5, (api.Point("ab" * 32, 5 * n, 3),), 5) for n in range(7, 33)
+    )
+    console.get_by_role("link", name="Atlas").click()
+    expect(console.locator("tbody tr").first).to_contain_text("35@3")
+    expect(console.locator(".plot circle")).to_have_count(26)
+    boxes = [label.bounding_box() for label in console.locator(".plot .label").all()]
+    assert len(boxes) > 12
+    for one, other in combinations(boxes, 2):
+        left, right = sorted((one, other), key=lambda box: box["x"])
+        assert left["x"] + left["width"] <= right["x"] + 3 or abs(one["y"] - other["y"]) >= one["height"] - 3

@@ -5,7 +5,7 @@ from importlib.resources import files
 from jinja2 import ChoiceLoader, Environment, PackageLoader, StrictUndefined
 
 from rbfoundry.explain import answers, claims, words
-from rbfoundry.explain.plot import plot
+from rbfoundry.explain.plot import atlas_plot, plot
 
 _HELPERS = (
     answers.against_textbook,
@@ -20,6 +20,7 @@ _HELPERS = (
     claims.proven,
     words.counted,
     words.faults_in_words,
+    atlas_plot,
     plot,
 )
 

@@ -1,19 +1,17 @@
-"""Lays out the plot of messages against steps. The template draws it."""
+"""Lays out the plots of messages against steps and against group size. The templates draw them."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from rbfoundry.api import Found, Question
+from rbfoundry.api import Cell, Found, Question
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.language.theorems import lower_bound
 
-WIDTH, HEIGHT = 640, 300
-LEFT, RIGHT, TOP, BOTTOM = 56, 628, 14, 258
-_LABEL_HEIGHT = 14
+_LINE, _LETTER = 15, 8.4  # the height of a label, and at most the width of one letter
+_MARK = 8  # half the width of a point
 _MOST_COLUMNS = 12
 
-Series = Literal["found", "over", "textbook"]
+Series = Literal["found", "over", "textbook", "budget"]
 
 
 class Point(NamedTuple):
@@ -21,60 +19,121 @@ class Point(NamedTuple):
     label: str
     x: float
     y: float
-    label_y: float
 
 
-@dataclass(frozen=True)
+class Label(NamedTuple):
+    """It starts at `x` and stands on `y`."""
+
+    series: Series
+    text: str
+    x: float
+    y: float
+
+
+class _Box(NamedTuple):
+    left: float
+    top: float
+    right: float
+    bottom: float
+
+    def overlaps(self, other: "_Box") -> bool:
+        across = self.left < other.right and other.left < self.right
+        return across and self.top < other.bottom and other.top < self.bottom
+
+
 class Plot:
-    """Positions in pixels. `budget_y` is None when the budget is far above everything else."""
+    """Positions in pixels, with a column for each of `columns`, and messages from 0 to above `highest`."""
 
-    points: list[Point]
-    x_ticks: list[tuple[int, float]]
-    y_ticks: list[tuple[int, float]]
-    budget_y: float | None
-    floor: int
-    floor_y: float
-    max_steps_x: float | None
-    width, height, left, right, top, bottom = WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM
+    width, height, left, right, top, bottom = 640, 300, 56, 628, 14, 258
+
+    def __init__(self, columns: range, highest: int) -> None:
+        room = max(highest, 1) * 1.08
+        tick: int = next(m * 10**e for e in range(9) for m in (1, 2, 5) if 6 * m * 10**e > room)
+        self._columns, self._ceiling = columns, (int(room) // tick + 1) * tick
+        self.x_ticks = [(column, self.x(column)) for column in columns[:: -(-len(columns) // _MOST_COLUMNS)]]
+        self.y_ticks = [(messages, self.y(messages)) for messages in range(0, self._ceiling + 1, tick)]
+        self.points: list[Point] = []
+        self.labels: list[Label] = []
+        self.floor: list[tuple[float, float]] = []
+        self.budget_y: float | None = None
+        self.max_steps_x: float | None = None
+        self._taken: list[_Box] = []
+
+    def x(self, column: float) -> float:
+        share = max(0, column - self._columns.start + 0.5) / len(self._columns)
+        return round(self.left + (self.right - self.left) * share, 1)
+
+    def y(self, messages: float) -> float:
+        return round(self.bottom - (self.bottom - self.top) * messages / self._ceiling, 1)
+
+    def mark(self, marks: Sequence[tuple[Series, str, int, int]]) -> None:
+        """Each is a series, a label, a column and messages. Earlier ones get the better place for a label."""
+        self.points = [
+            Point(series, text, self.x(at), self.y(messages)) for series, text, at, messages in marks
+        ]
+        self._taken += [_Box(x - _MARK, y - _MARK, x + _MARK, y + _MARK) for _, _, x, y in self.points]
+        for point in self.points:
+            self.label(point)
+
+    def label(self, point: Point) -> None:
+        """Beside the point, where it covers nothing. If there is no room, the point's tooltip must do."""
+        series, text, x, y = point
+        width, gap = len(text) * _LETTER, _MARK + 2
+        beside = [x + gap, x - gap - width]
+        places = [(left, y) for left in beside]
+        for rise in (_LINE + 1, -_LINE - 1, 2 * _LINE, -2 * _LINE):
+            places += [(left, y - rise) for left in (x - width / 2, *beside)]
+        if series == "budget":  # anywhere along its line
+            places = [
+                (left, y + side) for side in (-gap, gap) for left in range(int(x - width), self.left, -20)
+            ]
+        elif series != "textbook":
+            places.insert(0, places.pop(2))
+        for left, middle in places:
+            box = _Box(left, middle - _LINE / 2, left + width, middle + _LINE / 2)
+            inside = (
+                self.left <= box.left
+                and box.right <= self.width
+                and box.top >= 0
+                and box.bottom <= self.bottom
+            )
+            if inside and not any(map(box.overlaps, self._taken)):
+                self._taken.append(box)
+                self.labels.append(Label(series, text, round(left, 1), middle + 4))
+                return
 
 
 def plot(question: Question, found: Sequence[Found], over_budget: Found | None = None) -> Plot:
-    models = question.models()
+    models, budget, limit = question.models(), question.budget, question.max_steps
     marks: list[tuple[Series, str, int, int]] = [
-        ("found", f"{f.messages}", f.messages, f.steps) for f in found
+        ("found", f"{f.messages}", f.steps, f.messages) for f in found
     ]
     if over_budget:
-        marks.append(("over", f"{over_budget.messages}", over_budget.messages, over_budget.steps))
-    marks += [("textbook", f"{t.name} {t.messages:,}", t.messages, t.steps) for t in textbook(models)]
+        marks.append(("over", f"{over_budget.messages}", over_budget.steps, over_budget.messages))
+    marks += [("textbook", f"{t.name} {t.messages:,}", t.steps, t.messages) for t in textbook(models)]
+    columns = range(1, max([3, *(steps for _, _, steps, _ in marks)]) + 2)
+    bounds = {steps: least for steps in columns if (least := lower_bound(models, steps)) is not None}
+    highest = max([1, *bounds.values(), *(messages for *_, messages in marks)])
+    shows_budget = budget <= 3 * highest
 
-    floor = lower_bound(models) or 0
-    highest = max(floor, 1, *(messages for _, _, messages, _ in marks))
-    shows_budget = question.budget <= 3 * highest
-    highest = max(highest, question.budget * shows_budget)
-    tick: int = next(m * 10**e for e in range(9) for m in (1, 2, 5) if 6 * m * 10**e > highest * 1.08)
-    ceiling = (int(highest * 1.08) // tick + 1) * tick
-    columns = max([3, *(steps for *_, steps in marks)]) + 1
+    drawn = Plot(columns, max(highest, budget * shows_budget))
+    drawn.floor = [
+        (drawn.x(steps + side), drawn.y(bounds[steps])) for steps in bounds for side in (-0.5, 0.5)
+    ]
+    drawn.budget_y = drawn.y(budget) if shows_budget else None
+    drawn.max_steps_x = drawn.x(limit + 0.5) if limit is not None and limit < columns[-1] else None
+    drawn.mark(marks)
+    text = f"budget {budget:,}" + " (off the scale)" * (not shows_budget)
+    drawn.label(Point("budget", text, drawn.right, drawn.budget_y or drawn.top + _LINE))
+    return drawn
 
-    def x(steps: float) -> float:
-        return round(LEFT + (RIGHT - LEFT) * (steps - 0.5) / columns, 1) if steps else LEFT
 
-    def y(messages: float) -> float:
-        return round(BOTTOM - (BOTTOM - TOP) * messages / ceiling, 1)
-
-    points = []
-    # Ours are labelled on the left, and the textbook's on the right.
-    label_above: dict[tuple[bool, int], float] = {}
-    for series, label, messages, steps in sorted(marks, key=lambda mark: mark[2]):
-        side = (series == "textbook", steps)
-        label_above[side] = min(y(messages), label_above.get(side, 2 * HEIGHT) - _LABEL_HEIGHT)
-        points.append(Point(series, label, x(steps), y(messages), label_above[side]))
-    limit = question.max_steps
-    return Plot(
-        points,
-        x_ticks=[(steps, x(steps)) for steps in range(1, columns + 1, -(-columns // _MOST_COLUMNS))],
-        y_ticks=[(messages, y(messages)) for messages in range(0, ceiling + 1, tick)],
-        budget_y=y(question.budget) if shows_budget else None,
-        floor=floor,
-        floor_y=y(floor),
-        max_steps_x=x(limit + 0.5) if limit is not None and limit < columns else None,
-    )
+def atlas_plot(cells: Sequence[Cell]) -> Plot:
+    """The cheapest protocol and the bound at each size. `cells` share their models, smallest first."""
+    cheapest = {cell.n: cell.front[0].messages for cell in cells if cell.front}
+    bounds = {cell.n: cell.lower_bound for cell in cells if cell.lower_bound is not None}
+    drawn = Plot(range(cells[0].n, cells[-1].n + 1), max([1, *cheapest.values(), *bounds.values()]))
+    sides = (-0.5, 0.5) if len(bounds) == 1 else (0,)
+    drawn.floor = [(drawn.x(n + side), drawn.y(least)) for n, least in bounds.items() for side in sides]
+    drawn.mark([("found", f"{messages}", n, messages) for n, messages in cheapest.items()])
+    return drawn

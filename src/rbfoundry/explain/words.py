@@ -5,6 +5,7 @@ from itertools import groupby
 
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
+from rbfoundry.language.roles import listeners
 
 
 def counted(number: int, noun: str, plural: str | None = None) -> str:
@@ -34,23 +35,29 @@ def faults_in_words(model: Model) -> str:
 
 
 def protocol_in_words(protocol: Protocol) -> list[str]:
-    """A sentence for the roles, one for each trigger, and one on what `send` and `relay` mean."""
-    sentences = []
-    roles = [role for role in protocol.roles[1:] if role.members and role.name != "others"]
-    if roles:
-        parts = [f'"{role.name}" ({node_list(ranks(role.members))})' for role in roles]
-        sentences.append(f"Counting on from the origin, which is node 0, the others form {listed(parts)}.")
+    """Sentences for the roles, for each thing that some nodes do, and on what `send` and `relay` mean."""
+    sentences = _roles_in_words(protocol)
     triggers: dict[tuple[int, tuple[Test, ...]], list[Rule]] = {}
     for rule in protocol.rules:
         if rule.at:
             triggers.setdefault((rule.at, rule.tests), []).append(rule)
+    ways: dict[tuple[int, str], list[str]] = {}
     for (at, tests), rules in triggers.items():
         actions = listed([_action(protocol, rule) for rule in rules])
         if tests:
-            heard = " and ".join(_heard(protocol, test) for test in tests)
-            sentences.append(f"When {_who(protocol, at, 'a')} has {heard}, it {actions}.")
+            ways.setdefault((at, actions), []).append(" and ".join(_heard(protocol, test) for test in tests))
         else:
             sentences.append(f"To broadcast, the origin {actions}.")
+    for (at, actions), heard in ways.items():
+        who = _who(protocol, at, "a")
+        if len(heard) == 1:
+            sentences.append(f"When {who} has {heard[0]}, it {actions}.")
+        else:
+            sentences.append(f"{who[0].upper()}{who[1:]} {actions} once it has {'; or '.join(heard)}.")
+    if silent := listeners(protocol.n, protocol.rules):
+        sentences.append(
+            f"Nothing is ever sent by {node_list(ranks(silent))}, which can only listen and deliver."
+        )
     relays = any(rule.action is Action.RELAY for rule in protocol.rules)
     exception = ", though it may relay others" if relays else ""
     sentences.append(
@@ -58,6 +65,22 @@ def protocol_in_words(protocol: Protocol) -> list[str]:
         f"A node sends one value of each type{exception}, and delivers once."
     )
     return sentences
+
+
+def _roles_in_words(protocol: Protocol) -> list[str]:
+    roles = [role for role in protocol.roles[1:] if role.members and role.name != "others"]
+    parts = []
+    # Where nodes have a role each, "r1" to "r7" says as much as seven names.
+    for numbered, run in groupby(roles, lambda role: role.name[1:] == str(role.members.bit_length() - 1)):
+        some = list(run)
+        if numbered and len(some) > 2 and all(role.members.bit_count() == 1 for role in some):
+            nodes = node_list(ranks(sum(role.members for role in some)))
+            parts.append(f'"{some[0].name}" to "{some[-1].name}" ({nodes}, one each)')
+        else:
+            parts += [f'"{role.name}" ({node_list(ranks(role.members))})' for role in some]
+    return (
+        [f"Counting on from the origin, which is node 0, the others form {listed(parts)}."] if parts else []
+    )
 
 
 def _action(protocol: Protocol, rule: Rule) -> str:

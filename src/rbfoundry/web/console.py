@@ -1,15 +1,15 @@
 """The console's routes: a static shell, and the pages that it fetches with a token.
 
-The templates and explanations load on first use, in a thread, so they cost a coordinator's start nothing and
-never stall its event loop.
+Pages are rendered in a thread, so that they never stall the coordinator's event loop.
 """
 
 import asyncio
-from importlib import import_module
+from collections.abc import Callable
 from pathlib import Path
 
 from aiohttp.web import HTTPNotFound, Request, Response, RouteTableDef
 
+from rbfoundry.web import pages
 from rbfoundry.web.calls import engineer, name, query, service
 
 PAGE_SIZE = 50
@@ -42,43 +42,61 @@ async def static(request: Request) -> Response:
 async def requests_page(request: Request) -> Response:
     asked = query(request)
     found = await service(request).requests(
-        asked.engineer, open_only=asked.open, limit=PAGE_SIZE + 1, before=asked.before
+        asked.engineer,
+        open_only=asked.open,
+        limit=PAGE_SIZE + 1,
+        before=asked.before,
+        text=asked.text,
+        n=asked.n,
+        outcome=asked.outcome,
     )
-    return await _page("requests", found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name)
+    return await _page(
+        pages.requests, found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name
+    )
 
 
 @table.get("/console/requests/{name}")
 async def request_page(request: Request) -> Response:
-    return await _page("request", await service(request).request(name(request)))
+    return await _page(pages.request, await service(request).request(name(request)))
+
+
+@table.get("/console/ask/{name}")
+async def ask_page(request: Request) -> Response:
+    return await _page(pages.ask_again, await service(request).request(name(request)))
+
+
+@table.get("/console/atlas")
+async def atlas_page(request: Request) -> Response:
+    return await _page(pages.atlas, await service(request).atlas(query(request).after))
 
 
 @table.get("/console/keys/{name}")
 async def key_page(request: Request) -> Response:
-    return await _page("key", await service(request).show(name(request)))
+    return await _page(pages.key, await service(request).show(name(request)))
 
 
 @table.get("/console/check")
 @table.get("/console/check/{name}")
 async def check_form(request: Request) -> Response:
     earlier = await service(request).check(name(request)) if "name" in request.match_info else None
-    return await _page("check_form", earlier)
+    return await _page(pages.check_form, earlier)
 
 
 @table.get("/console/checks/{name}")
 async def check_page(request: Request) -> Response:
-    return await _page("check", await service(request).check(name(request), wait=0.5))
+    return await _page(pages.check, await service(request).check(name(request), wait=0.5))
 
 
 @table.get("/console/health")
 async def health_page(request: Request) -> Response:
-    return await _page("health", await service(request).status())
+    return await _page(pages.health, await service(request).status())
 
 
 @table.get("/console/alarms")
 async def alarms_page(request: Request) -> Response:
-    return await _page("alarms", await service(request).alarms())
+    return await _page(pages.alarms, await service(request).alarms())
 
 
-async def _page(page: str, *arguments: object) -> Response:
-    html = await asyncio.to_thread(lambda: getattr(import_module("rbfoundry.web.pages"), page)(*arguments))
+async def _page(page: Callable[..., str], *arguments: object) -> Response:
+    html = await asyncio.to_thread(page, *arguments)
     return Response(text=html, content_type="text/html")

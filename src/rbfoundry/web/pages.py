@@ -1,5 +1,8 @@
 """Renders each console page from the API's own types. No I/O but reading templates."""
 
+from itertools import groupby
+from typing import NamedTuple, get_args
+
 from rbfoundry import api
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
@@ -28,11 +31,55 @@ _EXAMPLE = api.CheckQuestion(
     "byzantine:1",
 )
 
+_FIRST_QUESTION = api.Question(7, ("byzantine:2",), 90)
+
 _templates = environment("rbfoundry.web")
 
 
+class _FaultFields(NamedTuple):
+    liars: int
+    crashes: int
+    together: bool
+    uniform: bool
+
+
+def _form(question: api.Question) -> dict[str, object]:
+    """The form that asks this again. Models that its usual fields cannot express are edited as text."""
+    models = question.models()
+    liars, crashes = max(model.liars for model in models), max(model.crashes for model in models)
+    uniform = any(model.uniform and model.crashes for model in models)
+    fields = _FaultFields(liars, crashes, len(models) == 1 and liars * crashes > 0, uniform)
+    fits = len(models) == 1 or set(models) == {
+        Model(question.n, liars),
+        Model(question.n, 0, crashes, uniform),
+    }
+    return {"question": question, "fields": fields if fits else None, "max_nodes": MAX_NODES}
+
+
+def ask_again(earlier: api.Request) -> str:
+    return _render("ask", earlier=earlier.id, **_form(earlier.question))
+
+
+def atlas(shown: api.Atlas) -> str:
+    families = [(faults, list(cells)) for faults, cells in groupby(shown.cells, lambda cell: cell.faults)]
+    return _render("atlas", families=families, after=shown.next)
+
+
 def requests(found: list[api.Request], has_more: bool, asked: Query, me: str) -> str:
-    return _render("requests", requests=found, has_more=has_more, asked=asked, me=me, max_nodes=MAX_NODES)
+    filters = {
+        name: value for name in ("engineer", "text", "n", "outcome") if (value := getattr(asked, name))
+    }
+    filters |= {"open": "true"} if asked.open else {}
+    return _render(
+        "requests",
+        requests=found,
+        has_more=has_more,
+        asked=asked,
+        filters=filters,
+        me=me,
+        endings=get_args(api.Ending),
+        **_form(_FIRST_QUESTION),
+    )
 
 
 def request(shown: api.Request) -> str:

@@ -14,16 +14,26 @@ let pressing = Promise.resolve();
 
 class Refused extends Error {}
 
+const UNREACHABLE = "The cluster does not answer. Check that it is running and that this machine can reach it.";
+
+// Every failure leaves here as a sentence for the engineer, never as the browser's own message.
 async function call(method, path, body) {
-  const response = await fetch(path, {
-    method,
-    headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
-  });
-  if (response.ok) return response;
-  const { error } = await response.json();
+  let response, text;
+  try {
+    response = await fetch(path, {
+      method,
+      headers: { Authorization: `Bearer ${sessionStorage.token}` },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+    });
+    text = await response.text();
+  } catch {
+    throw new Error(UNREACHABLE);
+  }
+  if (response.ok) return text;
   if (response.status === 401) signOut();
+  const isOurs = response.headers.get("Content-Type")?.includes("json");
+  const error = (isOurs && JSON.parse(text).error) || `Something between here and the cluster refused the call (HTTP ${response.status}).`;
   throw response.status <= 500 ? new Refused(error) : new Error(error);
 }
 
@@ -41,8 +51,9 @@ function signOut() {
 }
 
 async function signIn(token) {
-  sessionStorage.token = token.trim();
-  const { name } = await (await call("GET", "/api/v1/me")).json();
+  // Mail and chat programs wrap a token in curly quotes, break its line and add invisible characters.
+  sessionStorage.token = token.replace(/[^!-~]|["'`<>]/g, "");
+  const { name } = JSON.parse(await call("GET", "/api/v1/me"));
   find("#sign-out").textContent = `Sign out ${name}`;
   find("nav").hidden = false;
   find("#sign-in").hidden = true;
@@ -53,7 +64,7 @@ async function signIn(token) {
 async function countAlarms() {
   if (!sessionStorage.token || document.hidden) return;
   try {
-    const [latest] = await (await call("GET", "/api/v1/alarms?limit=1")).json();
+    const [latest] = JSON.parse(await call("GET", "/api/v1/alarms?limit=1"));
     say(find("#alarm-count"), latest && "!");
   } catch {
     // The page itself reports an unreachable cluster.
@@ -63,7 +74,7 @@ async function countAlarms() {
 async function showPage() {
   if (!sessionStorage.token) return;
   const thisVisit = ++visit;
-  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?[\w.@=&-]*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
+  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?[\w.@=&%+*-]*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = route[1].startsWith(link.hash.slice(2)) ? "page" : null;
   }
@@ -72,7 +83,7 @@ async function showPage() {
     let pause = REFRESH_MS;
     try {
       if (shown === null || !document.hidden) {
-        const html = await (await call("GET", `/console${route[0].slice(1)}`)).text();
+        const html = await call("GET", `/console${route[0].slice(1)}`);
         await pressing;
         if (thisVisit !== visit) return;
         if (html !== shown) draw(html, shown === null);
@@ -86,7 +97,7 @@ async function showPage() {
         page.replaceChildren();
         return report(error.message);
       }
-      report(`The cluster does not answer, so this page may be out of date. Trying again. (${error.message})`);
+      report(`${error.message}\nUntil it answers, this page may be out of date. Trying again.`);
       pause = RETRY_MS;
     }
     await sleep(pause);
@@ -101,15 +112,54 @@ function report(trouble) {
 function draw(html, isNewPage) {
   const fresh = document.createElement("div");
   fresh.innerHTML = html;
-  for (const old of isNewPage ? [] : page.querySelectorAll("details[id]")) {
-    find(`#${old.id}`, fresh)?.toggleAttribute("open", old.open);
+  if (isNewPage) {
+    page.replaceChildren(...fresh.childNodes);
+    scrollTo(0, 0);
+  } else {
+    const live = find("[data-live]", fresh);
+    if (live) update(find("[data-live]", page), live);
+    else updateChildren(page, fresh);
   }
-  const live = !isNewPage && find("[data-live]", fresh);
-  if (live) find("[data-live]", page).replaceWith(live);
-  else page.replaceChildren(...fresh.children);
-  if (isNewPage) scrollTo(0, 0);
   document.title = `${find("h1", page).firstChild.textContent.trim()} · rbfoundry`;
   if (find("[data-stepper]")) stepTo(0, false);
+}
+
+// A refresh changes only the nodes that differ, so the focus, the selection and opened sections stay.
+function update(old, fresh) {
+  if (!(old instanceof Element)) {
+    if (old.nodeValue !== fresh.nodeValue) old.nodeValue = fresh.nodeValue;
+    return;
+  }
+  for (const name of new Set([...old.getAttributeNames(), ...fresh.getAttributeNames()])) {
+    if (name === "open" || old.getAttribute(name) === fresh.getAttribute(name)) continue;
+    if (fresh.hasAttribute(name)) old.setAttribute(name, fresh.getAttribute(name));
+    else old.removeAttribute(name);
+  }
+  updateChildren(old, fresh);
+}
+
+function updateChildren(old, fresh) {
+  const kind = (node) => `${node.nodeName} ${node.id}`;
+  const isBlank = (node) => node instanceof Text && !node.data.trim();
+  let next = old.firstChild;
+  for (const wanted of [...fresh.childNodes]) {
+    let match = next;
+    while (match && kind(match) !== kind(wanted)) match = wanted instanceof Element ? match.nextSibling : null;
+    if (!match || isBlank(match) !== isBlank(wanted)) {
+      old.insertBefore(wanted, next);
+      continue;
+    }
+    while (next !== match) next = removeAndAdvance(next);
+    update(match, wanted);
+    next = match.nextSibling;
+  }
+  while (next) next = removeAndAdvance(next);
+}
+
+function removeAndAdvance(node) {
+  const following = node.nextSibling;
+  node.remove();
+  return following;
 }
 
 function stepTo(wanted, scroll = true) {
@@ -130,12 +180,14 @@ function step(direction) {
   stepTo({ back: position - 1, next: position + 1, all: Infinity }[direction]);
 }
 
-function faultModels({ liars, crashes, both, uniform }) {
+function faultModels({ faults, liars, crashes, both, uniform }) {
+  if (faults !== undefined) return faults.split(/\s+or\s+/);
+  // Uniformity is about crashers. With liars alone, the same number of nodes may then crash instead.
+  if (uniform && Number(liars) && !Number(crashes)) [crashes, both] = [liars, "separately"];
   const byzantine = Number(liars) ? [`byzantine:${Number(liars)}`] : [];
   const crash = Number(crashes) || !Number(liars) ? [`crash:${Number(crashes)}`] : [];
   const kinds = [...byzantine, ...crash];
   const models = both === "together" ? [kinds.join(",")] : kinds;
-  // Uniform goes with the crashes, if there are any.
   return models.map((model, index) => (uniform && index === models.length - 1 ? `${model},uniform` : model));
 }
 
@@ -153,6 +205,10 @@ const optional = (text) => (text === "" ? null : Number(text));
 const forms = {
   signIn: ({ token }) => signIn(token),
   key: ({ key }) => (location.hash = `#/keys/${key.trim().replace(/\W/g, "_")}`),
+  filter: (values) => {
+    const filled = Object.entries(values).map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+    location.hash = `#/requests?${new URLSearchParams(filled)}`;
+  },
   check: ({ source, n, fault }, form) => create(form, "checks", { source, n: Number(n), fault }),
   request: (values, form) =>
     create(form, "requests", {
@@ -189,7 +245,7 @@ document.addEventListener("click", ({ target }) => {
   if (target.id === "sign-out") signOut();
   if (target.dataset.step) step(target.dataset.step);
   if (target.dataset.cancel) {
-    call("POST", `/api/v1/${target.dataset.cancel}/cancel`).catch((error) => alert(error.message));
+    call("POST", `/api/v1/${target.dataset.cancel}/cancel`).catch((error) => alert(`It was not cancelled: ${error.message}`));
   }
 });
 
@@ -208,9 +264,12 @@ document.addEventListener("keydown", ({ key, target }) => {
 function start() {
   const linked = /^#token=(.+)$/.exec(location.hash);
   if (linked) history.replaceState(null, "", "#/requests");
-  const token = linked ? decodeURIComponent(linked[1]) : sessionStorage.token;
+  const token = linked ? new URLSearchParams(`token=${linked[1]}`).get("token") : sessionStorage.token;
   if (!token) return signOut();
-  signIn(token).catch((error) => say(find(error instanceof Refused ? "#sign-in [data-error]" : "#trouble"), error.message));
+  signIn(token).catch((error) => {
+    find("#sign-in").hidden = false;
+    say(find("#sign-in [data-error]"), error.message);
+  });
 }
 
 addEventListener("hashchange", () => (location.hash.startsWith("#token=") ? start() : showPage()));
