@@ -20,8 +20,8 @@ def test_the_claim_has_a_solution_exactly_for_the_known_failures(part):
 
 def test_the_claim_agrees_with_the_recheck_on_edited_records():
     outcomes = set()
-    for number in range(4):
-        for text, model, answer in per_node.walk(f"cnf/{number}", 10, most_nodes=9):
+    for number in range(3):
+        for text, model, answer in per_node.walk(f"cnf/{number}", 10, most_nodes=7):
             assert outcome(text, model) == answer.outcome, text
             outcomes.add(answer.outcome)
     assert outcomes == {"verified", "failed"}

@@ -135,6 +135,11 @@ def test_types_that_only_liars_send_are_each_counted_in_full():
     assert decide(text, 7, "byzantine:2").outcome == "failed"
 
 
+def test_a_small_group_can_fail_with_fewer_faults_than_allowed():
+    text = "protocol trio\non broadcast: send M to others, deliver\nat others on M from origin: deliver\n"
+    assert decide(text, 3, "byzantine:2").outcome == "failed"
+
+
 def test_one_correct_node_cannot_be_inconsistent_with_itself():
     text = "protocol pair\non broadcast: send M to others, deliver\nat others on M from origin: deliver\n"
     assert decide(text, 2, "byzantine:1").outcome == "verified"

@@ -16,6 +16,8 @@ from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 # A test with more senders than this gets a unary counter, which its receivers share. Without one, the
 # solver's argument that two quorums meet grows exponentially; with few senders a counter is only overhead.
 MOST_SENDERS_COUNTED_DIRECTLY = 8
+# A violation speaks of the origin and of at most two nodes' deliveries.
+NODES_IN_A_VIOLATION = 3
 
 Lock = tuple[int, str]
 """A node and a type."""
@@ -55,6 +57,9 @@ class Encoding:
                 program.forbid(liar, -faulty)
                 self.crasher[node] = program.all([faulty, -liar])
             program.forbid(program.at_least(self.crasher, faults.crashes + 1))
+        if self.wiring.n >= faults.total + NODES_IN_A_VIOLATION:  # step 10
+            program.forbid(-program.at_least(self.faulty, faults.total))
+            program.forbid(-program.at_least(self.liar, faults.liars))
 
     def acted(self, index: int, node: int, value: int) -> int:
         """Whether the node has made this rule's sends, or may deliver. Rules with one effect share it."""

@@ -8,7 +8,8 @@ import clingo
 from rbfoundry.recheck.program import FALSE, Program
 
 SOLVER = f"clingo {clingo.__version__}"
-OPTIONS = ("--configuration=trendy",)
+# Counts stay native. Translating them gains nothing, and that phase cannot be interrupted.
+OPTIONS = ("--configuration=trendy", "--trans-ext=no")
 SECONDS_BETWEEN_CLOCK_CHECKS = 0.05
 
 
