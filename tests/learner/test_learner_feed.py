@@ -6,27 +6,20 @@ from functools import cache
 import pytest
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.core.model import Model
 from rbfoundry.learner.process import Student, load_student, save_checkpoint
-from rbfoundry.search.goal import Goal
-from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
+from testbed.search import saved_failures
 from tests.catalog.bench import Bench, altered
 
 
 @cache
 def verdicts():
-    """What a real search checks."""
-    searcher, records = Searcher(Goal(7, (Model(7, liars=2),), 60), seed=1), {}
-    while len(records) < 120:
-        records |= {
-            one.key: record_of(one.source, one.verdict, one.note) for one in searcher.run(0.05).checked
-        }
-    return list(records.values())[:120]
+    """What a real search saves."""
+    return [record_of(one.source, one.verdict, one.note) for one in saved_failures(120)]
 
 
 def page(bench, start, limit=16):
-    return bench.ask(c.ReadPacked(start, limit, "feed"))
+    return bench.ask(c.ReadVerdicts(start, limit, "feed"))
 
 
 def caught_up(bench, student):

@@ -2,10 +2,10 @@
 
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from rbfoundry.search import codec
 from rbfoundry.search.goal import Goal, Harvest
-from rbfoundry.search.settings import Settings
-from rbfoundry.search.workshop import Workshop
+from rbfoundry.search.roles import codec
+from rbfoundry.search.roles.settings import Settings
+from rbfoundry.search.roles.workshop import Workshop
 
 
 def goal_for(n, faults, budget, max_steps=None):
@@ -32,7 +32,6 @@ def gather(searcher, enough, generations=20_000):
         total.checked += harvest.checked
         total.found += harvest.found
         total.oversized += harvest.oversized
-        total.nearest = harvest.nearest or total.nearest
         total.screened += harvest.screened
         if enough(total):
             break

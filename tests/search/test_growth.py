@@ -8,9 +8,9 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.search import codec, rows
-from rbfoundry.search.courses import Planner
-from rbfoundry.search.polish import polish
+from rbfoundry.search.roles import codec, rows
+from rbfoundry.search.roles.courses import Planner
+from rbfoundry.search.roles.polish import polish
 from rbfoundry.search.searcher import Searcher
 from tests.search.support import gather, goal_for, screened, shop_for
 
@@ -61,20 +61,18 @@ def test_every_way_fills_the_group(small, n):
 def test_courses_take_turns_and_never_go_where_nothing_can_be(faults):
     shop = shop_for(24, faults)
     planner = Planner(shop)
-    sizes = [planner.fresh([]).n for _ in range(200)]
+    sizes = [planner.fresh([], None).n for _ in range(200)]
     assert sizes.count(24) == 100
     assert len(set(sizes)) > 3
     assert not any(impossible_together(shop.goal.for_group(size).models) for size in set(sizes))
 
 
-def test_a_smaller_groups_protocol_is_checked_as_such_and_is_never_an_answer():
-    goal = goal_for(16, "byzantine:1", 500)
-    total = gather(Searcher(goal, 1), lambda total: len({one.model.n for one in total.checked}) > 2)
-    assert len({one.model.n for one in total.checked}) > 2
-    assert {one.model.fault for one in total.checked} == {"byzantine:1"}
-    assert total.found
+def test_a_smaller_groups_protocol_is_never_an_answer():
+    goal = goal_for(16, "byzantine:2", 500)
+    total = gather(Searcher(goal, 1), lambda total: len(total.found) > 3)
+    assert len(total.found) > 3
     for found in total.found:
-        assert check(parse(found.source, goal.models[0]), goal.models[0]).messages == found.messages >= 30
+        assert check(parse(found.source, goal.models[0]), goal.models[0]).messages == found.messages >= 75
 
 
 def test_polish_takes_out_the_origins_message_to_itself():

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from rbfoundry.search import repairs, rows
-from rbfoundry.search.policy import EDITS, NAMES
-from rbfoundry.search.rows import COUNT, Kind
+from rbfoundry.search.roles import repairs, rows
+from rbfoundry.search.roles.policy import EDITS, NAMES
+from rbfoundry.search.roles.rows import COUNT, Kind
 from tests.search.support import screened, shop_for
 
 CHAIN = (
@@ -67,11 +67,29 @@ def test_a_candidate_that_passed_is_never_repaired():
 
 
 def test_the_untrained_policy_goes_for_the_rule_that_the_counterexample_blames():
-    shares = []
-    for traces in (True, False):
-        shop = shop_for(10, "byzantine:2", traces=traces)
-        batch = rows.take(screened(shop, CHAIN.format(7)), np.zeros(4000, int))
+    shop = shop_for(10, "byzantine:2")
+    blamed = rows.take(screened(shop, CHAIN.format(7)), np.zeros(4000, int))
+    blind, shares = blamed.copy(), []
+    blind["kind"], blind["fates"] = 0, 0
+    for batch in (blamed, blind):
         slots, choices = shop.climbing.choose(batch)
         passing_on = np.array([name.startswith("pass it on") for name in NAMES])[choices % EDITS]
         shares.append((passing_on & (slots == 2)).mean())
     assert shares[0] > 5 * shares[1] > 0
+
+
+def test_the_policy_learns_a_different_edit_for_each_counterexample():
+    shop = shop_for(7, "byzantine:2")
+    forgeable, starved = (screened(shop, CHAIN.format(count)) for count in (2, 6))
+    assert (forgeable["kind"], starved["kind"]) == (Kind.INTEGRITY, Kind.VALIDITY)
+    batch = rows.take(rows.join(forgeable, starved), np.arange(1000) % 2)
+    right = np.array([NAMES.index("count +1"), NAMES.index("count -1")])[np.arange(1000) % 2]
+    shares = []
+    for _ in range(12):
+        slots, choices = shop.descending.choose(batch)
+        hits = (choices % EDITS == right) & (slots == 2)
+        shop.descending.observe(choices)
+        shop.descending.reward(choices[hits], 1.0)
+        shares.append(hits.mean())
+    assert shares[0] < 0.03
+    assert shares[-1] > 0.15  # the policy keeps most of its tries for exploring

@@ -10,9 +10,10 @@ from rbfoundry.check import check
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.search import codec, edits, rows
-from rbfoundry.search._native import ffi
-from rbfoundry.search.rows import ACTION, OFF, Kind
+from rbfoundry.search.roles import codec, edits, rows
+from rbfoundry.search.roles._native import ffi
+from rbfoundry.search.roles.rows import ACTION, OFF, Kind
+from rbfoundry.search.roles.screens import Screens, trials_for
 from tests.search.support import screened, shop_for
 
 DATA = Path(__file__).parents[2] / "testbed" / "data"
@@ -100,7 +101,8 @@ def test_costs_are_the_languages_and_no_right_candidate_is_dropped(n, fault):
 
 
 def test_a_checkers_trace_becomes_an_attack_on_other_candidates():
-    shop = shop_for(7, "byzantine:2", probes=False)
+    shop = shop_for(7, "byzantine:2")
+    shop.screens = Screens(7, trials_for(shop.goal.models), 0, probes=False)
     model = shop.goal.models[0]
     wrong = text("bracha").replace("2*f+1 of all: deliver", "2*f of all: deliver")
     neighbour = wrong.replace("INIT to all", "INIT to all, deliver")

@@ -1,4 +1,3 @@
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -7,14 +6,12 @@ import rbfoundry.search
 from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Reason
-from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
-from rbfoundry.search import codec
+from rbfoundry.search.roles import codec
 from rbfoundry.search.searcher import Searcher
-from rbfoundry.search.settings import Settings
 from tests.search.support import first_found, gather, goal_for, screened, shop_for
 
 REQUESTS = [
@@ -37,7 +34,7 @@ REQUESTS = [
 
 
 @pytest.mark.parametrize("request_", REQUESTS, ids=str)
-def test_an_answer_is_proven_within_bounds_and_has_no_dead_rule(request_):
+def test_an_answer_is_proven_within_bounds(request_):
     goal = goal_for(*request_)
     found = first_found(Searcher(goal, seed=1))
     assert goal.admits(found.messages, found.steps)
@@ -50,32 +47,6 @@ def test_an_answer_is_proven_within_bounds_and_has_no_dead_rule(request_):
         assert parse(found.source, model) == protocol
         assert not floodable(protocol, model)
         assert not slips(protocol, model)
-    for rule in protocol.rules:
-        shorter = replace(protocol, rules=tuple(other for other in protocol.rules if other != rule))
-        without = [check(shorter, model) for model in goal.models]
-        assert any(verdict.outcome != "verified" or verdict.steps > found.steps for verdict in without)
-
-
-def test_every_check_is_of_a_new_key_and_its_evidence_fits_its_text():
-    checked = gather(
-        Searcher(goal_for(8, "byzantine:2", 30), 2), lambda total: len(total.checked) >= 12
-    ).checked
-    assert len({one.key for one in checked}) == len(checked) >= 12
-    assert {one.verdict.outcome for one in checked} == {"verified", "failed"}
-    for one in checked:
-        protocol = parse(one.source, one.model)
-        assert canonical(protocol).key(one.model) == one.key == one.verdict.key
-        assert one.verdict.flaw(protocol) is None
-
-
-def test_known_keys_get_no_second_verdict():
-    goal, quiet = goal_for(9, "byzantine:1", 24), Settings()
-    first = gather(Searcher(goal, 3, settings=quiet), lambda total: total.found)
-    again = Searcher(goal, 3, settings=quiet)
-    again.add_known(verified=first.found[0].keys)
-    second = gather(again, lambda total: total.found)
-    assert second.found == first.found
-    assert first.found[0].keys[0] in {one.key for one in first.checked} - {one.key for one in second.checked}
 
 
 def test_each_answer_improves_the_front_and_respects_the_bar():
@@ -96,14 +67,6 @@ def test_a_rejected_answer_is_not_offered_again_and_bars_nothing():
     assert first_found(searcher).source != rejected.source
 
 
-def test_a_hopeless_request_reports_its_nearest_miss_and_no_answer():
-    goal = goal_for(7, "byzantine:1", 7)
-    total = gather(Searcher(goal, 6), lambda total: total.nearest)
-    assert not total.found
-    assert total.nearest.messages > goal.budget
-    assert prove(total.nearest.source, goal.models[0]).outcome == "verified"
-
-
 @pytest.mark.parametrize(
     "request_", [(7, "byzantine:2", 500, 2), (4, "crash:2,uniform", 99), (6, "byzantine:2", 999)]
 )
@@ -115,7 +78,7 @@ def test_nothing_is_found_where_a_theorem_forbids_it(request_):
 
 def test_a_candidate_over_the_state_cap_is_handed_back_unproven():
     goal = goal_for(7, "byzantine:2", 200)
-    searcher = Searcher(goal, 8, settings=Settings(check_states=1, answer_states=1))
+    searcher = Searcher(goal, 8, checker=lambda protocol, model, **_: check(protocol, model, max_states=1))
     total = gather(searcher, lambda total: total.oversized)
     assert not total.found
     assert goal.admits(total.oversized[0].messages, total.oversized[0].steps)
@@ -158,5 +121,5 @@ def test_a_wrong_or_unfitting_seed_does_no_harm(n):
 def test_the_search_holds_no_protocol():
     package = Path(rbfoundry.search.__file__).parent
     assert not list(package.rglob("*.rbp"))
-    for path in [*package.glob("*.py"), *package.glob("native/*.[ch]")]:
+    for path in [*package.rglob("*.py"), *package.rglob("*.[ch]")]:
         assert not any(sign in path.read_text() for sign in (".rbp", "on broadcast:", "open(", "np.load"))

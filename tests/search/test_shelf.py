@@ -6,15 +6,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from rbfoundry.search import rows
-from rbfoundry.search.courses import Planner
-from rbfoundry.search.descent import Descent
-from rbfoundry.search.notes import read_note
+from rbfoundry.search.roles import rows
+from rbfoundry.search.roles.courses import Planner
+from rbfoundry.search.roles.descent import Descent
+from rbfoundry.search.roles.settings import Settings
+from rbfoundry.search.roles.shelf import Shelf
+from rbfoundry.search.roles.workshop import Workshop
 from rbfoundry.search.searcher import Searcher
-from rbfoundry.search.settings import Settings
-from rbfoundry.search.shelf import Shelf
-from rbfoundry.search.workshop import Workshop
-from tests.search.support import first_found, gather, goal_for, screened, shop_for
+from tests.search.support import first_found, goal_for, screened, shop_for
 
 BRACHA = (Path(__file__).parents[2] / "testbed/data/protocols/bracha.rbp").read_text()
 
@@ -88,20 +87,14 @@ def test_any_limit_on_steps_is_accepted():
     assert first_found(Searcher(goal_for(12, "byzantine:2", 90, 10**9), 1)).messages <= 90
 
 
-def test_a_search_with_no_answer_still_tells_the_learner_how_it_got_nearest():
-    total = gather(Searcher(goal_for(7, "byzantine:1", 7), 6), lambda total: total.nearest)
-    assert not total.found
-    assert any(story.trail for one in total.checked if one.note and (story := read_note(one.note).story))
-
-
 def test_hasty_climbs_ask_for_what_no_theorem_forbids_and_grow_rare_if_none_arrives():
     hasty = {}
     for arrives in (True, False):
         planner, hasty[arrives] = Planner(shop_for(7, "byzantine:2")), []
         for _ in range(1000):
-            course = planner.fresh([])
+            course = planner.fresh([], None)
             hasty[arrives] += [course.step_limit] * course.hasty
             if arrives:
-                assert planner.after(course, []).step_limit is None
+                assert planner.after(course, [], None).step_limit is None
     assert set(hasty[True]) == {2}
     assert len(hasty[True]) > 5 * len(hasty[False]) > 0

@@ -8,17 +8,15 @@ import asyncio
 import contextlib
 import hashlib
 import logging
-import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from rbfoundry.api import LearnerStatus
-from rbfoundry.catalog.commands import PackedPage, ReadPacked
-from rbfoundry.catalog.parcels import Sealed
-from rbfoundry.catalog.records import Record, decode, encode
-from rbfoundry.catalog.traces import trace_in
+from rbfoundry.catalog.commands import Page, ReadVerdicts
+from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, unpack_body
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
@@ -26,9 +24,10 @@ from rbfoundry.net.messages import Policy, Publish
 from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.search.learner import Learner
+from rbfoundry.search.lessons import Note
+from rbfoundry.system.durable import write_file
 
 PAGE = 2048
-PAGES_AT_ONCE = 8
 PUBLISH_SECONDS = 0.5
 CHECKPOINT_SECONDS = 1.0
 _DIGEST_BYTES = 32
@@ -59,22 +58,22 @@ class Student:
                 checkpoint.learned,
             )
 
-    def read(self, page: PackedPage) -> None:
+    def read(self, page: Page) -> None:
         if page.lineage != self.lineage or page.end < self.position:
             # Something that it may have learned from is now disputed or withdrawn, or this is another ledger.
             self._learner, self.lineage, self.position, self.learned = Learner(), page.lineage, 0, 0
         if page.start <= self.position:
-            for position, record in page.verdicts():
+            for position, record in page.verdicts:
                 if position >= self.position:
                     self._learn(record)
             self.position = max(self.position, page.next)
 
-    def _learn(self, record: Sealed) -> None:
-        try:
-            trace = trace_in(record.body) if record.outcome == "failed" else None
-        except InputError:
-            return  # An audit will dispute it.
-        self._learner.learn(record.note or b"", record.outcome == "verified", trace)
+    def _learn(self, record: VerdictRecord) -> None:
+        note, trace = record.note or b"", None
+        if Note.read(note):  # No other verdict teaches anything, so no other is worth unpacking.
+            with contextlib.suppress(InputError):  # An audit will dispute it.
+                trace = Verdict.from_json(unpack_body(record.body)).trace
+        self._learner.learn(note, record.outcome == "verified", trace)
         self.learned += 1
 
     def checkpoint(self) -> Checkpoint:
@@ -82,11 +81,9 @@ class Student:
 
 
 def save_checkpoint(file: Path, checkpoint: Checkpoint) -> None:
-    """Not synced: a torn file fails its checksum, and an old one is only further behind."""
+    """Each call writes a new file from memory, so nothing rests on a sync that failed before."""
     data = encode(checkpoint)
-    draft = file.with_suffix(".draft")
-    draft.write_bytes(data + hashlib.sha256(data).digest())
-    os.replace(draft, file)
+    write_file(file, data + hashlib.sha256(data).digest())
 
 
 def load_student(file: Path) -> Student:
@@ -120,15 +117,13 @@ class LearnerProcess:
                 await self._read(catalog, wait=5.0)
 
     async def _read(self, catalog: CatalogClient, wait: float) -> None:
-        """When it is far behind, it asks for several pages at once, and learns while the rest come."""
         student = self._student
-        starts = range(student.position, max(self._end, student.position + 1), PAGE)[:PAGES_AT_ONCE]
-        queries = [ReadPacked(start, PAGE, "feed", student.lineage) for start in starts]
-        async with asyncio.TaskGroup() as tasks:
-            for coming in [tasks.create_task(catalog.query(query, wait=wait)) for query in queries]:
-                student.read(page := await coming)
-                self._end = page.end
-                await asyncio.sleep(0)
+        student.read(
+            page := await catalog.query(
+                ReadVerdicts(student.position, PAGE, "feed", student.lineage), wait=wait
+            )
+        )
+        self._end = page.end
         if wait and self._end - student.position < PAGE // 4:
             await asyncio.sleep(0.05)  # Fuller pages cost the ledger less.
 
@@ -139,10 +134,11 @@ class LearnerProcess:
             checkpoint = self._student.checkpoint()
             if checkpoint != saved and time.monotonic() - saved_at >= CHECKPOINT_SECONDS:
                 try:
-                    save_checkpoint(self._file, checkpoint)
+                    await asyncio.to_thread(save_checkpoint, self._file, checkpoint)
+                    saved = checkpoint
                 except OSError as error:
                     _log.warning("the checkpoint cannot be written", extra={"why": str(error)})
-                saved, saved_at = checkpoint, time.monotonic()
+                saved_at = time.monotonic()
             digest = hashlib.sha256(checkpoint.weights).hexdigest()[:16]
             status = LearnerStatus(
                 checkpoint.position, checkpoint.learned, self._end - checkpoint.position, 0.0, digest

@@ -1,15 +1,10 @@
 """What a search is asked for and what it hands back. Plain data: importing this loads no numpy."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
-
 from msgspec import Struct, field
 
 from rbfoundry.core.model import Model
-
-if TYPE_CHECKING:
-    from rbfoundry.core.verdict import Verdict
+from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.theorems import lower_bound
 
 HINT_DIGITS = 9
 """How much of a key tells whether it was checked. A clash only skips a candidate."""
@@ -30,17 +25,24 @@ class Goal(Struct, frozen=True):
     budget: int = UNLIMITED
     max_steps: int | None = None
 
-    def for_group(self, n: int) -> Goal:
+    def for_group(self, n: int) -> "Goal":
         """The same faults and bounds in a group of another size."""
         models = tuple(Model(n, model.liars, model.crashes, model.uniform) for model in self.models)
         return Goal(n, models, self.budget, self.max_steps)
+
+    def smallest_group(self, max_steps: int | None = None) -> int:
+        """The fewest nodes worth searching for these faults: two are correct, and no theorem forbids it."""
+        n, faults = self.n, max(model.f for model in self.models)
+        while n > faults + 2 and lower_bound(self.for_group(n - 1).models, max_steps) is not None:
+            n -= 1
+        return n
 
     def admits(self, messages: int, steps: int) -> bool:
         return messages <= self.budget and (self.max_steps is None or steps <= self.max_steps)
 
 
 class Checked(Struct, frozen=True):
-    """An exhaustive check of the canonical text `source`. `note` tells the learner how it was proposed."""
+    """An exhaustive check of the canonical text `source`. `note` is for the learner."""
 
     key: str
     model: Model

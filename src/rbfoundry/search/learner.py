@@ -1,12 +1,10 @@
-"""Turns saved verdicts and their traces into the policy's weights. Equal inputs give equal bytes."""
+"""Turns saved verdicts, with their notes and traces, into weights. Equal inputs give equal bytes."""
 
-import numpy as np
+from rbfoundry.core.trace import Trace
+from rbfoundry.search.lessons import Attack, Lessons, Note, Weights, sign
 
-from rbfoundry.core.trace import Receive, Trace
-from rbfoundry.search.notes import Story, read_note
-from rbfoundry.search.weights import Counts, Weights
-
-_FULL = 30_000  # a table is halved when a count passes this, so that old evidence fades
+_FAMILIES = 64  # the one that was least recently heard of is forgotten
+_ATTACKS = 32  # the newest, for each family
 
 
 class Learner:
@@ -23,35 +21,18 @@ class Learner:
         return self._weights.to_bytes()
 
     def learn(self, note: bytes, verified: bool, trace: Trace | None) -> None:
-        """An answer credits its rules and its trail. A failure blames the rules that faults fed."""
-        weights, proposal = self._weights, read_note(note)
-        weights.verdicts += 1
-        if proposal is None:
+        """The races in a note move the values, and a failure's trace joins the pool of attacks."""
+        self._weights.verdicts += 1
+        if (report := Note.read(note)) is None:
             return
-        if verified and proposal.story is not None:
-            _count_values(weights.rule_answers[proposal.family], proposal.values())
-            self._retrace(proposal.family, proposal.story)
-        elif trace is not None:
-            faulty = {*trace.liars, *trace.crashers}
-            abused = {
-                step.type for step in trace.steps if isinstance(step, Receive) and step.sender in faulty
-            }
-            fed = b"".join([values for kind, values in proposal.rules if kind in abused])
-            _count_values(weights.rule_blames[proposal.family], fed)
-
-    def _retrace(self, family: int, story: Story) -> None:
-        if story.legible:
-            counts = self._weights.edit_counts(family)
-            for row, choices in zip(counts, (story.tries, story.trail), strict=True):
-                _count(counts, row.reshape(-1), np.array(choices, np.uint16))
-
-
-def _count_values(row: Counts, values: bytes) -> None:
-    _count(row, row, np.frombuffer(values, np.uint8).astype(np.uint16))
-
-
-def _count(table: Counts, row: Counts, indices: Counts) -> None:
-    """Count `indices` in one row of `table`."""
-    np.add.at(row, indices, np.uint16(1))
-    if row.max() > _FULL:
-        table >>= 1
+        families = self._weights.families
+        lessons = families[report.family] = families.pop(report.family, Lessons())
+        if len(families) > _FAMILIES:
+            del families[next(iter(families))]
+        lessons.races += len(report.races)
+        for race in report.races:
+            lessons.leads = [lead + race.lead * sign(race.signs, at) for at, lead in enumerate(lessons.leads)]
+        # With a correct origin the adversary has no choice to make, and every pool has those runs already.
+        if not verified and trace is not None and 0 in (*trace.liars, *trace.crashers):
+            attack = Attack.of(trace, report.uniform)
+            lessons.attacks = [*(old for old in lessons.attacks if old != attack), attack][-_ATTACKS:]

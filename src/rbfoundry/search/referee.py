@@ -1,156 +1,155 @@
-"""Takes candidates that passed the screens to the checker, and keeps the front of what it verified."""
+"""Takes the searches' improvements to the checker, sparingly, and says which verdicts are worth saving.
 
+A descent passes through many costs in a few milliseconds, and each answer costs a check, a proof and a write
+to the ledger. So an improvement that nobody awaits is held back for a moment, in case a better one follows.
+"""
+
+import math
 from collections.abc import Callable
-from dataclasses import replace
-from enum import Enum, auto
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from random import Random
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import MAX_RULES, Protocol
+from rbfoundry.core.trace import Trace
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
-from rbfoundry.language.cost import floodable
-from rbfoundry.language.printer import render
-from rbfoundry.search import codec, features, rows
-from rbfoundry.search.goal import HINT_DIGITS, Checked, Found, Harvest
-from rbfoundry.search.notes import FORMAT, Note, Story
-from rbfoundry.search.policy import VOCABULARY, trail_of
-from rbfoundry.search.rows import Entries
-from rbfoundry.search.workshop import Workshop, ring_placements
+from rbfoundry.language.cost import cost, floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.language.roles import written
+from rbfoundry.search.front import Front
+from rbfoundry.search.goal import Checked, Found, Goal, Harvest
+from rbfoundry.search.lessons import MOST_RACES, Note, Race, family_of
+from rbfoundry.search.tidy import tidy
 
-_KNOWN_LIMIT = 100_000  # keys remembered; the older half is then forgotten
-_CHECK_SECONDS = 0.5
-_STATES_A_PLACEMENT = 16  # what listing and costing one placement of the faults takes, in states
-_TRIES_TOLD = 64  # by each stage, in the story of an answer
+HOLD_SECONDS = 0.15
+"""The longest that an improvement waits. Like all times here, it is in seconds of search."""
+FAILURE_SECONDS = 30.0
+"""One failure is saved in this long. With its trace it takes about 1.5 KB, which is 50 bytes a second."""
+_CHECK_SECONDS = 0.25
+_CHECK_STATES = 1_000_000
+_SHORT_CHECK_STATES = 20_000
 
 
-class Ruling(Enum):
-    VERIFIED = auto()
-    FAILED = auto()
-    TOO_LARGE = auto()
+@dataclass(frozen=True, eq=False)
+class Candidate:
+    """The cost is the search's own estimate. `refuted` is called if it proves wrong."""
+
+    messages: int
+    steps: int
+    build: Callable[[], Protocol]
+    refuted: Callable[[], None]
+    due: float = math.inf
 
 
 class Referee:
-    def __init__(self, shop: Workshop, check: Callable[..., Verdict]) -> None:
-        self._shop, self._goal, self._check = shop, shop.goal, check
-        self.harvest = Harvest()
-        self._known: dict[str, bool] = {}  # whether each key was verified
-        self._front: dict[str, tuple[int, int]] = {}  # messages and steps, by the source that was handed over
-        self._oversized: dict[str, tuple[int, int]] = {}
+    def __init__(self, goal: Goal, check: Callable[..., Verdict], random: Random) -> None:
+        self._goal, self._check, self._random = goal, check, random
+        self.front, self.harvest = Front(goal), Harvest()
+        self.clock = 0.0
+        self.races: list[Race] = []  # that wait for a verdict to be saved with
+        self._held: list[Candidate] = []
+        self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
-        self._nearest: int | None = None
-
-    def remember(self, key: str, verified: bool) -> None:
-        if len(self._known) >= _KNOWN_LIMIT:
-            self._known = dict(list(self._known.items())[_KNOWN_LIMIT // 2 :])
-        self._known[key[:HINT_DIGITS]] = verified
-
-    def raise_bar(self, messages: int, steps: int) -> None:
-        self._front[f"{messages}@{steps}"] = messages, steps
+        self._failure_due = 0.0
 
     def reject(self, source: str) -> None:
         self._rejected.add(source)
-        self._front.pop(source, None)
+        self.front.points.pop(source, None)
         self._oversized.pop(source, None)
 
+    def offer(self, candidate: Candidate) -> None:
+        """It takes the place of those that it beats, and is due when the first of them was."""
+        messages, steps = candidate.messages, candidate.steps
+        if not self.front.wants(messages, steps) or (messages, steps) in self._oversized.values():
+            return
+        if any(held.messages <= messages and held.steps <= steps for held in self._held):
+            return
+        beaten = [held for held in self._held if messages <= held.messages and steps <= held.steps]
+        due = min(
+            (held.due for held in beaten), default=self.clock + HOLD_SECONDS * self._random.uniform(0.5, 1)
+        )
+        self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
+
+    def hand_over(self, *, everything: bool = False) -> None:
+        """Check the candidates that are awaited or due, cheapest first, and harvest those that are right."""
+        for held in sorted(self._held, key=lambda held: held.messages):
+            wanted = self.front.wants(held.messages, held.steps)
+            if (
+                not wanted
+                or everything
+                or held.due <= self.clock
+                or self.front.is_awaited(held.messages, held.steps)
+            ):
+                self._held.remove(held)
+                if wanted and not self._judge(held):
+                    held.refuted()
+
     @property
-    def front(self) -> list[tuple[int, int]]:
-        return list(self._front.values())
+    def wants_failure(self) -> bool:
+        """Whether races have waited long enough for a verdict that a near miss should be checked for them."""
+        return bool(self.races) and self.clock >= self._failure_due
 
-    def wanted(self, messages: int, steps: int) -> bool:
-        """Whether a verified protocol of this cost would be a new answer."""
-        return self._goal.admits(messages, steps) and not _beaten(messages, steps, self._front)
+    def save_failure(self, protocol: Protocol | None) -> None:
+        """A near miss is checked, so that its trace and the races reach the learner."""
+        if protocol is not None:
+            self.refutation(protocol)
+        self._failure_due = max(self._failure_due, self.clock + 1)
 
-    def wants(self, entry: Entries) -> bool:
-        """The same for a costed entry, which must be of the whole group."""
-        return not rows.absent(entry) and self.wanted(*rows.cost(entry))
+    def refutation(self, protocol: Protocol) -> tuple[Trace, Model] | None:
+        """What a short check finds against a protocol for a group of any size."""
+        if len(protocol.rules) > MAX_RULES:
+            return None
+        with suppress(InputError):
+            form = canonical(protocol)
+            last = self._verdicts(form, _SHORT_CHECK_STATES)[-1]
+            if last.trace is not None:
+                return form.trace_from_canonical(last.trace), last.model
+        return None
 
-    def nearer(self, messages: int, steps: int) -> bool:
-        """Whether a protocol of this cost would be the best thing to show for a search with no answer."""
-        fast_enough = self._goal.max_steps is None or steps <= self._goal.max_steps
-        return not self._front and fast_enough and (self._nearest is None or messages < self._nearest)
-
-    def audit(self, entry: Entries) -> Ruling:
-        """Check a parent, so that the search does not build on what only the screens believe."""
-        form = canonical(codec.decode(entry))
-        return self._judge(entry, form, self._shop.settings.check_states, needs_cost=False)[0]
-
-    def hand_over(self, entry: Entries) -> Ruling:
-        """Check a would-be answer under every model, and put it in the harvest if it is one."""
-        form = canonical(codec.decode(entry))
-        if any(floodable(form.protocol, model) for model in self._goal.models):
-            return Ruling.FAILED
-        messages, steps = rows.cost(entry)
-        # While a candidate this good is away on a long check, others get only a short one.
-        covered = _beaten(messages, steps, self._oversized) or not self._goal.admits(messages, steps)
-        states = self._shop.settings.check_states if covered else self._shop.settings.answer_states
-        ruling, verdicts = self._judge(entry, form, states, needs_cost=True)
-        if ruling is Ruling.FAILED:
-            return ruling
-        if verdicts:
-            messages, steps = verdicts[0].messages, max(verdict.steps or 0 for verdict in verdicts)
-        source = render(replace(form.protocol, name=f"n{self._goal.n}-{messages}-messages-{steps}-steps"))
-        if source in self._rejected:
-            return Ruling.FAILED
-        found = Found(source, messages, steps, tuple(form.key(model) for model in self._goal.models))
-        if ruling is Ruling.TOO_LARGE:
-            if not covered:
-                self._oversized[source] = messages, steps
-                self.harvest.oversized.append(found)
-        elif self.wanted(messages, steps):
-            self._front[source] = messages, steps
+    def _judge(self, candidate: Candidate) -> bool:
+        """False if it is wrong, or cannot be served."""
+        models = self._goal.models
+        try:
+            protocol = tidy(candidate.build())
+            messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
+            source = written(protocol, reckoned)
+            form = canonical(parse(source, models[0]))
+            if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
+                return False
+            outcome = self._verdicts(form, _CHECK_STATES)[-1].outcome
+        except InputError:  # It is past a limit of the language.
+            return False
+        if outcome is Outcome.FAILED or not self.front.wants(messages, steps):
+            return False
+        found = Found(source, messages, steps, tuple(form.key(model) for model in models))
+        if outcome is Outcome.VERIFIED:
+            self.front.points[source] = messages, steps
             self.harvest.found.append(found)
-        elif not self._goal.admits(messages, steps) and self.nearer(messages, steps):
-            self._nearest, self.harvest.nearest = messages, found
-        return ruling
+        else:
+            self._oversized[source] = candidate.messages, candidate.steps
+            self.harvest.oversized.append(found)
+        return True
 
-    def _judge(
-        self, entry: Entries, form: Canonical, states: int, *, needs_cost: bool
-    ) -> tuple[Ruling, list[Verdict]]:
-        goal = self._goal.for_group(form.protocol.n)
-        if form.protocol.uses_next and ring_placements(goal.models) * _STATES_A_PLACEMENT > states:
-            return Ruling.TOO_LARGE, []
+    def _verdicts(self, form: Canonical, states: int) -> list[Verdict]:
+        """Under each model, up to the first that is not a pass."""
         verdicts = []
-        for model in goal.models:
+        for model in self._goal.for_group(form.protocol.n).models:
             key = form.key(model)
-            known = self._known.get(key[:HINT_DIGITS]) if self._shop.settings.keys else None
-            if known is False:
-                return Ruling.FAILED, []
-            if known and not needs_cost:
-                continue
-            verdict = self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
-            if verdict.outcome is Outcome.INCONCLUSIVE:
-                return Ruling.TOO_LARGE, []
-            if known is None:
-                self._record(entry, form, model, verdict)
-            if verdict.outcome is Outcome.FAILED:
-                return Ruling.FAILED, []
-            verdicts.append(verdict)
-        return Ruling.VERIFIED, verdicts
+            verdicts.append(
+                self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
+            )
+            if verdicts[-1].outcome is Outcome.FAILED and self.clock >= self._failure_due:
+                self._save(form, verdicts[-1])
+            if verdicts[-1].outcome is not Outcome.VERIFIED:
+                break
+        return verdicts
 
-    def _record(self, entry: Entries, form: Canonical, model: Model, verdict: Verdict) -> None:
-        self.remember(verdict.key, verdict.outcome is Outcome.VERIFIED)
-        note = self._note(entry, form, verdict)
-        self.harvest.checked.append(Checked(verdict.key, model, form.text, verdict, note))
-        if verdict.trace is not None and self._shop.settings.traces:
-            self._shop.screens.learn(form.trace_from_canonical(verdict.trace), model, codec.TYPE_NUMBERS)
-
-    def _note(self, entry: Entries, form: Canonical, verdict: Verdict) -> bytes:
-        """Only a would-be answer, a nearest miss or a failure has anything to teach."""
-        shop, story = self._shop, None
-        if self.wants(entry) or (not rows.absent(entry) and self.nearer(*rows.cost(entry))):
-            tries = shop.climbing.sample_tries(_TRIES_TOLD) + shop.descending.sample_tries(_TRIES_TOLD)
-            story = Story(VOCABULARY, trail_of(entry), tries)
-        elif verdict.trace is None:
-            return b""
-        names = {
-            codec.TYPE_NUMBERS[old]: new for old, new in zip(form.old_types, form.protocol.types, strict=True)
-        }
-        values, tested = features.describe(entry)
-        rules = [
-            (names.get(kind, ""), bytes(row))
-            for kind, row in zip(tested.tolist(), values.tolist(), strict=True)
-        ]
-        return Note(FORMAT, shop.family, [], rules, story).to_bytes()
-
-
-def _beaten(messages: int, steps: int, points: dict[str, tuple[int, int]]) -> bool:
-    return any(fewest <= messages and fastest <= steps for fewest, fastest in points.values())
+    def _save(self, form: Canonical, verdict: Verdict) -> None:
+        """A young search saves more often, since most searches are short."""
+        self._failure_due = self.clock + min(max(self.clock, 1), FAILURE_SECONDS)
+        note = Note(3, family_of(self._goal.models), verdict.model.uniform, self.races[-MOST_RACES:])
+        self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict, note.to_bytes()))
+        self.races.clear()

@@ -1,0 +1,158 @@
+"""Fits the per-node search's tactics by evolution strategies, on the TRAINING requests alone.
+
+python -m benchmarks.tuning sample --minutes 2 --out runs.jsonl     on any number of machines
+python -m benchmarks.tuning fit runs.jsonl ... > changes.json       one step from all their runs
+python -m benchmarks.tuning compare '{}' '{"heat": 0.2}'            the same seeds under each
+
+Changes are JSON objects, by the name of a field of Tactics, Values or Odds. A run's loss is its best cost,
+averaged over several moments of its CPU time.
+"""
+
+import json
+import math
+import os
+import random
+import statistics
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import chain, product
+from typing import TextIO
+
+import click
+import numpy as np
+from msgspec.structs import asdict
+
+from benchmarks.search import Request, costs_at
+from rbfoundry.search.nodes.tactics import Odds, Tactics, Values
+from rbfoundry.search.searcher import Searcher
+
+TRAINING = [
+    Request(7, "byzantine:2"),
+    Request(8, "byzantine:2"),
+    Request(9, "byzantine:2"),
+    Request(16, "byzantine:2"),
+    Request(7, "byzantine:2", 4),
+    Request(9, "byzantine:2", 3),
+    Request(16, "byzantine:2", 3),
+    Request(9, "byzantine:1,crash:1"),
+    Request(7, "byzantine:1,crash:1", 4),
+    Request(9, "byzantine:1,crash:2"),
+    Request(9, "byzantine:2 crash:3"),
+    Request(9, "byzantine:2 crash:3", 4),
+    Request(13, "byzantine:2 crash:3"),
+    Request(8, "crash:3,uniform"),
+    Request(9, "crash:3,uniform", 3),
+]
+MOMENTS = (0.3, 0.6, 1.0, 1.0)  # as shares of a run
+VALUE_SPREAD, SCALE_SPREAD = 0.06, 0.3  # values are moved by adding, and all else by a factor
+SHARES = ("again", "twins", "fresh_share", "reuse", "role_share")
+FIXED = ("values", "odds", "blocks", "seeded")
+
+Changes = dict[str, float]
+DEFAULTS: Changes = {
+    **asdict(Values()),
+    **asdict(Odds()),
+    **{name: value for name, value in asdict(Tactics()).items() if name not in FIXED},
+}
+
+
+def tactics_with(changes: Changes) -> Tactics:
+    rest = dict(changes)
+    parts = [
+        kind(**{name: rest.pop(name) for name in kind.__struct_fields__ if name in rest})
+        for kind in (Values, Odds)
+    ]
+    return Tactics(*parts, **rest)
+
+
+def moved(changes: Changes, steps: list[float]) -> Changes:
+    """Each step is in units of its spread."""
+    result = {**DEFAULTS, **changes}
+    for name, step in zip(DEFAULTS, steps, strict=True):
+        if name in Values.__struct_fields__:
+            result[name] += step * VALUE_SPREAD
+        else:
+            result[name] = min(
+                result[name] * math.exp(step * SCALE_SPREAD), 0.8 if name in SHARES else math.inf
+            )
+    return result
+
+
+def loss(seconds: float, changes: Changes, request: Request, seed: int) -> float:
+    searcher = Searcher(request.goal, seed, tactics=tactics_with(changes))
+    return statistics.fmean(costs_at(searcher, request, [seconds * share for share in MOMENTS]))
+
+
+def sample_until(deadline: float, seconds: float, changes: Changes, _: int) -> list[dict[str, object]]:
+    runs: list[dict[str, object]] = []
+    while time.time() + seconds < deadline:
+        steps, index = random.choices((-1, 0, 1), (2, 1, 2), k=len(DEFAULTS)), random.randrange(len(TRAINING))
+        result = loss(seconds, moved(changes, [*steps]), TRAINING[index], random.getrandbits(60))
+        runs.append({"request": index, "steps": steps, "loss": result})
+    return runs
+
+
+@click.group(help=__doc__)
+def main() -> None: ...
+
+
+@main.command()
+@click.option("--minutes", default=2.0)
+@click.option("--seconds", default=2.0, help="Of CPU time, for each run.")
+@click.option("--cores", default=os.cpu_count())
+@click.option("--changes", default="{}")
+@click.option("--out", type=click.File("a"), required=True)
+def sample(minutes: float, seconds: float, cores: int, changes: str, out: TextIO) -> None:
+    work = partial(sample_until, time.time() + 60 * minutes, seconds, json.loads(changes))
+    with ProcessPoolExecutor(cores) as pool:
+        out.writelines(json.dumps(run) + "\n" for run in chain(*pool.map(work, range(cores))))
+
+
+@main.command()
+@click.argument("files", type=click.File(), nargs=-1)
+@click.option("--changes", default="{}", help="Those that the runs were sampled around.")
+@click.option("--stride", default=1.5, help="The step, in spreads, of a field whose effect is clear.")
+def fit(files: list[TextIO], changes: str, stride: float) -> None:
+    by_request = defaultdict(list)
+    for run in map(json.loads, chain(*files)):
+        by_request[run["request"]].append(run)
+    steps, ranks = [], []
+    for index, runs in sorted(by_request.items()):
+        losses = np.array([run["loss"] for run in runs])
+        click.echo(
+            f"{TRAINING[index]}: mean {losses.mean():.2f}, a tenth under {np.quantile(losses, 0.1):.2f}",
+            err=True,
+        )
+        # Only the better half is told apart, since a cluster's answer is that of its luckiest worker.
+        clipped = np.minimum(losses, np.quantile(losses, 0.7))
+        ranks += [*(clipped - clipped.mean()) / (clipped.std() + 0.1)]
+        steps += [run["steps"] for run in runs]
+    slopes = np.linalg.lstsq(np.array(steps), np.array(ranks))[0]
+    scores = -slopes * math.sqrt(len(ranks) * 0.8) / np.std(ranks)
+    click.echo(
+        " ".join(f"{name} {score:+.1f}" for name, score in zip(DEFAULTS, scores, strict=True)), err=True
+    )
+    result = moved(json.loads(changes), [*stride * np.tanh(scores / 5)])
+    click.echo(json.dumps({name: float(f"{value:.3g}") for name, value in result.items()}, separators=",:"))
+
+
+@main.command()
+@click.argument("variants", nargs=-1)
+@click.option("--seconds", default=2.0)
+@click.option("--seeds", default=6)
+@click.option("--cores", default=os.cpu_count())
+def compare(variants: list[str], seconds: float, seeds: int, cores: int) -> None:
+    with ProcessPoolExecutor(cores) as pool:
+        for variant in variants:
+            requests, numbers = zip(*product(TRAINING, range(seeds)), strict=True)
+            losses = np.array([*pool.map(partial(loss, seconds, json.loads(variant)), requests, numbers)])
+            means = losses.reshape(-1, seeds).mean(axis=1)
+            click.echo(
+                f"{np.exp(np.log(means).mean()):.2f}: {' '.join(f'{m:.1f}' for m in means)} {variant[:80]}"
+            )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,145 @@
+"""Reads any protocol as a net. The result is only a place to start: what does not fit is left out.
+
+Each signal of a net has its own lock, and a gate has few terms of at most two quorums. So the many rules that
+`export` made of one quorum are folded back, by covering the gate's truth table with larger quorums.
+"""
+
+from collections import defaultdict
+from functools import cache, reduce
+from itertools import pairwise, product
+from operator import and_, or_
+
+from rbfoundry.core.protocol import Action, Protocol, ranks
+from rbfoundry.search.nodes.net import (
+    BROADCAST,
+    WIDTH,
+    Gate,
+    Net,
+    Quorum,
+    Term,
+    delivery,
+    reads,
+    renumbered,
+    slots,
+)
+
+_MOST_INPUTS = 14  # of a gate whose truth table is worked out
+
+
+def to_net(protocol: Protocol) -> Net | None:
+    """None if some node could never deliver."""
+    rules = protocol.rules
+    causes: dict[tuple[int, int, int], list[int]] = defaultdict(
+        list
+    )  # of each message, the rules that send it
+    for index, rule in enumerate(rules):
+        for sender in ranks(rule.at) if rule.action is not Action.DELIVER else ():
+            for receiver in ranks(rule.targets(sender)):
+                causes[sender, rule.type, receiver].append(index)
+
+    # Messages of one sender and type that have the same causes are one signal.
+    signals: dict[tuple[int, int, tuple[int, ...]], int] = {}
+    carrier: dict[tuple[int, int, int], int] = {}
+    next_slot, hears_broadcast = [WIDTH * node + (node == 0) for node in range(protocol.n)], set()
+    for (sender, kind, receiver), indices in sorted(causes.items()):
+        if receiver not in hears_broadcast and any(not rules[index].tests for index in indices):
+            hears_broadcast.add(receiver)
+            carrier[sender, kind, receiver] = 0
+            continue
+        if (key := (sender, kind, tuple(indices))) not in signals and next_slot[sender] < delivery(sender):
+            signals[key] = next_slot[sender]
+            next_slot[sender] += 1
+        if key in signals:
+            carrier[sender, kind, receiver] = signals[key]
+
+    def gate_at(node: int, indices: tuple[int, ...]) -> Gate:
+        terms = []
+        for rule in (rules[index] for index in indices):
+            quorums = [
+                Quorum(
+                    count,
+                    sum(1 << carrier[key] for s in ranks(senders) if (key := (s, kind, node)) in carrier),
+                )
+                for kind, count, senders in rule.tests
+            ]
+            terms.append(Term(tuple(quorums) or (Quorum(1, BROADCAST),), rule.action is Action.RELAY))
+        return tuple(terms)
+
+    gates = {slot: gate_at(sender, indices) for (sender, _, indices), slot in signals.items()}
+    for node in range(protocol.n):
+        own = (i for i, rule in enumerate(rules) if rule.action is Action.DELIVER and rule.at >> node & 1)
+        gates[delivery(node)] = gate_at(node, tuple(own))
+    gates = {slot: _folded(gate) for slot, gate in Net(protocol.n, gates).pruned().gates.items()}
+    return without_dead_gates(Net(protocol.n, gates))
+
+
+def without_dead_gates(net: Net) -> Net | None:
+    """Drops the terms and signals that can never fire. None if that leaves a node unable to deliver."""
+    gates, before = dict(net.gates), None
+    while gates != before:
+        before, gates = gates, {}
+        for slot, gate in before.items():
+            others = {other: other for other in (0, *before) if other != slot}
+            if alive := renumbered(gate, others.get):
+                gates[slot] = alive
+    return Net(net.size, gates).pruned() if all(delivery(node) in gates for node in range(net.size)) else None
+
+
+def _folded(gate: Gate) -> Gate:
+    inputs = list(slots(reads(gate)))
+    if len(inputs) > _MOST_INPUTS or (len(gate) <= 2 and all(len(term.quorums) <= 2 for term in gate)):
+        return tuple(term for term in gate if len(term.quorums) <= 2)
+    columns = dict(zip(inputs, _columns(len(inputs)), strict=True))
+
+    @cache
+    def met(quorum: Quorum) -> int:
+        reached = [-1] + [0] * quorum.least
+        for signal in slots(quorum.signals):
+            reached[1:] = [now | fewer & columns[signal] for fewer, now in pairwise(reached)]
+        return reached[-1]
+
+    def table(quorums: tuple[Quorum, ...]) -> int:
+        return reduce(and_, map(met, quorums))
+
+    def widened(quorums: tuple[Quorum, ...], within: int) -> tuple[Quorum, ...]:
+        for place, signal in product(range(len(quorums)), inputs):
+            wider = list(quorums)
+            wider[place] = Quorum(quorums[place].least, quorums[place].signals | 1 << signal)
+            if not table(tuple(wider)) & ~within:
+                quorums = tuple(wider)
+        return quorums
+
+    folded: list[Term] = []
+    covered = 0
+    for relay in (True, False):
+        terms = [term.quorums for term in gate if term.relay == relay]
+        whole = reduce(or_, map(table, terms), covered)
+        merges = sorted({merge for quorums in terms for merge in _merges(quorums)})
+        choices = [widened(merge, whole) for merge in merges if not table(merge) & ~whole]
+        while choices := [choice for choice in choices if table(choice) & ~covered]:
+            best = max(choices, key=lambda choice: ((table(choice) & ~covered).bit_count(), -len(choice)))
+            folded.append(Term(best, relay))
+            covered |= table(best)
+    return tuple(folded)
+
+
+def _merges(quorums: tuple[Quorum, ...]) -> list[tuple[Quorum, ...]]:
+    """Each way to add them up into one or two."""
+    merges = []
+    for sides in product((0, 1), repeat=len(quorums) - 1):
+        parts = [[q for q, side in zip(quorums, (0, *sides), strict=True) if side == one] for one in (0, 1)]
+        merges.append(
+            tuple(
+                Quorum(sum(q.least for q in part), reduce(or_, (q.signals for q in part)))
+                for part in parts
+                if part
+            )
+        )
+    return merges
+
+
+@cache
+def _columns(inputs: int) -> list[int]:
+    """For each input, the rows of a truth table in which it is set."""
+    rows = (1 << (1 << inputs)) - 1
+    return [rows // ((1 << (1 << place)) + 1) << (1 << place) for place in range(inputs)]

@@ -1,0 +1,326 @@
+/* The edits that a walk can make. None knows what a right protocol looks like. nodes/tactics.py names them
+   in this order, and gives their odds. */
+
+/* Where an edit applies: a gate that is free to change, one of its tests, and a signal that its node hears.
+ */
+typedef struct {
+    Net *net;
+    Dice *dice;
+    int node, slot, term, test, heard;
+} Spot;
+
+static inline Slots gates_at(const Net *net, int node) {
+    return net->wiring.live & net->own[node] & ~BROADCAST;
+}
+static inline Slots at_hand(const Net *net, int node) {
+    return net->wiring.hears[node] | (signals_of(net) & net->own[node]);
+}
+static inline Term *edit_term(const Spot *at) {
+    return &edit_gate(at->net, at->slot)->term[at->term];
+}
+static inline int plus_or_minus(Dice *dice) {
+    return 2 * roll_coin(dice) - 1;
+}
+
+/* The odds that a count follows its set: never, always, or by a coin for each test. */
+static inline float following(Dice *dice) {
+    return 0.5f * roll_below(dice, 3);
+}
+
+static inline bool add_term(Gate *gate, Term term) {
+    if (gate->terms == TERMS) return false;
+    gate->term[gate->terms++] = term;
+    return true;
+}
+
+static inline bool add_or_replace(const Spot *at, Term term) {
+    if (roll_coin(at->dice)) return add_term(edit_gate(at->net, at->slot), term);
+    *edit_term(at) = term;
+    return true;
+}
+
+static inline uint32_t readers_of(const Net *net, int signal) {
+    uint32_t nodes = 0;
+    for (int node = 0; node < net->group.size; node++)
+        nodes |= (net->wiring.hears[node] >> signal & 1) << node;
+    return nodes;
+}
+
+/* In each test of `nodes` that reads `signal`, takes `out` away and puts `in`. Counts follow with `odds`. */
+static inline bool reread(const Spot *at, uint32_t nodes, int signal, Slots out, Slots in, float odds) {
+    Net *net = at->net;
+    EACH_SLOT(node, nodes) EACH_SLOT(slot, gates_at(net, node)) {
+        if (!(net->gate[slot].reads >> signal & 1)) continue;
+        Gate *gate = edit_gate(net, slot);
+        EACH_TERM(T, gate) for (int test = 0; test < 2; test++) {
+            Slots old = T->from[test];
+            if (!(old >> signal & 1)) continue;
+            T->from[test] = (old & ~out) | in;
+            if (odds > 0 && roll_chance(at->dice, odds))
+                T->count[test] += how_many(T->from[test]) - how_many(old);
+        }
+    }
+    return true;
+}
+
+static inline bool hear_instead(const Spot *at, uint32_t nodes, int signal, int other) {
+    return reread(at, nodes, signal, one_slot(signal), one_slot(other), 0);
+}
+
+static inline Slots exchanged(const Net *net, Slots set, int a, int b) {
+    int stride = net->group.stride;
+    Slots differ = (set >> a * stride ^ set >> b * stride) & net->own[0];
+    return set ^ differ << a * stride ^ differ << b * stride;
+}
+
+/* A gate of node `a` as node `b` would have it: what `a` heard from `b`, `b` hears from `a`. */
+static inline Gate mirrored(const Net *net, Gate gate, int a, int b) {
+    if (!a || !b) return gate;
+    EACH_TERM(T, &gate)
+    for (int test = 0; test < 2; test++) T->from[test] = exchanged(net, T->from[test], a, b);
+    gate.reads = exchanged(net, gate.reads, a, b);
+    return gate;
+}
+
+/* Some gate of `choices`, as it is or mirrored to the spot's node. */
+static inline Gate borrowed(const Spot *at, Slots choices) {
+    const Net *net = at->net;
+    int slot = roll_member(at->dice, choices);
+    if (roll_chance(at->dice, 0.4f)) return net->gate[slot];
+    Gate gate = mirrored(net, net->gate[slot], net->owner[slot], at->node);
+    EACH_TERM(T, &gate) T->from[0] &= net->wiring.live, T->from[1] &= net->wiring.live;
+    return gate;
+}
+
+/* A test over what the node has at hand: all of it, most, half, one, or what one of its tests does or omits.
+ */
+static inline void draw_test(const Spot *at, Term *T, int test) {
+    Dice *dice = at->dice;
+    const Gate *gate = &at->net->gate[roll_member(dice, gates_at(at->net, at->node))];
+    Slots have = at_hand(at->net, at->node), used = gate->term[roll_below(dice, gate->terms)].from[0];
+    Slots half = have & roll(dice), most = half | (have & (roll(dice) | roll(dice)));
+    Slots choices[] = {heard_at(at->net, at->node),       most,         half,
+                       one_slot(roll_member(dice, have)), have & ~used, used};
+    T->from[test] = choices[roll_below(dice, 6)];
+    T->count[test] = 1 + roll_below(dice, how_many(T->from[test]));
+}
+
+static inline int free_slot(const Spot *at) {
+    Slots unused = at->net->usable & at->net->own[at->node] & ~at->net->wiring.live;
+    return unused ? __builtin_ctzll(unused) : 0;
+}
+
+static bool drop_message(const Spot *at) {
+    if (at->node && how_many(heard_at(at->net, at->node)) == at->net->group.degree &&
+        !(at->net->own[at->node] >> at->heard & 1))
+        return false;
+    return reread(at, 1u << at->node, at->heard, one_slot(at->heard), 0, following(at->dice));
+}
+
+static bool add_message(const Spot *at) {
+    Slots unheard = signals_of(at->net) & ~at->net->wiring.hears[at->node];
+    return unheard && reread(at, 1u << at->node, at->heard, 0, one_slot(roll_member(at->dice, unheard)),
+                             following(at->dice));
+}
+
+static bool swap_message(const Spot *at) {
+    const Net *net = at->net;
+    Slots kin = signals_of(net) & net->own[net->owner[at->heard]] & ~one_slot(at->heard);
+    Slots choices = kin && roll_chance(at->dice, 0.3f) ? kin : signals_of(net) & ~net->wiring.hears[at->node];
+    return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
+}
+
+/* All or half of a signal's readers drop it, or count another beside it. */
+static bool withdraw_signal(const Spot *at) {
+    uint32_t nodes = readers_of(at->net, at->heard) & (roll_coin(at->dice) ? ~0u : roll(at->dice));
+    return reread(at, nodes, at->heard, one_slot(at->heard), 0, following(at->dice));
+}
+
+static bool spread_signal(const Spot *at) {
+    uint32_t nodes = readers_of(at->net, at->heard) & (roll_coin(at->dice) ? ~0u : roll(at->dice));
+    return reread(at, nodes, at->heard, 0, one_slot(roll_member(at->dice, signals_of(at->net))),
+                  following(at->dice));
+}
+
+/* The readers of a signal move to another, which takes over its terms if both are of one node. */
+static bool merge_signals(const Spot *at) {
+    Net *net = at->net;
+    Slots others = signals_of(net) & ~one_slot(at->heard),
+          kin = others & net->own[net->owner[at->heard]] & ~BROADCAST;
+    if (!others) return false;
+    int other = roll_member(at->dice, kin && roll_chance(at->dice, 0.7f) ? kin : others);
+    if (kin >> other & 1 && roll_coin(at->dice))
+        EACH_TERM(T, &net->gate[at->heard]) add_term(edit_gate(net, other), *T);
+    return hear_instead(at, readers_of(net, at->heard), at->heard, other);
+}
+
+/* One or some readers of a signal move to a copy that differs a little. */
+static bool split_signal(const Spot *at) {
+    Spot owner = *at;
+    owner.node = at->net->owner[at->heard];
+    int slot = free_slot(&owner);
+    if (!slot || !at->heard) return false;
+    Gate *copy = edit_gate(at->net, slot);
+    *copy = at->net->gate[at->heard];
+    Term *T = &copy->term[roll_below(at->dice, copy->terms)];
+    if (copy->terms > 1 && roll_coin(at->dice))
+        *T = copy->term[--copy->terms];
+    else
+        T->count[0] += roll_below(at->dice, 3) - 1;
+    uint32_t more = roll_coin(at->dice) ? 0 : readers_of(at->net, at->heard) & roll(at->dice);
+    return hear_instead(at, 1u << at->node | more, at->heard, slot);
+}
+
+/* The node gets a new signal, and some readers of another count it instead of that one, or beside it. */
+static bool new_signal(const Spot *at) {
+    Net *net = at->net;
+    Dice *dice = at->dice;
+    int slot = free_slot(at), other = roll_member(dice, signals_of(net)), way = roll_below(dice, 4);
+    uint32_t readers = readers_of(net, other);
+    if (!slot || !readers) return false;
+    Gate gate = way == 0            ? net->gate[roll_member(dice, gates_at(net, at->node))]
+                : way == 1 && other ? net->gate[other]
+                                    : (Gate){.terms = 1};
+    if (!gate.reads) draw_test(at, gate.term, 0);
+    if (way != 1) EACH_TERM(T, &gate) T->relay = roll_coin(dice);
+    if (roll_chance(dice, 0.3f)) gate.term[0].count[0] += plus_or_minus(dice);
+    *edit_gate(net, slot) = gate;
+    uint32_t nodes = 1u << roll_member(dice, readers) | (roll_coin(dice) ? 0 : readers & roll(dice));
+    if (roll_chance(dice, 0.6f)) return hear_instead(at, nodes, other, slot);
+    return reread(at, nodes, other, 0, one_slot(slot), following(dice));
+}
+
+/* A signal of another node moves to this one, with all its readers. */
+static bool adopt_signal(const Spot *at) {
+    Net *net = at->net;
+    int slot = free_slot(at), old = roll_member(at->dice, signals_of(net));
+    if (!slot || !old) return false;
+    *edit_gate(net, slot) = roll_coin(at->dice) ? borrowed(at, one_slot(old))
+                                                : net->gate[roll_member(at->dice, gates_at(net, at->node))];
+    return hear_instead(at, readers_of(net, old), old, slot);
+}
+
+static bool copy_node(const Spot *at) {
+    Net *net = at->net;
+    int model = roll_below(at->dice, net->group.size), shift = (at->node - model) * net->group.stride;
+    if (!model || !at->node || !shift) return false;
+    Slots shared = (net->usable | net->deliveries) >> at->node * net->group.stride
+                                                          << model * net->group.stride;
+    bool mirror = roll_chance(at->dice, 0.6f);
+    EACH_SLOT(slot, gates_at(net, model) & shared)
+    *edit_gate(net, slot + shift) =
+        mirror ? mirrored(net, net->gate[slot], model, at->node) : net->gate[slot];
+    return true;
+}
+
+static bool toggle_input(const Spot *at) {
+    Term *T = edit_term(at);
+    Slots input = one_slot(roll_member(at->dice, at_hand(at->net, at->node)));
+    T->from[at->test] ^= input;
+    if (roll_chance(at->dice, 0.35f)) T->count[at->test] += T->from[at->test] & input ? 1 : -1;
+    return true;
+}
+
+static bool swap_input(const Spot *at) {
+    Slots *from = &edit_term(at)->from[at->test];
+    Slots choices = (roll_chance(at->dice, 0.7f) ? at_hand(at->net, at->node) : signals_of(at->net)) & ~*from;
+    if (choices) *from ^= one_slot(roll_member(at->dice, choices)) | one_slot(roll_member(at->dice, *from));
+    return choices;
+}
+
+static bool change_count(const Spot *at) {
+    return edit_term(at)->count[at->test] += plus_or_minus(at->dice), true;
+}
+static bool toggle_relay(const Spot *at) {
+    return edit_term(at)->relay ^= 1, true;
+}
+
+/* A drawn term, or this one with a count of one less and another test to make up for it. */
+static bool new_term(const Spot *at) {
+    Term old = at->net->gate[at->slot].term[at->term],
+         term = {{old.from[0]}, {old.count[0] - 1}, roll_coin(at->dice)};
+    bool variant = roll_chance(at->dice, 0.4f);
+    if (!variant) draw_test(at, &term, 0);
+    if (variant || roll_chance(at->dice, 0.25f)) draw_test(at, &term, 1);
+    return add_term(edit_gate(at->net, at->slot), term);
+}
+
+static bool drop_term(const Spot *at) {
+    Gate *gate = edit_gate(at->net, at->slot);
+    gate->term[at->term] = gate->term[--gate->terms];
+    return gate->terms;
+}
+
+static bool change_second_test(const Spot *at) {
+    Term *T = edit_term(at);
+    if (T->count[1] && roll_coin(at->dice)) return T->count[at->test] = 0, true;
+    draw_test(at, T, 1);
+    T->count[0] -= roll_chance(at->dice, 0.3f);
+    return true;
+}
+
+static bool borrow_term(const Spot *at) {
+    Gate gate = borrowed(at, roll_chance(at->dice, 0.4f) ? gates_at(at->net, at->node)
+                                                         : at->net->wiring.live & ~BROADCAST);
+    Term term = gate.term[roll_below(at->dice, gate.terms)];
+    term.relay |= roll_coin(at->dice);
+    if (roll_chance(at->dice, 0.3f)) term.count[0] += plus_or_minus(at->dice);
+    return add_or_replace(at, term);
+}
+
+static bool borrow_gate(const Spot *at) {
+    const Net *net = at->net;
+    Gate gate =
+        borrowed(at, net->deliveries >> at->slot & 1 ? net->deliveries : signals_of(net) & ~BROADCAST);
+    *edit_gate(at->net, at->slot) = gate;
+    return true;
+}
+
+/* A term that waits for a single signal. */
+static bool shortcut(const Spot *at) {
+    Slots choices = roll_coin(at->dice) ? signals_of(at->net) : at_hand(at->net, at->node);
+    return add_or_replace(at, (Term){{one_slot(roll_member(at->dice, choices))}, {1}});
+}
+
+/* The first NODE_MOVES start from any node, and the rest from any gate that is free to change. */
+enum { NODE_MOVES = 10 };
+static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
+    drop_message,  add_message,        swap_message, withdraw_signal, spread_signal,
+    merge_signals, split_signal,       new_signal,   adopt_signal,    copy_node,
+    toggle_input,  swap_input,         change_count, toggle_relay,    new_term,
+    drop_term,     change_second_test, borrow_term,  borrow_gate,     shortcut};
+
+/* The gates that were like an edited one get the same edit, as the nodes of a role would. */
+static inline void edit_twins(Net *net, int node) {
+    Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0];
+    EACH_SLOT(slot, net->touched & net->wiring_before.live) {
+        const Gate *was = &net->before[slot];
+        EACH_SLOT(twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
+            if (how_many(net->gate[twin].reads) != how_many(was->reads)) continue;
+            Gate image = mirrored(net, *was, node, net->owner[twin]);
+            if (same_gate(&net->gate[twin], &image))
+                *edit_gate(net, twin) = mirrored(net, net->gate[slot], node, net->owner[twin]);
+            else if (same_gate(&net->gate[twin], was))
+                *edit_gate(net, twin) = net->gate[slot];
+        }
+    }
+}
+
+/* Makes one drawn edit within `region`. If it returns false, the caller must undo. */
+static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
+    int move = net->tactics->moves[roll(dice) % ODDS_TABLE];
+    Slots choices =
+        region & (move < NODE_MOVES ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
+    if (!choices) return false;
+    Spot at = {net, dice, .slot = roll_member(dice, choices)};
+    at.node = net->owner[at.slot];
+    if (move < NODE_MOVES) {
+        at.heard = roll_member(dice, net->wiring.hears[at.node]);
+    } else {
+        at.term = roll_below(dice, net->gate[at.slot].terms);
+        at.test = (net->gate[at.slot].term[at.term].count[1] > 0) & roll_coin(dice);
+    }
+    if (!MOVES[move](&at) || !net->unsettled) return false;
+    if (twins && at.node && !(net->touched & ~net->own[at.node])) edit_twins(net, at.node);
+    return settle(net);
+}

@@ -1,0 +1,237 @@
+/* A net of gates under edit: its normal form, its wiring, its price, and undo. Knows nothing of faults. */
+
+typedef uint64_t Slots;
+
+#define EACH_SLOT(slot, set)                                                                                 \
+    for (Slots slot##_rest = (set), slot; slot##_rest && (slot = __builtin_ctzll(slot##_rest), 1);           \
+         slot##_rest &= slot##_rest - 1)
+#define EACH_TERM(T, gate)                                                                                   \
+    for (__typeof__(&(gate)->term[0]) T = (gate)->term; T < (gate)->term + (gate)->terms; T++)
+#define BROADCAST ((Slots)1)
+
+enum {
+    TESTS,
+    SECOND_TESTS,
+    INPUTS,
+    OWN_INPUTS,
+    DELIVERY_TESTS,
+    RELAYS,
+    SENDS_AND_RELAYS,
+    ONLY_RELAYS,
+    PURE_ECHO,
+    FORWARDS,
+    LEAST_COUNT,
+    RELAY_COUNT
+};
+
+static inline Slots one_slot(int slot) {
+    return (Slots)1 << slot;
+}
+static inline int how_many(Slots set) {
+    return __builtin_popcountll(set);
+}
+static inline int smaller(int a, int b) {
+    return a < b ? a : b;
+}
+
+typedef struct {
+    Slots live;              /* the gates in use */
+    Slots forced;            /* the deliveries that their nodes' messages leave no choice in */
+    Slots hears[MOST_NODES]; /* a node's own signals too */
+    uint8_t fan[SLOTS];      /* the other nodes that read each signal */
+} Wiring;
+
+typedef struct {
+    Group group;
+    const Tactics *tactics;
+    Slots own[MOST_NODES], firsts, deliveries, usable; /* usable: the slots that a new signal can take */
+    uint8_t owner[SLOTS];
+    Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
+    Wiring wiring, wiring_before;
+    Slots touched, unsettled;
+} Net;
+
+static inline Slots signals_of(const Net *net) {
+    return net->wiring.live & ~net->deliveries;
+}
+static inline Slots heard_at(const Net *net, int node) {
+    return net->wiring.hears[node] & ~net->own[node];
+}
+static inline int delivery_of(const Net *net, int node) {
+    return (node + 1) * net->group.stride - 1;
+}
+
+/* The lowest slot of each node in `set`. */
+static inline Slots one_of_each(const Net *net, Slots set) {
+    return set & ~((set | net->deliveries) - net->firsts);
+}
+
+static inline bool term_holds(const Term *T, Slots heard) {
+    return (how_many(heard & T->from[0]) >= T->count[0]) & (how_many(heard & T->from[1]) >= T->count[1]);
+}
+
+static inline bool gate_holds(const Gate *gate, Slots heard) {
+    bool holds = false;
+    EACH_TERM(T, gate) holds |= term_holds(T, heard);
+    return holds;
+}
+
+static inline bool same_gate(const Gate *a, const Gate *b) {
+    if (a->reads != b->reads || a->terms != b->terms) return false;
+    for (const Term *T = a->term, *U = b->term; T < a->term + a->terms; T++, U++)
+        if (T->from[0] != U->from[0] || T->from[1] != U->from[1] || T->count[0] != U->count[0] ||
+            T->count[1] != U->count[1] || T->relay != U->relay)
+            return false;
+    return true;
+}
+
+static inline bool implies_test(const Term *T, Slots from, int count) {
+    return T->count[0] - how_many(T->from[0] & ~from) >= count ||
+           T->count[1] - how_many(T->from[1] & ~from) >= count;
+}
+
+/* Whether liars alone can meet one test of a gate at `node`. */
+static inline bool forgeable(const Net *net, int node, Slots from, int count) {
+    if (count <= 0) return true;
+    for (Slots rest = from & ~net->own[node], layer; rest && count > 0; rest ^= layer)
+        count -= smaller(net->group.liars, how_many(layer = one_of_each(net, rest)));
+    return count <= 0;
+}
+
+/* Drops a test that asks nothing or that the other implies. False if the term is empty or can never hold. */
+static inline bool normalize_term(Term *T, Slots allowed) {
+    T->from[0] &= allowed, T->from[1] &= allowed;
+    if (T->count[0] <= 0 || T->count[1] - how_many(T->from[1] & ~T->from[0]) >= T->count[0])
+        T->from[0] = T->from[1], T->count[0] = T->count[1], T->count[1] = 0;
+    if (T->count[1] <= 0 || T->count[0] - how_many(T->from[0] & ~T->from[1]) >= T->count[1])
+        T->from[1] = 0, T->count[1] = 0;
+    return T->count[0] > 0 && T->count[0] <= smaller(MOST_COUNT, how_many(T->from[0])) &&
+           T->count[1] <= smaller(MOST_COUNT, how_many(T->from[1]));
+}
+
+static inline float worth_of(const Net *net, int slot) {
+    const Gate *gate = &net->gate[slot];
+    const float *value = net->tactics->gate_value;
+    int seconds = 0, inputs = 0, relays = 0, least = MOST_COUNT, least_relay = MOST_COUNT;
+    EACH_TERM(T, gate) {
+        int count = T->count[0] + T->count[1];
+        seconds += T->count[1] > 0, inputs += how_many(T->from[0]) + how_many(T->from[1]), relays += T->relay;
+        least = smaller(least, count), least_relay = T->relay ? smaller(least_relay, count) : least_relay;
+    }
+    float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs +
+                  value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
+    if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
+    if (relays)
+        worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +
+                 value[relays < gate->terms ? SENDS_AND_RELAYS : ONLY_RELAYS];
+    return worth + value[TESTS] * gate->terms + value[LEAST_COUNT] * least +
+           value[PURE_ECHO] * (gate->reads == BROADCAST) +
+           value[FORWARDS] * (least == 1 && !(gate->reads & BROADCAST));
+}
+
+/* Drops the terms that cannot hold or that add nothing. A relay that liars could flood becomes a send. */
+static inline void normalize(Net *net, int slot) {
+    Gate *gate = &net->gate[slot];
+    int node = net->owner[slot];
+    bool may_relay = net->group.liars && !(net->deliveries >> slot & 1);
+    for (Term *T = gate->term + gate->terms; T-- > gate->term;)
+        if (!normalize_term(T, ~one_slot(slot)))
+            *T = gate->term[--gate->terms];
+        else if (T->relay)
+            T->relay = may_relay && !(forgeable(net, node, T->from[0], T->count[0]) &&
+                                      forgeable(net, node, T->from[1], T->count[1]));
+    for (Term *T = gate->term + gate->terms; T-- > gate->term;)
+        EACH_TERM(U, gate) {
+            if (U == T || U->relay < T->relay || !implies_test(T, U->from[0], U->count[0])) continue;
+            if (U->count[1] && !implies_test(T, U->from[1], U->count[1])) continue;
+            *T = gate->term[--gate->terms];
+            break;
+        }
+    gate->reads = 0;
+    EACH_TERM(T, gate) gate->reads |= T->from[0] | T->from[1];
+    gate->worth = gate->terms ? worth_of(net, slot) : 0;
+}
+
+static inline void begin_edit(Net *net) {
+    net->touched = net->unsettled = 0, net->wiring_before = net->wiring;
+}
+
+/* The only way to change a gate. */
+static inline Gate *edit_gate(Net *net, int slot) {
+    if (!(net->touched >> slot & 1)) net->before[slot] = net->gate[slot];
+    net->touched |= one_slot(slot), net->unsettled |= one_slot(slot);
+    return &net->gate[slot];
+}
+
+static inline void undo_edit(Net *net) {
+    EACH_SLOT(slot, net->touched) net->gate[slot] = net->before[slot];
+    net->wiring = net->wiring_before;
+}
+
+/* Works out what one node hears. With just `degree` messages, any `liars` + 1 of them must make it deliver
+   and no fewer may, so its delivery is written for it, unless that consults a lock of its own. False if it
+   has fewer writers than that. */
+static inline bool wire_node(Net *net, int node) {
+    Wiring *wiring = &net->wiring;
+    int delivery = delivery_of(net, node);
+    Slots own = net->own[node], for_signals = 0, was = heard_at(net, node);
+    EACH_SLOT(slot, wiring->live & own & ~net->deliveries) for_signals |= net->gate[slot].reads;
+    Slots heard = (for_signals | net->gate[delivery].reads) & ~own;
+    wiring->forced &= ~own;
+    bool has_lock = net->group.liars && wiring->live & own & ~net->deliveries;
+    if (node && how_many(heard) == net->group.degree && !(has_lock && net->gate[delivery].reads & own)) {
+        Gate *gate = edit_gate(net, delivery);
+        gate->term[0] = (Term){{heard}, {net->group.liars + 1}}, gate->terms = 1, gate->reads = heard;
+        gate->worth = worth_of(net, delivery), wiring->forced |= (Slots)!has_lock << delivery;
+    }
+    wiring->hears[node] = for_signals | net->gate[delivery].reads;
+    EACH_SLOT(slot, heard ^ was) wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
+    return !node || how_many(one_of_each(net, heard)) >= net->group.degree;
+}
+
+/* Brings the wiring up to date with the edited gates, and clears the signals that nobody reads any more.
+   False if the net cannot be right. */
+static inline bool settle(Net *net) {
+    Wiring *wiring = &net->wiring;
+    bool viable = true;
+    while (net->unsettled) {
+        uint32_t nodes = 0;
+        EACH_SLOT(slot, net->unsettled) {
+            normalize(net, slot), nodes |= 1u << net->owner[slot];
+            wiring->live = (wiring->live & ~one_slot(slot)) | (Slots)(net->gate[slot].terms > 0) << slot;
+        }
+        wiring->live |= net->deliveries | BROADCAST;
+        EACH_SLOT(node, nodes) viable &= wire_node(net, node) && net->gate[delivery_of(net, node)].terms;
+        Slots read = BROADCAST;
+        for (int node = 0; node < net->group.size; node++)
+            read |= wiring->hears[node];
+        net->unsettled = 0;
+        EACH_SLOT(slot, signals_of(net) & ~read) edit_gate(net, slot)->terms = 0;
+        if (!net->unsettled) viable &= !(read & ~wiring->live);
+    }
+    return viable;
+}
+
+static inline int messages_of(const Net *net) {
+    int last = net->group.size - 1, messages = (net->group.copies - 1) * how_many(heard_at(net, last));
+    for (int node = 0; node <= last; node++)
+        messages += how_many(heard_at(net, node));
+    return messages;
+}
+
+/* What the tactics make of the net's shape, in messages. */
+static inline float shape_value(const Net *net) {
+    const Tactics *tactics = net->tactics;
+    float value = tactics->fan_value[0][net->wiring.fan[0]];
+    int doubles = 0;
+    EACH_SLOT(slot, signals_of(net) & ~BROADCAST)
+    value += net->gate[slot].worth +
+             tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
+    for (int node = 0; node < net->group.size; node++) {
+        Slots heard = heard_at(net, node);
+        value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];
+        doubles += how_many(heard ^ one_of_each(net, heard));
+    }
+    return value + tactics->double_value * doubles +
+           tactics->sender_value * how_many(one_of_each(net, signals_of(net)));
+}

@@ -1,0 +1,150 @@
+/* Replays 512 scenarios on a net at once, one in each bit (a lane) of a vector. */
+
+enum { WORDS = 8, LANES = 64 * WORDS };
+typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
+
+/* The compiler builds these functions for each width of vector, and the loader picks the widest. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define WIDE __attribute__((flatten))
+#endif
+
+#define EACH_LANE(lane, lanes)                                                                               \
+    for (int word = 0, lane; word < WORDS; word++)                                                           \
+    EACH_SLOT(place, (lanes)[word]) if (lane = 64 * word + place, 1)
+
+typedef struct {
+    Lanes used, honest; /* honest: the origin is correct */
+    Lanes liar[MOST_NODES], correct[MOST_NODES], counted[MOST_NODES], kept[SLOTS], helps[MOST_NODES][SLOTS];
+    Lanes beaten, trial; /* the scenarios that beat the walk's net, and the edit on trial */
+    float weight[LANES];
+    int64_t useful[LANES]; /* when each last made a difference */
+} Block;
+
+/* Where each gate fires with each value, and where value 1 has its lock. */
+typedef struct {
+    Lanes fired[2][SLOTS], lost[SLOTS];
+} Replay;
+
+static inline bool any_lane(const Lanes *lanes) {
+    uint64_t any = 0;
+    for (int word = 0; word < WORDS; word++)
+        any |= (*lanes)[word];
+    return any;
+}
+
+static inline void set_lane(Lanes *lanes, int lane, bool on) {
+    uint64_t *word = (uint64_t *)lanes + lane / 64;
+    *word = (*word & ~one_slot(lane % 64)) | (uint64_t)on << lane % 64;
+}
+
+static void store_scenario(Block *block, int lane, const Net *net, const Scenario *scenario) {
+    Placement at = scenario->placement;
+    int slots = net->group.size * net->group.stride;
+    set_lane(&block->used, lane, true);
+    set_lane(&block->honest, lane, !((at.liars | at.crashers) & BROADCAST));
+    for (int slot = 0; slot < slots; slot++)
+        set_lane(&block->kept[slot], lane, scenario->kept >> slot & 1);
+    for (int node = 0; node < net->group.size; node++) {
+        bool lies = at.liars & net->own[node], crashes = at.crashers & net->own[node];
+        set_lane(&block->liar[node], lane, lies);
+        set_lane(&block->correct[node], lane, !lies && !crashes);
+        set_lane(&block->counted[node], lane, !lies && (!crashes || at.uniform));
+        for (int slot = 0; slot < slots; slot++)
+            set_lane(&block->helps[node][slot], lane, scenario->helps[node] >> slot & 1);
+    }
+}
+
+/* Keeps in `holds` the lanes in which `count` of `from` arrive. With no `helps`, all that is sent arrives.
+   Each lane has a counter of four bits, which starts at 16 - count and so overflows at count. */
+static inline void count_arrivals(Lanes *holds, int count, Slots from, const Lanes *fired,
+                                  const Lanes *helps) {
+    Lanes bit[4], overflow = {0};
+    for (int place = 0; place < 4; place++)
+        bit[place] = overflow - (uint64_t)(-count >> place & 1);
+    EACH_SLOT(slot, from) {
+        Lanes one = helps ? fired[slot] & helps[slot] : fired[slot], two = one & bit[0],
+              eight = two & bit[1] & bit[2];
+        overflow |= eight & bit[3], bit[3] |= eight, bit[2] ^= two & bit[1], bit[1] ^= two, bit[0] ^= one;
+    }
+    *holds &= overflow;
+}
+
+/* The lanes in which any term of a gate holds, and those in which a relay does. */
+static inline void fire(const Gate *gate, const Lanes *fired, const Lanes *helps, Lanes *any,
+                        Lanes *relayed) {
+    *any = *relayed = (Lanes){0};
+    EACH_TERM(T, gate) {
+        Lanes holds = ~(Lanes){0};
+        count_arrivals(&holds, T->count[0], T->from[0], fired, helps);
+        if (T->count[1]) count_arrivals(&holds, T->count[1], T->from[1], fired, helps);
+        *any |= holds, *relayed |= holds & -(uint64_t)T->relay;
+    }
+}
+
+/* What one signal does with `value`, given the rest of the replay. For value 1 it also finds `lost`. */
+static inline void send_signal(const Block *block, const Net *net, const Replay *replay, int slot, int value,
+                               Lanes *sent, Lanes *lost) {
+    int node = net->owner[slot];
+    Lanes any, relayed;
+    fire(&net->gate[slot], replay->fired[value], value ? NULL : block->helps[node], &any, &relayed);
+    if (value) *lost = any & ~block->kept[slot];
+    *sent = block->liar[node] | relayed | (value ? *lost : any & ~*lost);
+}
+
+static inline void deliver_at(const Block *block, const Net *net, Replay *replay, int slot, int value) {
+    Lanes unused;
+    fire(&net->gate[slot], replay->fired[value], value ? NULL : block->helps[net->owner[slot]],
+         &replay->fired[value][slot], &unused);
+}
+
+/* Runs one value to its end. `order` lists the signals but the broadcast, and ends with 0. */
+static inline void spread_value(const Block *block, const Net *net, const uint8_t *order, Replay *replay,
+                                int value) {
+    Lanes *fired = replay->fired[value];
+    for (const uint8_t *slot = order; *slot; slot++)
+        fired[*slot] = block->liar[net->owner[*slot]];
+    fired[0] = value ? block->liar[0] : ~(Lanes){0};
+    for (Slots news = ~(Slots)0, first = news; news; first = 0) {
+        for (const uint8_t *slot = order; *slot; slot++) {
+            news &= ~one_slot(*slot); /* every gate has seen its last change by now */
+            if (!((net->gate[*slot].reads & news) | first)) continue;
+            Lanes sent;
+            send_signal(block, net, replay, *slot, value, &sent, &replay->lost[*slot]);
+            Lanes change = sent ^ fired[*slot];
+            fired[*slot] = sent, news |= (Slots)any_lane(&change) << *slot;
+        }
+        news &= signals_of(net) & ~BROADCAST;
+    }
+    EACH_SLOT(slot, net->deliveries) deliver_at(block, net, replay, slot, value);
+}
+
+/* The lanes whose deliveries break a property. */
+static inline void judge(const Block *block, const Net *net, const Replay *replay, Lanes *broken) {
+    Lanes zero = {0}, one = {0}, starved = {0};
+    for (int node = 0; node < net->group.size; node++) {
+        int slot = delivery_of(net, node);
+        zero |= replay->fired[0][slot] & block->counted[node],
+            one |= replay->fired[1][slot] & block->counted[node];
+        starved |= ~replay->fired[0][slot] & block->correct[node];
+    }
+    *broken = block->used & ((one & (zero | ~block->liar[0])) | (starved & (zero | block->honest)));
+}
+
+/* Adds the lanes with a correct origin in which some node has not delivered after `steps` rounds. */
+static inline void add_late(const Block *block, const Net *net, const uint8_t *order, int steps,
+                            Lanes *broken) {
+    Lanes rounds[2][SLOTS], *fired = rounds[0], any, unused;
+    for (const uint8_t *slot = order; *slot; slot++)
+        fired[*slot] = (Lanes){0};
+    rounds[0][0] = rounds[1][0] = ~(Lanes){0};
+    for (int round = 1; round < steps; fired = rounds[round++ % 2])
+        for (const uint8_t *slot = order; *slot; slot++)
+            fire(&net->gate[*slot], fired, block->helps[net->owner[*slot]], &rounds[round % 2][*slot],
+                 &unused);
+    for (int node = 0; node < net->group.size; node++) {
+        fire(&net->gate[delivery_of(net, node)], fired, block->helps[node], &any, &unused);
+        *broken |= ~any & block->correct[node] & block->honest;
+    }
+}

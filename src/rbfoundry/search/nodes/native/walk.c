@@ -1,0 +1,326 @@
+/* Anneals one net on its messages, the value of its shape, and the weight of the pooled scenarios that beat
+   it. A net that none beats is now and then put to `refute`, which proves it or adds a scenario to the pool.
+   Where to start, what to aim for, for how long and with what values is decided in Python. */
+
+#include <math.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "walk.h"
+
+#include "dice.h"
+#include "net.h"
+
+#include "moves.h"
+#include "pool.h"
+#include "refute.h"
+
+enum {
+    REWEIGH_PERIOD = 200, /* moves */
+    MOST_STATES = 20000,  /* for one placement. Past that it is taken to pass, and the checker will tell */
+    STATES_A_MOVE = 2,    /* that take as long, so that work is a measure of time */
+    EVICTION_DRAWS = 8,
+    NOT_PROVING = -1,
+};
+
+struct Walk {
+    Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
+    Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
+    Lanes changed[2];         /* by the edit on trial, at the signals that it touched */
+    Net net;
+    Dice dice;
+    Refuter refuter;
+    Progress *progress;
+    Placement *placements; /* those with a faulty origin come first */
+    int hostile, pinned, filled, current;
+    uint8_t order[SLOTS]; /* the signals as they fire without faults, which makes fixed points quick */
+    int messages, anchor; /* anchor: those of the last proved net, or of the start */
+    float price, penalty;
+    int64_t clock, proof_ended, last_proved, trusted; /* the clock counts work */
+    int proving, steps;                               /* the next placement, and the most steps so far */
+    bool unproved, has_proof;
+    Block blocks[];
+};
+
+static inline void sort_signals(const Net *net, uint8_t *order) {
+    Slots waiting = signals_of(net) & ~BROADCAST;
+    for (Slots fresh = BROADCAST; fresh; waiting &= ~fresh) {
+        fresh = 0;
+        EACH_SLOT(slot, waiting) fresh |= (Slots)gate_holds(&net->gate[slot], ~waiting) << slot;
+        EACH_SLOT(slot, fresh) *order++ = slot;
+    }
+    EACH_SLOT(slot, waiting) *order++ = slot;
+    *order = 0;
+}
+
+/* The weight of these scenarios, or anything over `limit` once that is passed. */
+static inline float weigh(const Walk *walk, Block *block, const Lanes *lanes, float limit) {
+    int count = 0;
+    for (int word = 0; word < WORDS; word++)
+        count += how_many((*lanes)[word]);
+    float sum = count * walk->net.tactics->weight;
+    if (!count || (sum > limit && count > 2)) return sum;
+    sum = 0;
+    EACH_LANE(lane, *lanes) sum += block->weight[lane], block->useful[lane] = walk->clock;
+    return sum;
+}
+
+/* Judges an edit by the touched gates alone, on the replay of the net before it. Most edits end here. */
+WIDE static bool is_doomed(Walk *walk, float limit) {
+    const Net *net = &walk->net;
+    Block *block = walk->blocks;
+    Replay *replay = &walk->replays[walk->current];
+    Slots signals = net->touched & signals_of(net), fresh = signals & ~net->wiring_before.live;
+    Lanes doomed = {0}, moved[2] = {{0}, {0}}, kept[2][MOST_NODES], broken;
+    EACH_SLOT(slot, fresh) /* the replay has no use for these slots, so they can be filled in */
+    for (int value = 1; value >= 0; value--)
+        send_signal(block, net, replay, slot, value, &replay->fired[value][slot], &replay->lost[slot]);
+    EACH_SLOT(slot, signals & ~fresh) {
+        Lanes lost = {0}, sent;
+        for (int value = 1; value >= 0; value--) {
+            send_signal(block, net, replay, slot, value, &sent, &lost);
+            Lanes change = sent ^ replay->fired[value][slot];
+            moved[value] |= change, doomed |= change & walk->critical[value][slot];
+        }
+    }
+    walk->changed[0] = moved[0] & ~moved[1], walk->changed[1] = moved[1] & ~moved[0];
+    EACH_SLOT(slot, net->touched & net->deliveries)
+    for (int value = 0; value < 2; value++) kept[value][net->owner[slot]] = replay->fired[value][slot],
+                                            deliver_at(block, net, replay, slot, value);
+    judge(block, net, replay, &broken);
+    EACH_SLOT(slot, net->touched & net->deliveries)
+    for (int value = 0; value < 2; value++) replay->fired[value][slot] = kept[value][net->owner[slot]];
+    doomed |= broken & ~moved[0] & ~moved[1];
+    return weigh(walk, block, &doomed, limit) > limit;
+}
+
+/* The weight of the scenarios that beat the net, or anything over `limit` once that is passed. */
+WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signals, float limit) {
+    const Net *net = &walk->net;
+    float sum = 0;
+    Replay scratch;
+    walk->progress->replays++;
+    for (int index = 0; index * LANES < walk->filled && sum <= limit; index++) {
+        Block *block = &walk->blocks[index];
+        Replay *replay = index ? &scratch : &walk->replays[!walk->current];
+        if (same_signals && !index) {
+            const Replay *old = &walk->replays[walk->current];
+            EACH_SLOT(slot, net->wiring.live)
+            replay->fired[0][slot] = old->fired[0][slot], replay->fired[1][slot] = old->fired[1][slot],
+            replay->lost[slot] = old->lost[slot];
+            EACH_SLOT(slot, net->touched & net->deliveries)
+            for (int value = 0; value < 2; value++) deliver_at(block, net, replay, slot, value);
+        } else {
+            if (net->group.liars)
+                spread_value(block, net, order, replay, 1);
+            else
+                EACH_SLOT(slot, net->wiring.live) replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
+            spread_value(block, net, order, replay, 0);
+        }
+        judge(block, net, replay, &block->trial);
+        float weight = weigh(walk, block, &block->trial, limit - sum);
+        if (net->tactics->steps && sum + weight <= limit && any_lane(&block->honest)) {
+            add_late(block, net, order, net->tactics->steps, &block->trial);
+            weight = weigh(walk, block, &block->trial, limit - sum);
+        }
+        sum += weight;
+    }
+    return sum;
+}
+
+static inline float price_of(const Walk *walk, int messages) {
+    const Tactics *tactics = walk->net.tactics;
+    int floor = walk->anchor - tactics->slack;
+    float cost = tactics->drift_to  ? tactics->drift_pull * abs(messages - tactics->drift_to)
+                 : messages > floor ? messages
+                                    : floor;
+    return cost + shape_value(&walk->net);
+}
+
+/* Makes the net that was last replayed the walk's own. */
+static inline void adopt(Walk *walk, int messages, float price, float penalty) {
+    walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
+    for (int index = 0; index < walk->net.group.blocks; index++)
+        walk->blocks[index].beaten = walk->blocks[index].trial;
+    if (--walk->trusted > 0) return;
+    memset(walk->critical, 0, sizeof walk->critical);
+    walk->trusted = walk->net.tactics->memory;
+}
+
+static void reassess(Walk *walk) {
+    int messages = messages_of(&walk->net);
+    walk->trusted = 0;
+    adopt(walk, messages, price_of(walk, messages), replay_pool(walk, walk->order, false, INFINITY));
+}
+
+static void load(Walk *walk, const Gate *gates) {
+    Net *net = &walk->net;
+    memcpy(net->gate, gates, sizeof net->gate);
+    net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
+    settle(net);
+    sort_signals(net, walk->order);
+}
+
+static inline void try_move(Walk *walk) {
+    Net *net = &walk->net;
+    Dice *dice = &walk->dice;
+    const Tactics *tactics = net->tactics;
+    begin_edit(net);
+    bool viable = make_move(net, dice, ~(Slots)0, roll_chance(dice, tactics->twins));
+    while (viable && roll_chance(dice, tactics->again)) {
+        Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
+        viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
+    }
+    if (viable) EACH_SLOT(slot, net->touched)
+    if (same_gate(&net->gate[slot], &net->before[slot])) net->touched ^= one_slot(slot);
+    if (!viable || !net->touched) return undo_edit(net);
+
+    int messages = messages_of(net);
+    float price = price_of(walk, messages);
+    float limit = walk->price + walk->penalty - price - tactics->heat * logf(roll_unit(dice));
+    if (limit < 0 || is_doomed(walk, limit)) return undo_edit(net);
+    uint8_t order[SLOTS];
+    if (net->wiring.live == net->wiring_before.live)
+        memcpy(order, walk->order, SLOTS);
+    else
+        sort_signals(net, order);
+    float penalty = replay_pool(walk, order, !(net->touched & signals_of(net)), limit);
+    if (penalty > limit) {
+        if (how_many(net->touched) == 1 && tactics->memory)
+            for (int value = 0; value < 2; value++)
+                walk->critical[value][__builtin_ctzll(net->touched)] |=
+                    walk->changed[value] & walk->blocks->trial & ~walk->blocks->beaten;
+        return undo_edit(net);
+    }
+    if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
+    adopt(walk, messages, price, penalty);
+    walk->unproved = true, walk->progress->accepted++;
+}
+
+/* Scenarios gain weight while they beat the net, so that it must answer them in the end. */
+WIDE static void reweigh(Walk *walk) {
+    const Tactics *tactics = walk->net.tactics;
+    float usual = tactics->weight, decay = tactics->decay;
+    walk->penalty = 0;
+    for (Block *block = walk->blocks; block < walk->blocks + walk->net.group.blocks; block++) {
+        for (int lane = 0; lane < LANES; lane++)
+            block->weight[lane] += decay * (usual - block->weight[lane]);
+        EACH_LANE(lane, block->beaten) walk->penalty += block->weight[lane] += tactics->raise;
+    }
+}
+
+void walk_remember(Walk *walk, const Scenario *scenario) {
+    int room = walk->net.group.blocks * LANES, lane = walk->filled;
+    if (lane < room)
+        walk->filled++;
+    else
+        for (int draw = 0; draw < EVICTION_DRAWS; draw++) {
+            int other = walk->pinned + roll_below(&walk->dice, room - walk->pinned);
+            if (!draw || walk->blocks[other / LANES].useful[other % LANES] <
+                             walk->blocks[lane / LANES].useful[lane % LANES])
+                lane = other;
+        }
+    Block *block = &walk->blocks[lane / LANES];
+    store_scenario(block, lane % LANES, &walk->net, scenario);
+    block->weight[lane % LANES] = walk->net.tactics->weight, block->useful[lane % LANES] = walk->clock;
+}
+
+static void record_proof(Walk *walk) {
+    Progress *progress = walk->progress;
+    Proved *last = &progress->last, *cheapest = &progress->cheapest[smaller(walk->steps, MOST_STEPS)];
+    memcpy(last->gate, walk->net.gate, sizeof last->gate);
+    last->messages = walk->anchor = walk->messages, last->steps = walk->steps,
+    last->worth = shape_value(&walk->net);
+    if (!cheapest->messages || last->messages < cheapest->messages ||
+        (last->messages == cheapest->messages && last->worth <= cheapest->worth))
+        *cheapest = *last;
+    if (!progress->fewest || last->messages < progress->fewest) progress->fewest = last->messages;
+    walk->price = price_of(walk, walk->messages);
+    walk->has_proof = true, walk->last_proved = progress->moves, progress->proofs++;
+}
+
+/* Tries the next placement. One that refutes a net moves to the front, since it is likely to refute more. */
+static void continue_proof(Walk *walk) {
+    Refuter *refuter = &walk->refuter;
+    Placement *placements = walk->placements, placement = placements[walk->proving];
+    if (!walk->proving) index_readers(refuter);
+    refuter->states = MOST_STATES;
+    bool refuted = refute(refuter, placement, &walk->steps);
+    walk->progress->states += MOST_STATES - refuter->states;
+    walk->clock += 1 + (MOST_STATES - refuter->states) / STATES_A_MOVE;
+    if (!refuted && ++walk->proving < walk->net.group.placement_count) return;
+    if (refuted) {
+        if (walk->proving < walk->hostile)
+            memmove(placements + 1, placements, walk->proving * sizeof placement), *placements = placement;
+        memcpy(walk->progress->refuted, walk->net.gate, sizeof walk->net.gate);
+        walk->progress->refutations++;
+        walk_remember(walk, &refuter->found);
+        reassess(walk);
+    } else {
+        record_proof(walk);
+    }
+    walk->proving = NOT_PROVING, walk->unproved = false, walk->proof_ended = walk->clock;
+}
+
+void walk_run(Walk *walk, int work) {
+    Net *net = &walk->net;
+    Progress *progress = walk->progress;
+    const Tactics *tactics = net->tactics;
+    EACH_SLOT(slot, net->wiring.live & ~BROADCAST) net->gate[slot].worth = worth_of(net, slot);
+    reassess(walk);
+    for (int64_t end = walk->clock + work; walk->clock < end;) {
+        if (walk->proving != NOT_PROVING) {
+            continue_proof(walk);
+        } else if (walk->unproved && walk->penalty == 0 &&
+                   (!progress->fewest || walk->messages < progress->fewest ||
+                    walk->clock - walk->proof_ended > tactics->proof_gap)) {
+            walk->proving = walk->steps = 0;
+        } else if (walk->has_proof && progress->moves - walk->last_proved > tactics->patience) {
+            load(walk, progress->last.gate), reassess(walk);
+            walk->last_proved = progress->moves, walk->unproved = false;
+        } else {
+            try_move(walk), walk->clock++;
+            if (++progress->moves % REWEIGH_PERIOD == 0) reweigh(walk);
+        }
+    }
+}
+
+/* Every delivery must have a term, and every signal that is read must have one. */
+void walk_start(Walk *walk, const Gate *gates) {
+    load(walk, gates);
+    walk->anchor = messages_of(&walk->net), walk->proving = NOT_PROVING;
+    walk->unproved = true, walk->has_proof = false;
+}
+
+/* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
+Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed) {
+    size_t bytes = sizeof(Walk) + group->blocks * sizeof(Block), count = group->placement_count;
+    Walk *walk =
+        aligned_alloc(sizeof(Lanes), bytes + (count * sizeof(Placement) / sizeof(Lanes) + 1) * sizeof(Lanes));
+    if (!walk) return NULL;
+    memset(walk, 0, bytes);
+    Net *net = &walk->net;
+    net->group = *group, net->tactics = tactics, walk->progress = progress, walk->dice.state = seed;
+    walk->refuter.net = net, walk->refuter.dice = &walk->dice, walk->refuter.order = walk->order;
+    for (int node = 0; node < group->size; node++) {
+        net->own[node] = (one_slot(group->stride) - 1) << node * group->stride;
+        net->firsts |= one_slot(node * group->stride), net->deliveries |= one_slot(delivery_of(net, node));
+        if (node < group->size - 1 || group->copies == 1) net->usable |= net->own[node] & ~net->deliveries;
+        EACH_SLOT(slot, net->own[node]) net->owner[slot] = node;
+    }
+    walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
+    for (const Placement *placement = walk->placements; placement < walk->placements + count; placement++) {
+        Scenario scenario = silence(*placement);
+        if ((placement->liars | placement->crashers) & BROADCAST)
+            walk->hostile++;
+        else if (walk->filled < LANES / 2)
+            walk_remember(walk, &scenario), walk->pinned++;
+    }
+    return walk;
+}
+
+void walk_free(Walk *walk) {
+    free(walk);
+}

@@ -1,0 +1,82 @@
+/* What Python sees of the walk over per-node protocols. cffi reads this file, so it has no directives.
+
+   A per-node protocol is a net of gates. Each node owns a run of slots: some signals, and last its delivery.
+   Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
+
+enum { SLOTS = 64, TERMS = 4, MOST_NODES = 21, MOST_STEPS = 12, MOST_BLOCKS = 8, MOST_COUNT = 16 };
+enum { MOVE_KINDS = 20, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+
+/* One or two tests, "count of these signals". A second count of 0 means that there is one. */
+typedef struct {
+    uint64_t from[2];
+    int8_t count[2];
+    bool relay;
+} Term;
+
+/* It fires when any of its terms holds. `worth` and `reads` follow from them. */
+typedef struct {
+    Term term[TERMS];
+    int terms;
+    float worth;
+    uint64_t reads;
+} Gate;
+
+/* The slots of the faulty nodes. */
+typedef struct {
+    uint64_t liars, crashers;
+    bool uniform;
+} Placement;
+
+/* A run in normal form. Value 1 goes first, with every faulty message, and takes each lock that it reaches
+   outside `kept`. Value 0 follows, and each node hears only the signals in its `helps`. */
+typedef struct {
+    Placement placement;
+    uint64_t kept, helps[MOST_NODES];
+} Scenario;
+
+/* The last node stands for `copies` like nodes. If there are several, it only listens. */
+typedef struct {
+    int size, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
+    int blocks;                              /* of 512 scenarios in the pool */
+    int placement_count;
+    const Placement *placements;
+} Group;
+
+/* Everything that is a matter of policy. It may change between calls. */
+typedef struct {
+    uint8_t moves[ODDS_TABLE];  /* a move is drawn evenly from this table */
+    float heat, again, twins;   /* again: the odds of one more edit; twins: that like gates follow an edit */
+    float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
+    int slack;                  /* savings beyond this, from the last proved net, earn nothing */
+    int proof_gap, patience;    /* work between proofs, and without one before going back */
+    int memory;                 /* accepted moves for which `critical` lanes are trusted */
+    int steps;                  /* the limit, or 0 */
+    int drift_to;               /* if not 0, the walk seeks this many messages instead of the fewest */
+    float drift_pull;
+    float gate_value[GATE_TRAITS];
+    float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
+    float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
+    float sender_value, double_value; /* for a node that sends; for a second message on one link */
+} Tactics;
+
+/* A net that no scenario beats. `messages` is 0 if there is none. */
+typedef struct {
+    Gate gate[SLOTS];
+    int messages, steps;
+    float worth;
+} Proved;
+
+typedef struct {
+    Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
+    Gate refuted[SLOTS];                   /* the last net that passed the pool and not the proof */
+    int fewest;                            /* the least `messages` in `cheapest`, or 0 */
+    int64_t moves, replays, accepted, proofs, refutations, states;
+} Progress;
+
+typedef struct Walk Walk;
+
+Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed);
+void walk_free(Walk *walk);
+void walk_remember(Walk *walk, const Scenario *scenario);
+void walk_start(Walk *walk, const Gate *gates);
+void walk_run(Walk *walk, int work);

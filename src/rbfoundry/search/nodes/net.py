@@ -1,0 +1,131 @@
+"""A per-node protocol as a net of threshold gates, and its changes of size. Knows nothing of faults.
+
+Node i owns slots 8i to 8i+7: up to seven signals, and last its delivery. Slot 0 is the origin's broadcast.
+A set of signals is a bit mask over slots. A signal is sent to just the nodes that read it.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from random import Random
+from typing import NamedTuple
+
+WIDTH = 8
+BROADCAST = 1  # the set that holds slot 0 alone
+
+
+class Quorum(NamedTuple):
+    """`least` of these signals."""
+
+    least: int
+    signals: int
+
+
+class Term(NamedTuple):
+    quorums: tuple[Quorum, ...]
+    relay: bool = False
+
+
+Gate = tuple[Term, ...]
+"""It fires when all the quorums of any one term are met."""
+
+
+def slots(signals: int) -> Iterator[int]:
+    while signals:
+        yield (signals & -signals).bit_length() - 1
+        signals &= signals - 1
+
+
+def delivery(node: int) -> int:
+    return WIDTH * node + WIDTH - 1
+
+
+def is_delivery(slot: int) -> bool:
+    return slot % WIDTH == WIDTH - 1
+
+
+def owned_by(node: int) -> int:
+    return (1 << WIDTH) - 1 << WIDTH * node
+
+
+def reads(gate: Gate) -> int:
+    signals = 0
+    for term in gate:
+        for quorum in term.quorums:
+            signals |= quorum.signals
+    return signals
+
+
+def renumbered(gate: Gate, new_slot: Callable[[int], int | None]) -> Gate:
+    """A signal with no new slot is taken never to come."""
+
+    def moved(signals: int) -> int:
+        return sum(1 << new for slot in slots(signals) if (new := new_slot(slot)) is not None)
+
+    terms = (Term(tuple(Quorum(q.least, moved(q.signals)) for q in t.quorums), t.relay) for t in gate)
+    return tuple(term for term in terms if all(q.least <= q.signals.bit_count() for q in term.quorums))
+
+
+@dataclass(frozen=True)
+class Net:
+    size: int
+    gates: Mapping[int, Gate]  # by slot; the broadcast has none
+
+    def pruned(self) -> "Net":
+        """Without the signals on which no delivery depends."""
+        live = fresh = sum(1 << delivery(node) for node in range(self.size))
+        while fresh:
+            fresh = reads(tuple(term for slot in slots(fresh) for term in self.gates.get(slot, ()))) & ~live
+            live |= fresh
+        return Net(self.size, {slot: gate for slot, gate in self.gates.items() if live >> slot & 1})
+
+    def senders(self) -> list[int]:
+        return sorted({0} | {slot // WIDTH for slot in self.gates if not is_delivery(slot)})
+
+    def among(self, nodes: list[int]) -> "Net":
+        """The net of these nodes, in this order. One that sends nothing may be named more than once."""
+        place = {node: new for new, node in enumerate(nodes)}
+
+        def new_slot(slot: int) -> int | None:
+            return place[slot // WIDTH] * WIDTH + slot % WIDTH if slot // WIDTH in place else None
+
+        gates = {
+            new * WIDTH + offset: renumbered(self.gates[node * WIDTH + offset], new_slot)
+            for new, node in enumerate(nodes)
+            for offset in range(WIDTH)
+            if node * WIDTH + offset in self.gates
+        }
+        return Net(len(nodes), gates)
+
+    def with_copies(self, copies: int) -> "Net":
+        """The last node, a listener, this many times."""
+        last = self.gates[delivery(self.size - 1)]
+        more = {delivery(node): last for node in range(self.size, self.size + copies - 1)}
+        return Net(self.size + copies - 1, {**self.gates, **more})
+
+    def resized(self, size: int, degree: int, liars: int, random: Random) -> "Net":
+        """A guess at a net of another size, with its listeners last. It often needs repair.
+
+        A smaller one loses listeners first, and then nodes at random. A larger one gains listeners.
+        """
+        senders = self.senders()
+        listeners = [node for node in range(self.size) if node not in senders]
+        listeners.sort(key=lambda node: reads(self.gates[delivery(node)]).bit_count())
+        while len(senders) > size:
+            del senders[random.randrange(1, len(senders))]
+        net = self.among((senders + listeners[: size - len(senders)][::-1])[:size])
+        if net.size < size and not listeners:
+            net = net._with_listener(degree, liars, random)
+        return net.with_copies(size - net.size + 1).pruned()
+
+    def _with_listener(self, degree: int, liars: int, random: Random) -> "Net":
+        """It delivers as some node does, or else when enough nodes tell it that they have delivered."""
+        gates, others = dict(self.gates), range(1, self.size)
+        model = random.choice(others)
+        if reads(gates[delivery(model)]).bit_count() >= degree and random.random() < 0.6:
+            return Net(self.size + 1, {**gates, delivery(self.size): gates[delivery(model)]})
+        told = 0
+        for node in [*random.sample(others, len(others)), 0][:degree]:
+            free = (slot for slot in slots(owned_by(node) & ~BROADCAST) if slot not in gates)
+            if (slot := next(free, None)) is not None:
+                gates[slot], told = gates[delivery(node)], told | 1 << slot
+        return Net(self.size + 1, {**gates, delivery(self.size): (Term((Quorum(liars + 1, told),)),)})

@@ -1,0 +1,251 @@
+"""The native walk, for one size of net. It releases the GIL, and returns after the work that it is given."""
+
+from functools import lru_cache
+from itertools import accumulate, combinations
+from math import comb
+from random import Random
+from typing import Any, NamedTuple
+
+from msgspec.structs import astuple
+
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import ranks
+from rbfoundry.search.lessons import Attack
+from rbfoundry.search.nodes._native import ffi, lib
+from rbfoundry.search.nodes.fitting import without_dead_gates
+from rbfoundry.search.nodes.net import WIDTH, Net, Quorum, Term, delivery, is_delivery, renumbered, slots
+from rbfoundry.search.nodes.tactics import Tactics
+
+MOST_NODES: int = lib.MOST_NODES
+_MOST_PLACEMENTS = 6000  # past this, one proof takes longer than a descent should
+
+
+class Group(NamedTuple):
+    """The first `size` nodes of the models' group. If there are more, the last stands for them all."""
+
+    models: tuple[Model, ...]
+    size: int
+
+    @property
+    def copies(self) -> int:
+        return self.models[0].n - self.size + 1
+
+    @property
+    def core(self) -> int:
+        """The nodes that may send. Nothing is gained by placing a fault elsewhere."""
+        return self.size - (self.copies > 1)
+
+    @property
+    def stride(self) -> int:
+        return min(int(lib.SLOTS) // self.size, WIDTH)
+
+    @property
+    def liars(self) -> int:
+        return max(model.liars for model in self.models)
+
+    @property
+    def faults(self) -> int:
+        return max(model.f for model in self.models)
+
+    @property
+    def degree(self) -> int:
+        """The fewest nodes that each but the origin must hear from (docs/bounds.md, Theorem 1)."""
+        return self.faults + self.liars + 1
+
+    @property
+    def walkable(self) -> bool:
+        placements = sum(comb(self.core, model.f) * comb(model.f, model.liars) for model in self.models)
+        roomy = self.core >= self.faults + 2 and self.degree < self.size <= MOST_NODES
+        return roomy and placements <= _MOST_PLACEMENTS
+
+    def slots_of(self, nodes: Any) -> int:
+        return sum((1 << self.stride) - 1 << node * self.stride for node in nodes)
+
+
+@lru_cache(maxsize=64)
+def _placements(group: Group) -> Any:
+    """Those with a faulty origin first."""
+    placements = [
+        (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform)
+        for model in group.models
+        for faulty in combinations(range(group.core), model.f)
+        for liars in combinations(faulty, model.liars)
+    ]
+    Random(0).shuffle(placements)
+    return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1))
+
+
+class Proved:
+    """A copy of a net that the walk could not refute. `messages` is for the whole group."""
+
+    def __init__(self, group: Group, native: Any) -> None:
+        self.group, self._copy = group, ffi.new("Proved *", native)
+        self.messages: int = native.messages
+        self.steps: int = native.steps
+        self.price: float = native.messages + native.worth
+
+    @property
+    def gates(self) -> Any:
+        return self._copy.gate
+
+    def net(self) -> Net:
+        return _read(self.group, self.gates)
+
+
+class Walk:
+    """Its pool of scenarios lasts from one start to the next."""
+
+    def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int) -> None:
+        self.group, placements = group, _placements(group)
+        self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
+        shape = group.size, group.stride, group.copies, group.liars, group.degree
+        blocks = min(max(round(tactics.blocks), 1), lib.MOST_BLOCKS)
+        walk = lib.walk_new(
+            ffi.new("Group *", (*shape, blocks, len(placements), placements)),
+            self._tactics,
+            self.progress,
+            seed,
+        )
+        if walk == ffi.NULL:
+            raise MemoryError("there is no room for a walk")
+        self._walk = ffi.gc(walk, lib.walk_free)
+
+    def start(self, net: Net) -> bool:
+        """From a net of the group's size, right or wrong. False if it does not fit."""
+        if (gates := _written(self.group, net)) is None:
+            return False
+        self._begin(gates)
+        return True
+
+    def resume(self, proved: Proved) -> None:
+        self._begin(proved.gates)
+
+    def remember(self, attack: Attack) -> None:
+        """Add a saved counterexample to the pool, if its faulty nodes are all in the core."""
+        group = self.group
+        if (faulty := attack.liars | attack.crashers) >> group.core:
+            return
+        placement = (
+            group.slots_of(ranks(attack.liars)),
+            group.slots_of(ranks(attack.crashers)),
+            attack.uniform,
+        )
+        everyone, helped = (1 << group.size) - 1, [*attack.helped, *[0] * group.size]
+        helps = [group.slots_of(ranks((~faulty | helped[node]) & everyone)) for node in range(group.size)]
+        scenario = placement, group.slots_of(ranks(attack.kept & everyone)), helps
+        lib.walk_remember(self._walk, ffi.new("Scenario *", scenario))
+
+    def drift_to(self, messages: int) -> None:
+        """Seek this many messages instead of the fewest. With 0, begin a new descent."""
+        self._tactics.drift_to = messages
+        if not messages:
+            self.progress.fewest = 0
+
+    def run(self, work: int) -> None:
+        lib.walk_run(self._walk, work)
+
+    @property
+    def fewest(self) -> int:
+        """The least messages proved in this descent, or 0."""
+        return int(self.progress.fewest)
+
+    def last(self) -> Proved:
+        return Proved(self.group, self.progress.last)
+
+    def take_cheapest(self) -> list[Proved]:
+        """The best net of each number of steps since this was last called."""
+        taken = [Proved(self.group, native) for native in self.progress.cheapest if native.messages]
+        for proved in taken:
+            self.progress.cheapest[min(proved.steps, lib.MOST_STEPS)].messages = 0
+        return taken
+
+    def last_refuted(self) -> Net | None:
+        return _read(self.group, self.progress.refuted) if self.progress.refutations else None
+
+    def _begin(self, gates: Any) -> None:
+        lib.walk_start(self._walk, gates)
+        self.drift_to(0)
+
+
+def _written(group: Group, net: Net) -> Any:
+    """Native gates. A node's signals move down to its first slots, and those that find none are left out."""
+    stride, places = group.stride, {0: 0}
+    for node in range(group.size):
+        signals = sorted(slot for slot in net.gates if slot // WIDTH == node and not is_delivery(slot))
+        room = range(node * stride + (node == 0), (node + 1) * stride - 1) if node < group.core else ()
+        places.update(zip(signals, room, strict=False))
+        places[delivery(node)] = (node + 1) * stride - 1
+    fitting = {
+        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: lib.TERMS]
+        for slot, gate in net.gates.items()
+        if slot in places
+    }
+    if (alive := without_dead_gates(Net(net.size, fitting))) is None:
+        return None
+    gates = ffi.new("Gate[]", lib.SLOTS)
+    for slot, gate in alive.gates.items():
+        terms = [
+            ([q.signals for q in term.quorums], [q.least for q in term.quorums], term.relay)
+            for term in renumbered(gate, places.get)
+        ]
+        gates[places[slot]] = terms, len(terms)
+    return gates
+
+
+def _read(group: Group, gates: Any) -> Net:
+    stride = group.stride
+
+    def place(slot: int) -> int:
+        node, offset = divmod(slot, stride)
+        return delivery(node) if offset == stride - 1 else node * WIDTH + offset
+
+    def term_of(native: Any) -> Term:
+        tests = zip(native.count, getattr(native, "from"), strict=True)
+        quorums = (
+            Quorum(least, sum(1 << place(s) for s in slots(signals))) for least, signals in tests if least
+        )
+        return Term(tuple(quorums), native.relay)
+
+    live = (slot for slot in range(lib.SLOTS) if gates[slot].terms)
+    read = {place(slot): tuple(map(term_of, gates[slot].term[0 : gates[slot].terms])) for slot in live}
+    return Net(group.size, read).pruned()
+
+
+def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
+    value, running = tactics.values, list(accumulate(astuple(tactics.odds)))
+    ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
+    fans, heard = range(lib.MOST_NODES), range(lib.SLOTS)
+
+    def signal(fan: int) -> float:
+        shape = value.wide_signals * (fan > degree) + value.narrow_signals * (fan <= 2)
+        return value.signals + (value.readers_squared * fan * fan / (2 * degree) + shape) * (fan > 0)
+
+    fields = {
+        "moves": [move for move in range(lib.MOVE_KINDS) for _ in range(ends[move], ends[move + 1])],
+        **{
+            name: getattr(tactics, name)
+            for name in ("heat", "again", "twins", "weight", "decay", "drift_pull")
+        },
+        **{name: round(getattr(tactics, name)) for name in ("slack", "proof_gap", "patience", "memory")},
+        "raise": tactics.raise_,
+        "steps": steps or 0,
+        "gate_value": astuple(value)[: lib.GATE_TRAITS],
+        "fan_value": [
+            [
+                fan * (value.broadcast_readers + value.broadcast_readers_squared * fan / (2 * degree))
+                for fan in fans
+            ],
+            [signal(fan) + value.echoes + value.echo_readers * fan for fan in fans],
+            [signal(fan) for fan in fans],
+        ],
+        "heard_value": [
+            [value.origin_hears * count for count in heard],
+            [
+                (count > degree) * (value.crowded_nodes + value.excess_squared * (count - degree) ** 2 / 4)
+                for count in heard
+            ],
+        ],
+        "sender_value": value.senders,
+        "double_value": value.doubled_links,
+    }
+    return ffi.new("Tactics *", fields)

@@ -1,0 +1,1 @@
+"""The search over protocols of a few roles. It gives the first answers, and the starts for `nodes`."""
