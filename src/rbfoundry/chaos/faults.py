@@ -96,7 +96,7 @@ class Striker(Steps):
             await self._written(order[2:])
 
     async def followers(self, order: list[str]) -> None:
-        """Two at a time fail while they pass batches on to the leader, and its answers back."""
+        """Two at a time fail in each way, so the leader needs both of the others."""
         for kind in self._random.sample(FOLLOWER_FAULTS, len(FOLLOWER_FAULTS)):
             victims = self._struck(kind, self._random.sample(order[1:], 2))
             await self._inflict(kind, victims, self._random.uniform(0.3, 1.5), self._random)

@@ -296,7 +296,8 @@ class Life:
             await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
             if time.monotonic() > due and self.machine.room is Room.BULK:
                 await self._flush()
-                self._volume.begin_scrub()
+                if not self._ended:
+                    self._volume.begin_scrub()
                 due = time.monotonic() + SCRUB_SECONDS
 
     async def _flush(self) -> None:
