@@ -98,17 +98,17 @@ def spawn(run: Callable[..., object], *arguments: str, keep: Collection[int] = (
 
 
 def _become(child: Child) -> None:
-    gc.freeze()  # The parent's objects stay on shared pages, and none is collected to close a reused file.
+    gc.freeze()  # The parent's objects stay on shared pages.
     signal.set_wakeup_fd(-1)
     for number in (*STOP_SIGNALS, signal.SIGCHLD):
         signal.signal(number, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
-    first = 3
     logs = [handler.stream for handler in logging.root.handlers if isinstance(handler, logging.FileHandler)]
-    for kept in sorted({*child.keep, *(log.fileno() for log in logs if log), os.sysconf("SC_OPEN_MAX")}):
-        if first < kept:
-            os.closerange(first, kept)
-        first = max(first, kept + 1)
+    null = os.open(os.devnull, os.O_RDWR)
+    kept = {0, 1, 2, null, *child.keep, *(log.fileno() for log in logs if log)}
+    # The numbers stay taken. After each fork libuv closes a pipe by its number, whatever has that by then.
+    for descriptor in set(map(int, os.listdir("/dev/fd"))) - kept:
+        os.dup2(null, descriptor, inheritable=False)
     setproctitle(f"rbfoundry {child.name}")
 
 
