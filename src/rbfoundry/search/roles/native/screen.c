@@ -8,8 +8,9 @@
 #include "screen.h"
 
 #include "express.h"
-#include "probe.h"
 #include "spread.h"
+
+#include "probe.h"
 
 enum { RING_ROUNDS = 3 };
 /* The most placements in one round. Totality gets few: each costs several probes, and a flaw shows early. */
