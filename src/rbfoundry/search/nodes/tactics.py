@@ -12,7 +12,7 @@ class Values(Struct, frozen=True):
     # Of a gate. The native walk takes these first twelve in this order.
     signal_terms: float = 0.3
     second_tests: float = 0.3
-    inputs: float = 0.0
+    inputs: float = 0.2  # for every five
     own_inputs: float = 0.1
     delivery_terms: float = 0.3
     relays: float = -0.35  # a signal that has a relay

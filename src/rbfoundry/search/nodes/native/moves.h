@@ -49,17 +49,19 @@ static inline uint32_t readers_of(const Net *net, int signal) {
 /* In each test of `nodes` that reads `signal`, takes `out` away and puts `in`. Counts follow with `odds`. */
 static inline bool reread(const Spot *at, uint32_t nodes, int signal, Slots out, Slots in, float odds) {
     Net *net = at->net;
-    EACH_SLOT(node, nodes) EACH_SLOT(slot, gates_at(net, node)) {
-        if (!(net->gate[slot].reads >> signal & 1)) continue;
-        Gate *gate = edit_gate(net, slot);
-        EACH_TERM(T, gate) for (int test = 0; test < 2; test++) {
-            Slots old = T->from[test];
-            if (!(old >> signal & 1)) continue;
-            T->from[test] = (old & ~out) | in;
-            if (odds > 0 && roll_chance(at->dice, odds))
-                T->count[test] += how_many(T->from[test]) - how_many(old);
+    EACH_SLOT (node, nodes)
+        EACH_SLOT (slot, gates_at(net, node)) {
+            if (!(net->gate[slot].reads >> signal & 1)) continue;
+            Gate *gate = edit_gate(net, slot);
+            EACH_TERM (T, gate)
+                for (int test = 0; test < 2; test++) {
+                    Slots old = T->from[test];
+                    if (!(old >> signal & 1)) continue;
+                    T->from[test] = (old & ~out) | in;
+                    if (odds > 0 && roll_chance(at->dice, odds))
+                        T->count[test] += how_many(T->from[test]) - how_many(old);
+                }
         }
-    }
     return true;
 }
 
@@ -76,8 +78,9 @@ static inline Slots exchanged(const Net *net, Slots set, int a, int b) {
 /* A gate of node `a` as node `b` would have it: what `a` heard from `b`, `b` hears from `a`. */
 static inline Gate mirrored(const Net *net, Gate gate, int a, int b) {
     if (!a || !b) return gate;
-    EACH_TERM(T, &gate)
-    for (int test = 0; test < 2; test++) T->from[test] = exchanged(net, T->from[test], a, b);
+    EACH_TERM (T, &gate)
+        for (int test = 0; test < 2; test++)
+            T->from[test] = exchanged(net, T->from[test], a, b);
     gate.reads = exchanged(net, gate.reads, a, b);
     return gate;
 }
@@ -88,7 +91,8 @@ static inline Gate borrowed(const Spot *at, Slots choices) {
     int slot = roll_member(at->dice, choices);
     if (roll_chance(at->dice, 0.4f)) return net->gate[slot];
     Gate gate = mirrored(net, net->gate[slot], net->owner[slot], at->node);
-    EACH_TERM(T, &gate) T->from[0] &= net->wiring.live, T->from[1] &= net->wiring.live;
+    EACH_TERM (T, &gate)
+        T->from[0] &= net->wiring.live, T->from[1] &= net->wiring.live;
     return gate;
 }
 
@@ -150,7 +154,8 @@ static bool merge_signals(const Spot *at) {
     if (!others) return false;
     int other = roll_member(at->dice, kin && roll_chance(at->dice, 0.7f) ? kin : others);
     if (kin >> other & 1 && roll_coin(at->dice))
-        EACH_TERM(T, &net->gate[at->heard]) add_term(edit_gate(net, other), *T);
+        EACH_TERM (T, &net->gate[at->heard])
+            add_term(edit_gate(net, other), *T);
     return hear_instead(at, readers_of(net, at->heard), at->heard, other);
 }
 
@@ -182,7 +187,9 @@ static bool new_signal(const Spot *at) {
                 : way == 1 && other ? net->gate[other]
                                     : (Gate){.terms = 1};
     if (!gate.reads) draw_test(at, gate.term, 0);
-    if (way != 1) EACH_TERM(T, &gate) T->relay = roll_coin(dice);
+    if (way != 1)
+        EACH_TERM (T, &gate)
+            T->relay = roll_coin(dice);
     if (roll_chance(dice, 0.3f)) gate.term[0].count[0] += plus_or_minus(dice);
     *edit_gate(net, slot) = gate;
     uint32_t nodes = 1u << roll_member(dice, readers) | (roll_coin(dice) ? 0 : readers & roll(dice));
@@ -207,9 +214,9 @@ static bool copy_node(const Spot *at) {
     Slots shared = (net->usable | net->deliveries) >> at->node * net->group.stride
                                                           << model * net->group.stride;
     bool mirror = roll_chance(at->dice, 0.6f);
-    EACH_SLOT(slot, gates_at(net, model) & shared)
-    *edit_gate(net, slot + shift) =
-        mirror ? mirrored(net, net->gate[slot], model, at->node) : net->gate[slot];
+    EACH_SLOT (slot, gates_at(net, model) & shared)
+        *edit_gate(net, slot + shift) =
+            mirror ? mirrored(net, net->gate[slot], model, at->node) : net->gate[slot];
     return true;
 }
 
@@ -293,9 +300,9 @@ static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node) {
     Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0];
-    EACH_SLOT(slot, net->touched & net->wiring_before.live) {
+    EACH_SLOT (slot, net->touched & net->wiring_before.live) {
         const Gate *was = &net->before[slot];
-        EACH_SLOT(twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
+        EACH_SLOT (twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
             if (how_many(net->gate[twin].reads) != how_many(was->reads)) continue;
             Gate image = mirrored(net, *was, node, net->owner[twin]);
             if (same_gate(&net->gate[twin], &image))

@@ -72,7 +72,8 @@ static inline bool term_holds(const Term *T, Slots heard) {
 
 static inline bool gate_holds(const Gate *gate, Slots heard) {
     bool holds = false;
-    EACH_TERM(T, gate) holds |= term_holds(T, heard);
+    EACH_TERM (T, gate)
+        holds |= term_holds(T, heard);
     return holds;
 }
 
@@ -113,12 +114,12 @@ static inline float worth_of(const Net *net, int slot) {
     const Gate *gate = &net->gate[slot];
     const float *value = net->tactics->gate_value;
     int seconds = 0, inputs = 0, relays = 0, least = MOST_COUNT, least_relay = MOST_COUNT;
-    EACH_TERM(T, gate) {
+    EACH_TERM (T, gate) {
         int count = T->count[0] + T->count[1];
         seconds += T->count[1] > 0, inputs += how_many(T->from[0]) + how_many(T->from[1]), relays += T->relay;
         least = smaller(least, count), least_relay = T->relay ? smaller(least_relay, count) : least_relay;
     }
-    float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs +
+    float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
                   value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
@@ -141,14 +142,15 @@ static inline void normalize(Net *net, int slot) {
             T->relay = may_relay && !(forgeable(net, node, T->from[0], T->count[0]) &&
                                       forgeable(net, node, T->from[1], T->count[1]));
     for (Term *T = gate->term + gate->terms; T-- > gate->term;)
-        EACH_TERM(U, gate) {
+        EACH_TERM (U, gate) {
             if (U == T || U->relay < T->relay || !implies_test(T, U->from[0], U->count[0])) continue;
             if (U->count[1] && !implies_test(T, U->from[1], U->count[1])) continue;
             *T = gate->term[--gate->terms];
             break;
         }
     gate->reads = 0;
-    EACH_TERM(T, gate) gate->reads |= T->from[0] | T->from[1];
+    EACH_TERM (T, gate)
+        gate->reads |= T->from[0] | T->from[1];
     gate->worth = gate->terms ? worth_of(net, slot) : 0;
 }
 
@@ -164,7 +166,8 @@ static inline Gate *edit_gate(Net *net, int slot) {
 }
 
 static inline void undo_edit(Net *net) {
-    EACH_SLOT(slot, net->touched) net->gate[slot] = net->before[slot];
+    EACH_SLOT (slot, net->touched)
+        net->gate[slot] = net->before[slot];
     net->wiring = net->wiring_before;
 }
 
@@ -175,7 +178,8 @@ static inline bool wire_node(Net *net, int node) {
     Wiring *wiring = &net->wiring;
     int delivery = delivery_of(net, node);
     Slots own = net->own[node], for_signals = 0, was = heard_at(net, node);
-    EACH_SLOT(slot, wiring->live & own & ~net->deliveries) for_signals |= net->gate[slot].reads;
+    EACH_SLOT (slot, wiring->live & own & ~net->deliveries)
+        for_signals |= net->gate[slot].reads;
     Slots heard = (for_signals | net->gate[delivery].reads) & ~own;
     wiring->forced &= ~own;
     bool has_lock = net->group.liars && wiring->live & own & ~net->deliveries;
@@ -185,7 +189,8 @@ static inline bool wire_node(Net *net, int node) {
         gate->worth = worth_of(net, delivery), wiring->forced |= (Slots)!has_lock << delivery;
     }
     wiring->hears[node] = for_signals | net->gate[delivery].reads;
-    EACH_SLOT(slot, heard ^ was) wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
+    EACH_SLOT (slot, heard ^ was)
+        wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
     return !node || how_many(one_of_each(net, heard)) >= net->group.degree;
 }
 
@@ -196,17 +201,19 @@ static inline bool settle(Net *net) {
     bool viable = true;
     while (net->unsettled) {
         uint32_t nodes = 0;
-        EACH_SLOT(slot, net->unsettled) {
+        EACH_SLOT (slot, net->unsettled) {
             normalize(net, slot), nodes |= 1u << net->owner[slot];
             wiring->live = (wiring->live & ~one_slot(slot)) | (Slots)(net->gate[slot].terms > 0) << slot;
         }
         wiring->live |= net->deliveries | BROADCAST;
-        EACH_SLOT(node, nodes) viable &= wire_node(net, node) && net->gate[delivery_of(net, node)].terms;
+        EACH_SLOT (node, nodes)
+            viable &= wire_node(net, node) && net->gate[delivery_of(net, node)].terms;
         Slots read = BROADCAST;
         for (int node = 0; node < net->group.size; node++)
             read |= wiring->hears[node];
         net->unsettled = 0;
-        EACH_SLOT(slot, signals_of(net) & ~read) edit_gate(net, slot)->terms = 0;
+        EACH_SLOT (slot, signals_of(net) & ~read)
+            edit_gate(net, slot)->terms = 0;
         if (!net->unsettled) viable &= !(read & ~wiring->live);
     }
     return viable;
@@ -224,9 +231,9 @@ static inline float shape_value(const Net *net) {
     const Tactics *tactics = net->tactics;
     float value = tactics->fan_value[0][net->wiring.fan[0]];
     int doubles = 0;
-    EACH_SLOT(slot, signals_of(net) & ~BROADCAST)
-    value += net->gate[slot].worth +
-             tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
+    EACH_SLOT (slot, signals_of(net) & ~BROADCAST)
+        value += net->gate[slot].worth +
+                 tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
     for (int node = 0; node < net->group.size; node++) {
         Slots heard = heard_at(net, node);
         value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];

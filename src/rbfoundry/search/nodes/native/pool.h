@@ -12,7 +12,8 @@ typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)
 
 #define EACH_LANE(lane, lanes)                                                                               \
     for (int word = 0, lane; word < WORDS; word++)                                                           \
-    EACH_SLOT(place, (lanes)[word]) if (lane = 64 * word + place, 1)
+        EACH_SLOT (place, (lanes)[word])                                                                     \
+            if (lane = 64 * word + place, 1)
 
 typedef struct {
     Lanes used, honest; /* honest: the origin is correct */
@@ -63,7 +64,7 @@ static inline void count_arrivals(Lanes *holds, int count, Slots from, const Lan
     Lanes bit[4], overflow = {0};
     for (int place = 0; place < 4; place++)
         bit[place] = overflow - (uint64_t)(-count >> place & 1);
-    EACH_SLOT(slot, from) {
+    EACH_SLOT (slot, from) {
         Lanes one = helps ? fired[slot] & helps[slot] : fired[slot], two = one & bit[0],
               eight = two & bit[1] & bit[2];
         overflow |= eight & bit[3], bit[3] |= eight, bit[2] ^= two & bit[1], bit[1] ^= two, bit[0] ^= one;
@@ -75,7 +76,7 @@ static inline void count_arrivals(Lanes *holds, int count, Slots from, const Lan
 static inline void fire(const Gate *gate, const Lanes *fired, const Lanes *helps, Lanes *any,
                         Lanes *relayed) {
     *any = *relayed = (Lanes){0};
-    EACH_TERM(T, gate) {
+    EACH_TERM (T, gate) {
         Lanes holds = ~(Lanes){0};
         count_arrivals(&holds, T->count[0], T->from[0], fired, helps);
         if (T->count[1]) count_arrivals(&holds, T->count[1], T->from[1], fired, helps);
@@ -117,7 +118,8 @@ static inline void spread_value(const Block *block, const Net *net, const uint8_
         }
         news &= signals_of(net) & ~BROADCAST;
     }
-    EACH_SLOT(slot, net->deliveries) deliver_at(block, net, replay, slot, value);
+    EACH_SLOT (slot, net->deliveries)
+        deliver_at(block, net, replay, slot, value);
 }
 
 /* The lanes whose deliveries break a property. */

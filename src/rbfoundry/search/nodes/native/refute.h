@@ -31,13 +31,15 @@ typedef struct {
 
 static inline void index_readers(Refuter *r) {
     memset(r->readers, 0, sizeof r->readers);
-    EACH_SLOT(slot, signals_of(r->net))
-    EACH_SLOT(signal, r->net->gate[slot].reads) r->readers[signal] |= one_slot(slot);
+    EACH_SLOT (slot, signals_of(r->net))
+        EACH_SLOT (signal, r->net->gate[slot].reads)
+            r->readers[signal] |= one_slot(slot);
 }
 
 static inline int holding(const Gate *gate, Slots heard) {
     int ways = 0;
-    EACH_TERM(T, gate) ways |= term_holds(T, heard) << T->relay;
+    EACH_TERM (T, gate)
+        ways |= term_holds(T, heard) << T->relay;
     return ways;
 }
 
@@ -48,8 +50,8 @@ static inline int ways_in(const Slots sets[2], int slot) {
 /* The deliveries among `judged` that hold. With no `helps`, all that is sent arrives. */
 static inline Slots delivered_by(const Net *net, Slots judged, Slots sent, const Slots *helps) {
     Slots done = 0;
-    EACH_SLOT(slot, judged & net->deliveries)
-    done |= (Slots)gate_holds(&net->gate[slot], helps ? sent & helps[net->owner[slot]] : sent) << slot;
+    EACH_SLOT (slot, judged & net->deliveries)
+        done |= (Slots)gate_holds(&net->gate[slot], helps ? sent & helps[net->owner[slot]] : sent) << slot;
     return done;
 }
 
@@ -81,10 +83,10 @@ static inline bool raise_least(const Refuter *r, Branch *branch, Slots pending) 
     const Net *net = r->net;
     Slots before = branch->least, forbidden[2] = {branch->never[0] & ~branch->contested, branch->never[1]};
     branch->least = close_run(r, before, pending, r->sure, branch->contested, 0);
-    EACH_SLOT(slot, branch->least & ~before & (forbidden[0] | forbidden[1]))
-    if (holding(&net->gate[slot], branch->least & r->sure[net->owner[slot]]) & ways_in(forbidden, slot))
-        return false;
-    EACH_SLOT(slot, branch->starved) {
+    EACH_SLOT (slot, branch->least & ~before & (forbidden[0] | forbidden[1]))
+        if (holding(&net->gate[slot], branch->least & r->sure[net->owner[slot]]) & ways_in(forbidden, slot))
+            return false;
+    EACH_SLOT (slot, branch->starved) {
         if (!gate_holds(&net->gate[slot], branch->least & r->correct)) return true;
         branch->starved ^= one_slot(slot);
     }
@@ -94,8 +96,8 @@ static inline bool raise_least(const Refuter *r, Branch *branch, Slots pending) 
 /* After a gate is ruled out. */
 static inline bool lower_most(const Refuter *r, Branch *branch) {
     branch->most = close_run(r, branch->least, branch->most, NULL, branch->never[0], branch->never[1]);
-    EACH_SLOT(slot, r->counted & r->net->deliveries)
-    if (gate_holds(&r->net->gate[slot], branch->most)) return true;
+    EACH_SLOT (slot, r->counted & r->net->deliveries)
+        if (gate_holds(&r->net->gate[slot], branch->most)) return true;
     return false;
 }
 
@@ -109,7 +111,7 @@ static inline bool choose_help(Refuter *r, const Branch *branch, int node, int d
     for (int tries = 1 << MOST_FAULTY_INPUTS; tries--; help = (help - 1) & faulty) {
         Slots heard = (branch->least & r->correct) | help;
         bool fits = deliveries >> gate_holds(&net->gate[delivery_of(net, node)], heard) & 1;
-        EACH_SLOT(slot, fits ? gates_at(net, node) & ~net->deliveries : 0) {
+        EACH_SLOT (slot, fits ? gates_at(net, node) & ~net->deliveries : 0) {
             int ways = holding(&net->gate[slot], heard);
             fits &= !(ways & ways_in(forbidden, slot)) && !(ways_in(branch->promised, slot) & ~ways);
         }
@@ -126,11 +128,11 @@ static bool conclude(Refuter *r, const Branch *branch) {
     const Net *net = r->net;
     Slots *helps = r->found.helps, victims = 0,
           witnesses = delivered_by(net, r->counted, branch->least, NULL), unused;
-    EACH_SLOT(slot, witnesses & r->correct)
-    if (!choose_help(r, branch, net->owner[slot], 2, &unused)) witnesses ^= one_slot(slot);
-    EACH_SLOT(slot, witnesses ? branch->starved : 0)
-    if (witnesses != one_slot(slot) && choose_help(r, branch, net->owner[slot], 1, &unused))
-        victims |= one_slot(slot);
+    EACH_SLOT (slot, witnesses & r->correct)
+        if (!choose_help(r, branch, net->owner[slot], 2, &unused)) witnesses ^= one_slot(slot);
+    EACH_SLOT (slot, witnesses ? branch->starved : 0)
+        if (witnesses != one_slot(slot) && choose_help(r, branch, net->owner[slot], 1, &unused))
+            victims |= one_slot(slot);
     if (!witnesses || !(victims || branch->forged)) return false;
     r->found.placement = r->placement, r->found.kept = branch->promised[0];
     for (int attempt = 0; attempt < LEAF_TRIES; attempt++) {
@@ -195,8 +197,8 @@ static inline int count_steps(const Refuter *r) {
     int steps = 1;
     for (; waiting &= ~delivered_by(r->net, waiting, sent, NULL); steps++) {
         Slots arrived = sent;
-        EACH_SLOT(slot, signals_of(r->net) & r->correct & ~sent)
-        sent |= (Slots)gate_holds(&r->net->gate[slot], arrived) << slot;
+        EACH_SLOT (slot, signals_of(r->net) & r->correct & ~sent)
+            sent |= (Slots)gate_holds(&r->net->gate[slot], arrived) << slot;
     }
     return steps;
 }

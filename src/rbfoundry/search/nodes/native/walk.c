@@ -48,10 +48,13 @@ static inline void sort_signals(const Net *net, uint8_t *order) {
     Slots waiting = signals_of(net) & ~BROADCAST;
     for (Slots fresh = BROADCAST; fresh; waiting &= ~fresh) {
         fresh = 0;
-        EACH_SLOT(slot, waiting) fresh |= (Slots)gate_holds(&net->gate[slot], ~waiting) << slot;
-        EACH_SLOT(slot, fresh) *order++ = slot;
+        EACH_SLOT (slot, waiting)
+            fresh |= (Slots)gate_holds(&net->gate[slot], ~waiting) << slot;
+        EACH_SLOT (slot, fresh)
+            *order++ = slot;
     }
-    EACH_SLOT(slot, waiting) *order++ = slot;
+    EACH_SLOT (slot, waiting)
+        *order++ = slot;
     *order = 0;
 }
 
@@ -63,7 +66,8 @@ static inline float weigh(const Walk *walk, Block *block, const Lanes *lanes, fl
     float sum = count * walk->net.tactics->weight;
     if (!count || (sum > limit && count > 2)) return sum;
     sum = 0;
-    EACH_LANE(lane, *lanes) sum += block->weight[lane], block->useful[lane] = walk->clock;
+    EACH_LANE (lane, *lanes)
+        sum += block->weight[lane], block->useful[lane] = walk->clock;
     return sum;
 }
 
@@ -74,10 +78,10 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
     Replay *replay = &walk->replays[walk->current];
     Slots signals = net->touched & signals_of(net), fresh = signals & ~net->wiring_before.live;
     Lanes doomed = {0}, moved[2] = {{0}, {0}}, kept[2][MOST_NODES], broken;
-    EACH_SLOT(slot, fresh) /* the replay has no use for these slots, so they can be filled in */
-    for (int value = 1; value >= 0; value--)
-        send_signal(block, net, replay, slot, value, &replay->fired[value][slot], &replay->lost[slot]);
-    EACH_SLOT(slot, signals & ~fresh) {
+    EACH_SLOT (slot, fresh) /* the replay has no use for these slots, so they can be filled in */
+        for (int value = 1; value >= 0; value--)
+            send_signal(block, net, replay, slot, value, &replay->fired[value][slot], &replay->lost[slot]);
+    EACH_SLOT (slot, signals & ~fresh) {
         Lanes lost = {0}, sent;
         for (int value = 1; value >= 0; value--) {
             send_signal(block, net, replay, slot, value, &sent, &lost);
@@ -86,12 +90,14 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
         }
     }
     walk->changed[0] = moved[0] & ~moved[1], walk->changed[1] = moved[1] & ~moved[0];
-    EACH_SLOT(slot, net->touched & net->deliveries)
-    for (int value = 0; value < 2; value++) kept[value][net->owner[slot]] = replay->fired[value][slot],
-                                            deliver_at(block, net, replay, slot, value);
+    EACH_SLOT (slot, net->touched & net->deliveries)
+        for (int value = 0; value < 2; value++)
+            kept[value][net->owner[slot]] = replay->fired[value][slot],
+            deliver_at(block, net, replay, slot, value);
     judge(block, net, replay, &broken);
-    EACH_SLOT(slot, net->touched & net->deliveries)
-    for (int value = 0; value < 2; value++) replay->fired[value][slot] = kept[value][net->owner[slot]];
+    EACH_SLOT (slot, net->touched & net->deliveries)
+        for (int value = 0; value < 2; value++)
+            replay->fired[value][slot] = kept[value][net->owner[slot]];
     doomed |= broken & ~moved[0] & ~moved[1];
     return weigh(walk, block, &doomed, limit) > limit;
 }
@@ -107,16 +113,18 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
         Replay *replay = index ? &scratch : &walk->replays[!walk->current];
         if (same_signals && !index) {
             const Replay *old = &walk->replays[walk->current];
-            EACH_SLOT(slot, net->wiring.live)
-            replay->fired[0][slot] = old->fired[0][slot], replay->fired[1][slot] = old->fired[1][slot],
-            replay->lost[slot] = old->lost[slot];
-            EACH_SLOT(slot, net->touched & net->deliveries)
-            for (int value = 0; value < 2; value++) deliver_at(block, net, replay, slot, value);
+            EACH_SLOT (slot, net->wiring.live)
+                replay->fired[0][slot] = old->fired[0][slot], replay->fired[1][slot] = old->fired[1][slot],
+                replay->lost[slot] = old->lost[slot];
+            EACH_SLOT (slot, net->touched & net->deliveries)
+                for (int value = 0; value < 2; value++)
+                    deliver_at(block, net, replay, slot, value);
         } else {
             if (net->group.liars)
                 spread_value(block, net, order, replay, 1);
             else
-                EACH_SLOT(slot, net->wiring.live) replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
+                EACH_SLOT (slot, net->wiring.live)
+                    replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
             spread_value(block, net, order, replay, 0);
         }
         judge(block, net, replay, &block->trial);
@@ -173,8 +181,9 @@ static inline void try_move(Walk *walk) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
     }
-    if (viable) EACH_SLOT(slot, net->touched)
-    if (same_gate(&net->gate[slot], &net->before[slot])) net->touched ^= one_slot(slot);
+    if (viable)
+        EACH_SLOT (slot, net->touched)
+            if (same_gate(&net->gate[slot], &net->before[slot])) net->touched ^= one_slot(slot);
     if (!viable || !net->touched) return undo_edit(net);
 
     int messages = messages_of(net);
@@ -207,7 +216,8 @@ WIDE static void reweigh(Walk *walk) {
     for (Block *block = walk->blocks; block < walk->blocks + walk->net.group.blocks; block++) {
         for (int lane = 0; lane < LANES; lane++)
             block->weight[lane] += decay * (usual - block->weight[lane]);
-        EACH_LANE(lane, block->beaten) walk->penalty += block->weight[lane] += tactics->raise;
+        EACH_LANE (lane, block->beaten)
+            walk->penalty += block->weight[lane] += tactics->raise;
     }
 }
 
@@ -268,7 +278,8 @@ void walk_run(Walk *walk, int work) {
     Net *net = &walk->net;
     Progress *progress = walk->progress;
     const Tactics *tactics = net->tactics;
-    EACH_SLOT(slot, net->wiring.live & ~BROADCAST) net->gate[slot].worth = worth_of(net, slot);
+    EACH_SLOT (slot, net->wiring.live & ~BROADCAST)
+        net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
         if (walk->proving != NOT_PROVING) {
@@ -308,7 +319,8 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         net->own[node] = (one_slot(group->stride) - 1) << node * group->stride;
         net->firsts |= one_slot(node * group->stride), net->deliveries |= one_slot(delivery_of(net, node));
         if (node < group->size - 1 || group->copies == 1) net->usable |= net->own[node] & ~net->deliveries;
-        EACH_SLOT(slot, net->own[node]) net->owner[slot] = node;
+        EACH_SLOT (slot, net->own[node])
+            net->owner[slot] = node;
     }
     walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
     for (const Placement *placement = walk->placements; placement < walk->placements + count; placement++) {
