@@ -1,5 +1,7 @@
 # The re-checker's encoding
 
+This design was replaced by [a logic program](recheck-answer-sets.md). The unrolled encoding is now in `testbed/`.
+
 ## The problem
 
 Every protocol is re-checked before it is handed over, and a search may take only a few hundred milliseconds. The
