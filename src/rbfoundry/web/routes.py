@@ -1,12 +1,10 @@
 """The HTTP API: one route for each call of the cluster's service. docs/api.md describes them."""
 
-from typing import Any
-
 from aiohttp.web import Request, Response, RouteTableDef
 
 from rbfoundry import api
 from rbfoundry.net.metrics import CONTENT_TYPE
-from rbfoundry.web.calls import Query, body, engineer, name, query, reply, service
+from rbfoundry.web.calls import body, engineer, name, query, reply, service
 
 table = RouteTableDef()
 
@@ -29,13 +27,15 @@ async def submit(request: Request) -> Response:
 async def list_requests(request: Request) -> Response:
     asked = query(request)
     found = await service(request).requests(
-        asked.engineer, open_only=asked.open, limit=asked.limit, before=asked.before, **_filters(asked)
+        asked.engineer,
+        open_only=asked.open,
+        limit=asked.limit,
+        before=asked.before,
+        text=asked.text,
+        n=asked.n,
+        outcome=asked.outcome,
     )
     return reply(found)
-
-
-def _filters(asked: Query) -> dict[str, Any]:
-    return {key: value for key in ("text", "n", "outcome") if (value := getattr(asked, key))}
 
 
 @table.get("/api/v1/requests/{name}")
