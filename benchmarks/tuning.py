@@ -46,7 +46,7 @@ TRAINING = [
     Request(9, "crash:3,uniform", 3),
 ]
 MOMENTS = (0.3, 0.6, 1.0, 1.0)  # as shares of a run
-VALUE_SPREAD, SCALE_SPREAD = 0.06, 0.3  # values are moved by adding, and all else by a factor
+VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
 SHARES = ("again", "twins", "fresh_share", "reuse", "role_share")
 FIXED = ("values", "odds", "blocks", "seeded")
 

@@ -12,7 +12,7 @@ from random import Random
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import MAX_RULES, Protocol
+from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol
 from rbfoundry.core.trace import Trace
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
@@ -100,7 +100,7 @@ class Referee:
 
     def refutation(self, protocol: Protocol) -> tuple[Trace, Model] | None:
         """What a short check finds against a protocol for a group of any size."""
-        if len(protocol.rules) > MAX_RULES:
+        if len(protocol.rules) > MAX_RULES or any(len(rule.tests) > MAX_TESTS for rule in protocol.rules):
             return None
         with suppress(InputError):
             form = canonical(protocol)

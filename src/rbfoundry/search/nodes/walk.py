@@ -218,7 +218,9 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
 
     def signal(fan: int) -> float:
         shape = value.wide_signals * (fan > degree) + value.narrow_signals * (fan <= 2)
-        return value.signals + (value.readers_squared * fan * fan / (2 * degree) + shape) * (fan > 0)
+        return value.signals + (
+            value.readers_squared * fan * fan / (2 * degree) + shape if fan else value.private_signals
+        )
 
     fields = {
         "moves": [move for move in range(lib.MOVE_KINDS) for _ in range(ends[move], ends[move + 1])],
