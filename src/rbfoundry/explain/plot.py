@@ -90,7 +90,7 @@ class Plot:
         elif series != "textbook":
             places.insert(0, places.pop(2))
         for left, middle in places:
-            box = _Box(left, middle - _LINE / 2, left + width, middle + _LINE / 2)
+            box = _Box(left - 2, middle - _LINE / 2, left + width + 2, middle + _LINE / 2)
             inside = (
                 self.left <= box.left
                 and box.right <= self.width
