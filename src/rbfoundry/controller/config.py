@@ -14,6 +14,30 @@ STRANGER = -1  # stands for an origin that is not in this epoch's roster
 
 
 @dataclass(frozen=True, slots=True)
+class Timing:
+    """Durations in seconds. None of them bears on what is delivered, only on when."""
+
+    tick: float = 0.02  # how often a busy member looks at its clock
+    idle_tick: float = 0.25
+    report: float = 0.1  # between reports of a trickle of deliveries
+    lag: float = 0.2  # how long the protocol gets to decide what others have, before it is fetched
+    save: float = 0.25  # how long changes that nothing waits for may stay off the disk
+    heartbeat: float = 1.0
+    redial: float = 1.0  # the longest pause between two attempts to connect
+    ask_again: float = 1.0  # for witnesses that do not answer
+    recovery: float = 2.0  # how long a restarted member waits for the rest, once n - f have answered
+    stall: float = 3.0  # after this long without progress, a member stops waiting for one source
+    overdue: float = 10.0  # health warns of a broadcast that is unconfirmed for this long
+    drain: float = 10.0  # how long a removed member stays connected after its epoch is sealed
+
+    def __post_init__(self) -> None:
+        if not (self.tick <= self.report < self.lag <= self.ask_again < self.stall < self.overdue):
+            raise InputError("expected tick <= report < lag <= ask_again < stall < overdue")
+        if self.recovery < 2 * self.redial:
+            raise InputError("expected recovery to last for at least two redials")
+
+
+@dataclass(frozen=True, slots=True)
 class Limits:
     """Every bound on a controller's memory and disk. Members of a group need not agree on them."""
 
@@ -28,6 +52,11 @@ class Limits:
     window: int = 2048  # own broadcasts that n - f nodes do not have yet
     window_bytes: int = 8 << 20
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
+    overlap_seconds: float = 300.0  # how long old keys still serve, once n - f members have the new ones
+    slots: int = 1024  # open instances in one stream; an origin uses half of them
+    vote_bytes: int = 2 << 20  # of values that one peer was first to send, for one origin and lane
+    payload_bytes: int = 16 << 20  # of large payloads in one origin's and lane's open instances
+    timing: Timing = Timing()
 
 
 class Config:
@@ -52,6 +81,9 @@ class Config:
         models = group.models
         self.liars = max(model.liars for model in models)
         self.f = max(model.f for model in models)
+        self.quorum = max(self.n - self.f, 1)  # the members that can be waited for
+        # With crashes alone, and no promise about what a crasher delivers, a forgotten vote does no harm.
+        self.saves_votes = bool(self.liars) or any(model.uniform for model in models)
         bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
         self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]
 

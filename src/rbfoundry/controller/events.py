@@ -17,6 +17,7 @@ class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
     id: str
     payload: bytes
     late: bool = False
+    version: str = ""
 
 
 class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
@@ -29,6 +30,7 @@ class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
     origin: str
     id: str
     payload: bytes
+    version: str = ""
 
 
 class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
@@ -66,3 +68,4 @@ class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
     messages_sent: int
     messages_received: int
     alarms: list[str]  # the latest
+    warnings: list[str] = []  # what is wrong now

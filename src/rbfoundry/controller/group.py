@@ -16,7 +16,7 @@ from rbfoundry.core.model import Model
 KEY_BYTES = 32
 MAX_NAME = 64
 
-_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME - 1}}}")
+NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME - 1}}}")
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -31,7 +31,7 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 def _check_name(name: str) -> None:
-    if not _NAME.fullmatch(name):
+    if not NAME.fullmatch(name):
         raise InputError(
             f"the name is {name[:80]!r}: expected up to {MAX_NAME} letters, digits, '_', '.' or '-'"
         )

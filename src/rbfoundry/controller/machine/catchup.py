@@ -1,0 +1,190 @@
+"""Tells peers how far each stream has got, learns the same of them, and fetches what this member lacks.
+
+Inside the model the protocol alone does the work. A member that still lags after a moment, because it was
+away or has lost its disk, takes a value once more peers vouch for it than there can be liars.
+"""
+
+from dataclasses import dataclass, field
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.outbox import Job
+from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
+from rbfoundry.controller.machine.wire import Ask, Report, StreamName, Witness, pages
+
+MOST_STREAMS = 1 << 16  # that one peer may list, and that no correct member is known to have
+_ASKED_SLOTS = 256  # at a time
+
+
+def reports(streams: list[Stream]) -> Job:
+    items = ((stream.id, min(stream.floor, stream.saved), stream.saved) for stream in streams if stream.saved)
+    return (Report(page) for page in pages(items, lambda item: len(item[0]) + 12))
+
+
+@dataclass
+class _Lag:
+    target: int  # what was witnessed at `since`
+    since: float
+    stop: int = 0  # the slots below this have been asked for
+    asked_at: float = 0.0
+    stalled: bool = False  # everyone has been asked, in vain
+    asked: list[Peer] = field(default_factory=list)
+
+
+class CatchUp:
+    def __init__(
+        self, name: str, limits: Limits, epochs: Epochs, streams: Streams, payloads: Payloads, order: Order
+    ) -> None:
+        self.fetched = 0  # values that witnesses supplied before the protocol did
+        self.missed: list[tuple[str, int]] = []  # origin and count, for the caller to collect
+        self.reported: dict[Stream, None] = {}  # streams whose levels must be worked out again
+        self._name, self._limits, self._epochs = name, limits, epochs
+        self._streams, self._payloads, self._order = streams, payloads, order
+        self._lags: dict[Stream, _Lag] = {}
+
+    @property
+    def busy(self) -> bool:
+        return any(stream.taken < stream.witnessed and not lag.stalled for stream, lag in self._lags.items())
+
+    def on_report(self, peer: Peer, report: Report) -> None:
+        for stream_id, floor, taken in report.items:
+            stream = self._streams.by_id.get(stream_id)
+            if stream is None and len(peer.reports) >= MOST_STREAMS:
+                continue
+            name = stream.name if stream else StreamName.read(stream_id)
+            if (before := peer.reports.get(stream_id)) is not None:
+                floor, taken = max(floor, before[0]), max(taken, before[1])
+            peer.reports[stream_id] = floor, taken
+            if stream is not None:
+                if taken > stream.stable:
+                    self.reported[stream] = None
+            elif self._vouched(stream_id, name.epoch, 1):
+                self.reported[self._streams.open(stream_id)] = None
+
+    def _vouched(self, stream_id: bytes, epoch_number: int, which: int) -> int:
+        """The highest floor (`which` is 0) or count (1) that some correct peer has reported."""
+        highest = 0
+        for epoch in self._epochs.judges(epoch_number):
+            said = sorted(peer.reports.get(stream_id, (0, 0))[which] for peer in epoch.members())
+            if len(said) > epoch.config.liars:
+                highest = max(highest, said[-1 - epoch.config.liars])
+        return highest
+
+    def weigh_reports(self, now: float) -> None:
+        reported, self.reported = self.reported, {}
+        for stream in reported:
+            stable = stream.stable
+            for epoch in self._epochs.judges(stream.name.epoch):
+                counts = sorted([peer.taken(stream.id) for peer in epoch.members()], reverse=True)
+                liars, quorum = epoch.config.liars, epoch.config.quorum
+                if len(counts) > liars and counts[liars] > stream.witnessed:
+                    stream.witnessed = counts[liars]
+                if len(counts) + 1 >= quorum:
+                    stable = max(stable, sorted([*counts, stream.saved])[-quorum])
+            if stable > stream.stable:
+                stream.stable = stable
+                self._order.advance(stream)
+            if stream.witnessed > stream.taken and stream not in self._lags:
+                self._lags[stream] = _Lag(stream.witnessed, now)
+
+    def tick(self, now: float) -> None:
+        for stream in list(self._lags):
+            self.step(stream, now)
+
+    def step(self, stream: Stream, now: float) -> None:
+        if (lag := self._lags.get(stream)) is None:
+            return
+        if stream.taken >= stream.witnessed:
+            del self._lags[stream]
+            return
+        if stream.taken >= lag.target:
+            lag.target, lag.since = stream.witnessed, now
+        timing = self._limits.timing
+        # The protocol will not bring what was stable before a restart, or what an origin needs witnesses for.
+        waits = stream.taken >= stream.quiet_below and stream.name.origin != self._name
+        if waits and now < lag.since + timing.lag:
+            return
+        if stream.taken >= lag.stop:
+            self._ask(stream, lag, now, everyone=False)
+        elif now > max(lag.asked_at, stream.moved_at) + timing.ask_again:
+            self._on_stall(stream, lag, now)
+
+    def _on_stall(self, stream: Stream, lag: _Lag, now: float) -> None:
+        if any(
+            self._is_proven(stream, each) and not each.unobtainable
+            for each in stream.candidates(stream.taken)
+        ):
+            return  # its payload is on its way
+        if not self._skip(stream):
+            self._ask(stream, lag, now, everyone=True)
+
+    def _skip(self, stream: Stream) -> bool:
+        floor = self._vouched(stream.id, stream.name.epoch, 0)
+        if floor <= stream.taken or not self._order.delivering:
+            return False
+        self.missed.append((stream.name.origin, floor - stream.taken))
+        self._order.skip(stream, floor)
+        return True
+
+    def _ask(self, stream: Stream, lag: _Lag, now: float, everyone: bool) -> None:
+        start = stream.taken
+        stop = min(stream.witnessed, start + _ASKED_SLOTS, stream.base + self._limits.slots)
+        if start >= stop:
+            return
+        judges = self._epochs.judges(stream.name.epoch)
+        peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
+        offers = [peer for peer in peers if peer.reports.get(stream.id, (0, 0))[0] <= start]
+        if not offers and self._skip(stream):
+            return
+        offers = [peer for peer in offers if peer.outbox and peer.taken(stream.id) > start]
+        # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
+        offers.sort(key=lambda peer: (-min(peer.taken(stream.id), stop), peer.name < self._name))
+        if not everyone:
+            offers = offers[: 2 * max(epoch.config.liars for epoch in judges) + 1]
+        lag.stop, lag.asked_at, lag.asked, lag.stalled = stop, now, offers, everyone
+        for peer in offers:
+            peer.say(Ask(stream.id, start, stop))
+
+    def on_witness(self, peer: Peer, witness: Witness) -> None:
+        stream = self._streams.by_id.get(witness.stream)
+        if stream is None or (lag := self._lags.get(stream)) is None or peer not in lag.asked:
+            return
+        for slot, raw in enumerate(witness.items, witness.start):
+            if not stream.taken <= slot < lag.stop:
+                continue
+            instance = stream.instance(slot)
+            if not any(peer.name in each.witnesses for each in instance.candidates.values()):
+                candidate = instance.candidate(raw)
+                candidate.witnesses[peer.name] = peer.epoch
+                self.consider(stream, slot, instance, candidate)
+
+    def consider(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
+        if instance.decided is None and self._is_proven(stream, candidate):
+            if candidate.held:
+                self.fetched += 1
+                self._order.decide(stream, slot, instance, candidate)
+            else:
+                self._payloads.want(stream, slot, candidate)
+
+    def _is_proven(self, stream: Stream, candidate: Candidate) -> bool:
+        said = candidate.witnesses
+        return bool(said) and any(
+            sum(said.get(peer.name, 0) >= epoch.number for peer in epoch.peers) > epoch.config.liars
+            for epoch in self._epochs.judges(stream.name.epoch)
+        )
+
+    def on_ask(self, peer: Peer, ask: Ask) -> None:
+        stream, outbox = self._streams.by_id.get(ask.stream), peer.outbox
+        if stream is not None and outbox is not None and outbox.has_room_for_jobs:
+            outbox.serve(stream.flow, stream.id, self._witness(stream, ask.start, ask.stop))
+
+    def _witness(self, stream: Stream, start: int, stop: int) -> Job:
+        stop = min(stop, start + _ASKED_SLOTS)
+        while stream.floor <= start < min(stop, stream.saved):
+            values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
+            page = next(pages(values, len))
+            yield Witness(stream.id, start, page)
+            start += len(page)

@@ -1,0 +1,160 @@
+"""Which broadcasts an earlier life of this member may have handed to its program.
+
+No disk is trusted to be current, since a copy may lack only its last moment. The program's own position
+settles the matter, and so does a clean stop if every peer says that no life came after it. Otherwise the
+member is *blind*, and whatever its disk lacks is `replayed` until it is shown to be new, in one of two ways:
+
+- It comes at or after a value that greets a life which began since. That life's name was random.
+- Its slot is beyond all that any peer had told the earlier lives about. Every peer must say so, from memory.
+
+A member that joins a group is blind to the epochs before its own, so that old commands never look fresh.
+"""
+
+import hmac
+import struct
+
+from msgspec import Struct
+
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.log import Kind, Log
+from rbfoundry.controller.machine.store import Commits, Store, read_note, write_note
+from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.controller.machine.wire import LIFE_BYTES, Value
+from rbfoundry.core.errors import InputError
+
+_MARK = struct.Struct(f"!{LIFE_BYTES}sQ")  # a life, and how far its log had got
+_SEAL_BYTES = 16
+_REMEMBERED_LIVES = 1024
+
+
+class Trust(Struct, array_like=True):
+    """In which streams this disk has every entry that the program can have had."""
+
+    lives: list[bytes]  # since the member was last blind
+    from_epoch: int | None  # all streams of this epoch and later ones
+    greeted: list[bytes] = []  # and the streams and flows that have greeted one of those lives
+    unsettled: bool = False  # a program came without a position before the peers had answered
+
+
+class Doubt:
+    def __init__(
+        self, store: Store, commits: Commits, epochs: Epochs, log: Log, life: bytes, first_start: bool
+    ) -> None:
+        self._store, self._commits, self._epochs, self._log = store, commits, epochs, log
+        self._life, self._first_start, self._epoch = life, first_start, epochs.newest
+        starts = read_note(store, "starts", list[tuple[bytes, int]], [])
+        if first_start and starts:
+            raise InputError(
+                "this is not a first start: the data folder has been used. Start without that option"
+            )
+        # Where each earlier life's log ended, as far as this disk knows.
+        ends = [position for _, position in starts[1:]] + [log.position]
+        self._ends = {start: end for (start, _), end in zip(starts, ends, strict=False)}
+        write_note(store, "starts", [*starts[-_REMEMBERED_LIVES:], (life, log.position)])
+        self._closed_by = read_note(store, "closed by", bytes, b"")
+        write_note(store, "closed by", b"")
+        self.closed_cleanly = False  # as every peer has confirmed
+        self.positioned = False  # the program has given its position
+        self._recovered = self._blinded = self._disk_is_old = False
+        self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
+        self._trust = read_note(store, "trust", Trust, Trust([], self._epoch.number if first_start else None))
+        self._trust.lives = [*self._trust.lives[-_REMEMBERED_LIVES:], life]
+        self._trusted = set(self._trust.greeted)
+        if self._trust.unsettled or not (starts or first_start):
+            self._blind()
+        self._save()
+
+    def kind(self, stream: Stream, slot: int, value: Value) -> Kind:
+        """Called for each value in its turn."""
+        if value.greets or (stream.id in self._trusted and not value.repeat):
+            self._note_greetings(stream, value)
+        shown = stream.flow if value.repeat else stream.id
+        if stream.id in self.greeted and shown in self.greeted:
+            return Kind.NEW
+        if not value.repeat and self._was_never_sent(stream, slot):
+            return Kind.NEW
+        from_epoch = self._trust.from_epoch
+        if from_epoch is not None and stream.name.epoch >= from_epoch:
+            return Kind.NEW if self._first_start else Kind.UNSURE
+        return Kind.UNSURE if stream.id in self._trusted and shown in self._trusted else Kind.REPLAYED
+
+    def _note_greetings(self, stream: Stream, value: Value) -> None:
+        """A repeat may be of something old, until its origin has followed a greeting with something new."""
+        shown = (stream.id,) if value.repeat else (stream.id, stream.flow)
+        if self._life in value.greets or stream.id in self.greeted:
+            self.greeted.update(shown)
+        if not self._trusted.issuperset(shown) and (
+            stream.id in self._trusted or any(life in self._trust.lives for life in value.greets)
+        ):
+            self._trusted.update(shown)
+            self._save()
+
+    def _was_never_sent(self, stream: Stream, slot: int) -> bool:
+        """Its own broadcasts need no peer to reach it, and another epoch had members that cannot be asked."""
+        epoch = self._epoch
+        if stream.epoch is not epoch or not self._epochs.unchanged or stream.name.origin == epoch.config.name:
+            return False
+        return all(
+            peer.past is not None and slot >= peer.sent.get(stream.id, 0 if peer.past.complete else slot + 1)
+            for peer in epoch.peers
+        )
+
+    def lose_position(self) -> None:
+        """The program's position is not known, so it cannot settle any doubt."""
+        if self._first_start or self.closed_cleanly:
+            return
+        if self._recovered:
+            self._blind()
+        else:
+            self._trust.unsettled = True
+        self._save()
+
+    def on_recovered(self) -> None:
+        config, peers = self._epoch.config, self._epoch.peers
+        # A life hands nothing over before n - f - 1 peers have met it. A correct one must be among them.
+        met = config.quorum - 1 > config.liars or not peers
+        last = all(peer.past is not None and peer.past.life == self._closed_by for peer in peers)
+        self.closed_cleanly = bool(self._closed_by) and self._epochs.unchanged and met and last
+        self._recovered = True
+        if self._trust.unsettled:
+            self._trust.unsettled = False
+            self._save()
+            self.lose_position()
+
+    def close(self) -> None:
+        if self._first_start or self.closed_cleanly or self._blinded or self.positioned:
+            write_note(self._store, "closed by", self._life)
+
+    def _blind(self) -> None:
+        if not self._blinded:
+            self._blinded, self._trust, self._trusted = True, Trust([self._life], None), set(self.greeted)
+            self._log.give_up_unsure()
+
+    def _save(self) -> None:
+        self._trust.greeted = sorted(self._trusted)
+        write_note(self._store, "trust", self._trust)
+        self._commits.want()
+
+    # A member hands its peers a sealed mark of how far its log has got, and they hand the last one back.
+
+    def mark(self) -> bytes:
+        body = _MARK.pack(self._life, self._log.durable)
+        return body + _seal(self._epochs.newest.key, body)
+
+    def inspect(self, mark: bytes) -> bool:
+        """Returns whether it is the first mark to prove that the disk is old. No mark proves the opposite."""
+        body, seal = mark[: _MARK.size], mark[_MARK.size :]
+        genuine = any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.running)
+        if self._disk_is_old or not self._ends or not genuine:
+            return False
+        life, position = _MARK.unpack(body)
+        if life == self._life or position <= self._ends.get(life, -1):
+            return False
+        self._disk_is_old = True
+        self._blind()
+        self._save()
+        return True
+
+
+def _seal(key: bytes, body: bytes) -> bytes:
+    return hmac.digest(key, b"mark" + body, "sha256")[:_SEAL_BYTES]

@@ -1,0 +1,108 @@
+"""Says how many more faults the group can take, and warns when it may be outside the proof."""
+
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Stream, Streams
+
+OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
+OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
+UNSHARED = "this member has delivered a broadcast that n - f members still lack"
+STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
+MISSED = "broadcasts were missed, because they were older than the history kept"
+
+
+def cover(links: set[tuple[str, str]], most: int) -> int:
+    """The fewest members that touch every one of `links`, or `most` if that is fewer."""
+    if not links or most <= 0:
+        return 0
+    ends = [name for link in sorted(links) for name in link]
+    busiest = max(ends, key=ends.count)
+    neighbours = {name for link in links if busiest in link for name in link} - {busiest}
+    # Either it is among them, or all its neighbours are.
+    best = 1 + cover({link for link in links if busiest not in link}, most - 1)
+    if 1 < len(neighbours) < best:
+        rest = {link for link in links if neighbours.isdisjoint(link)}
+        best = len(neighbours) + cover(rest, best - len(neighbours))
+    return best
+
+
+class Watch:
+    def __init__(self, timing: Timing, epochs: Epochs, streams: Streams, origin: Origin, now: float) -> None:
+        self.missed = False
+        self._timing, self._epochs, self._streams, self._origin = timing, epochs, streams, origin
+        self._checked_at = now
+        self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
+        self._behind: set[str] = set()  # members that still lacked what was stable a check earlier
+        self._unshared = 0  # checks in a row
+        self._outside_since: float | None = None
+        self._raised: set[str] = set()
+
+    def members(self, recovering: bool) -> dict[str, str]:
+        config = self._epochs.newest.config
+        own = "recovering" if recovering else "behind" if self._lacks(None) else "up"
+        states = {peer.name: self._state(peer) for peer in self._epochs.newest.peers}
+        return {name: states.get(name, own) for name in config.names}
+
+    def _state(self, peer: Peer) -> str:
+        if peer.convicted:
+            return "liar"
+        if peer.outbox is None:
+            return "refused" if peer.refused else "unreachable"
+        if not peer.listed or peer.status is None or peer.status.recovering:
+            return "recovering"
+        return "behind" if self._lacks(peer) else "up"
+
+    def _lacks(self, peer: Peer | None) -> bool:
+        name = peer.name if peer else self._epochs.newest.config.name
+        if name in self._behind and not self._is_behind(peer):
+            self._behind.remove(name)
+        return name in self._behind
+
+    def _is_behind(self, peer: Peer | None) -> bool:
+        earlier = self._earlier.items()
+        return any((peer.taken(each.id) if peer else each.taken) < stable for each, (_, stable) in earlier)
+
+    def faults_left(self, members: dict[str, str]) -> int:
+        """A link that is down between two members makes one of them count as faulty."""
+        epoch = self._epochs.newest
+        up = {name for name, state in members.items() if state == "up"}
+        said = (
+            (peer.name, peer.status.unreachable) for peer in epoch.peers if peer.name in up and peer.status
+        )
+        links = {(name, other) for name, others in said for other in others if other in up and other != name}
+        left = epoch.config.f - (len(members) - len(up))
+        return left - cover({(min(link), max(link)) for link in links}, left + 1)
+
+    def warnings(self, now: float, faults_left: int) -> list[str]:
+        since = self._origin.waiting_since
+        holds = {
+            OUTSIDE: faults_left < 0,
+            OVERDUE: since is not None and now > since + self._timing.overdue,
+            UNSHARED: self._unshared * self._timing.stall >= self._timing.overdue,
+            STUCK: self._origin.stuck,
+            MISSED: self.missed,
+        }
+        return [text for text, held in holds.items() if held]
+
+    def tick(self, now: float, recovering: bool) -> list[str]:
+        """Returns the warnings that have become alarms. Being outside the proof must last a while."""
+        if now < self._checked_at + self._timing.stall:
+            return []
+        self._checked_at, epoch = now, self._epochs.newest
+        self._behind = {peer.name for peer in epoch.peers if self._is_behind(peer)}
+        if self._is_behind(None):
+            self._behind.add(epoch.config.name)
+        unshared = any(stream.stable < delivered for stream, (delivered, _) in self._earlier.items())
+        self._unshared = self._unshared + 1 if unshared else 0
+        self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
+        warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED}
+        if OUTSIDE not in warnings:
+            self._outside_since = None
+        elif self._outside_since is None:
+            self._outside_since = now
+        if self._outside_since is not None and now < self._outside_since + self._timing.overdue:
+            warnings.remove(OUTSIDE)
+        new, self._raised = warnings - self._raised, warnings
+        return sorted(new)

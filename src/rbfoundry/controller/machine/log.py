@@ -1,0 +1,197 @@
+"""The history: the values that a member has taken, and the numbered entries that its program reads.
+
+Knows nothing of peers or of the protocol. An id gets one entry, however many slots hold it. When the history
+is too large, the origin that holds the most of it loses its oldest values, so each is sure of an equal share.
+"""
+
+from collections import Counter
+from enum import IntEnum
+
+import msgspec
+from msgspec import Struct
+
+from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
+from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.payloads import part_keys, read_payload
+from rbfoundry.controller.machine.store import Store, read_note, slot_key, write_note
+from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, Streams
+from rbfoundry.controller.machine.wire import TAG, encode, read_value
+
+ENTRY_OVERHEAD = 256  # bytes that a value is taken to cost besides its payload
+_READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
+_PRUNE_BYTES, _PRUNE_ROWS, _PRUNE_STREAMS = 256 << 10, 512, 8  # the same
+
+
+class Kind(IntEnum):
+    NEW = 0
+    UNSURE = 1  # new if the program's position shows that the disk is current, and else replayed
+    REPLAYED = 2  # the program may have had it before
+    MISSED = 3  # `slot` is how many values of the stream were skipped
+    BLANK = 4  # a position that an earlier version spent on a repeat
+
+
+class Entry(Struct, array_like=True, gc=False):
+    kind: Kind
+    stream: bytes
+    slot: int
+    id: bytes = b""
+    late: bool = False
+
+
+class Highest(Struct, array_like=True):
+    """Of one flow."""
+
+    id: bytes = b""
+    version: tuple[int, bytes] = (0, b"")
+    pruned: bytes = b""  # id
+
+
+_decode_entry = msgspec.msgpack.Decoder(Entry).decode
+
+
+def seen_key(flow: bytes, value_id: bytes) -> bytes:
+    return b"%b%b\0%b" % (tables.SEEN, flow, value_id)
+
+
+class Log:
+    def __init__(self, store: Store, streams: Streams, keep_bytes: int) -> None:
+        self._store, self._streams, self._keep_bytes = store, streams, keep_bytes
+        self.position = self._written = read_note(store, "position", int, 0)
+        self.durable = self.position
+        self.unsure_replayed = read_note(store, "unsure", int, 0)  # UNSURE entries up to here are replayed
+        self.highest = {
+            flow: msgspec.msgpack.decode(data, type=Highest) for flow, data in store.scan(tables.FLOW)
+        }
+        self._changed: dict[bytes, None] = {}  # flows
+        self._sizes: Counter[str] = Counter()  # by origin
+        for stream in streams:
+            self._sizes[stream.name.origin] += stream.size
+
+    def take(self, stream: Stream, slot: int, raw: bytes, has_entry: bool = False) -> None:
+        row = VALUE_ROW.pack(self.position, has_entry) + raw
+        self._store.put(slot_key(tables.VALUE, stream.id, slot), row)
+
+    def deliver(self, stream: Stream, slot: int, candidate: Candidate, kind: Kind) -> None:
+        value, flow = candidate.value, stream.flow
+        highest = self.highest.get(flow) or self.highest.setdefault(flow, Highest())
+        value_id = value.id(flow)
+        seen = seen_key(flow, value_id)
+        if value_id > highest.id:
+            highest.id = value_id
+        elif (time := self._store.get(seen)) is not None:
+            if value.time <= int.from_bytes(time):
+                self.take(stream, slot, candidate.raw)
+                return
+            kind = Kind.REPLAYED  # with its higher version, which other members may have got first
+        elif value_id <= highest.pruned:
+            kind = Kind.REPLAYED
+        late = (value.time, value_id) < highest.version
+        if not late:
+            highest.version = value.time, value_id
+        self._changed[flow] = None
+        self._store.put(seen, value.time.to_bytes(8))
+        self._append(Entry(kind, stream.id, slot, value_id, late))
+        self.take(stream, slot, candidate.raw, has_entry=True)
+
+    def miss(self, stream: Stream, start: int, stop: int) -> None:
+        self._append(Entry(Kind.MISSED, stream.id, stop - start))
+        self.take(stream, stop - 1, b"", has_entry=True)
+        self.count(stream, 0)
+
+    def _append(self, entry: Entry) -> None:
+        self.position += 1
+        self._store.put(tables.ENTRY + self.position.to_bytes(8), encode(entry))
+
+    def count(self, stream: Stream, payload_bytes: int) -> None:
+        """A value has passed below the stream's base, and may now be pruned."""
+        stream.size += payload_bytes + ENTRY_OVERHEAD
+        self._sizes[stream.name.origin] += payload_bytes + ENTRY_OVERHEAD
+
+    def give_up_unsure(self) -> None:
+        self.unsure_replayed = self.position
+        write_note(self._store, "unsure", self.position)
+
+    def write(self) -> None:
+        if self.position != self._written:
+            self._written = self.position
+            write_note(self._store, "position", self.position)
+        for flow in self._changed:
+            self._store.put(tables.FLOW + flow, encode(self.highest[flow]))
+        self._changed = {}
+
+    def read(self, position: int) -> tuple[list[Event], int]:
+        """Some of the durable events after `position`, and the position that they reach."""
+        events: list[Event] = []
+        size, stop = 0, min(self.durable, position + _READ_ENTRIES)
+        while position < stop and size < _READ_BYTES:
+            key = (position + 1).to_bytes(8)
+            if (data := self._store.get(tables.ENTRY + key)) is None:
+                found = [int.from_bytes(key) - 1 for key, _ in self._store.scan(tables.ENTRY, key, 1)]
+                last = min([*found, self.durable])
+                events.append(Missed(last, None, last - position))
+                position = last
+                continue
+            position += 1
+            if (entry := _decode_entry(data)).kind is not Kind.BLANK:
+                events.append(event := self._event(position, entry))
+                size += 0 if isinstance(event, Missed) else len(event.payload)
+        return events, position
+
+    def _event(self, position: int, entry: Entry) -> Event:
+        stream = self._streams.by_id[entry.stream]
+        origin = stream.name.origin
+        if entry.kind is Kind.MISSED:
+            return Missed(position, origin, entry.slot)
+        value = read_value(self._streams.value(stream, entry.slot))
+        payload = read_payload(self._store, stream.id, entry.slot, value)
+        value_id = entry.id.hex()
+        version = f"{value.time:016x}{value_id}"
+        if not stream.name.epoch:
+            value_id = value_id[: 2 * TAG.size]  # as the program knows it from an earlier version
+        if entry.kind is Kind.NEW or (entry.kind is Kind.UNSURE and position > self.unsure_replayed):
+            return Delivery(position, origin, value_id, payload, entry.late, version)
+        return Replayed(position, origin, value_id, payload, version)
+
+    def prune(self) -> list[Stream]:
+        """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
+        excess = self._sizes.total() - self._keep_bytes
+        if excess <= 0:
+            return []
+        (origin, most), *others = self._sizes.most_common(2)
+        # Never far below the next origin, which would be past this one's share.
+        excess = min(excess, most - (others[0][1] if others else 0)) + min(_PRUNE_BYTES, most // 8)
+        streams = [stream for stream in self._streams.by_origin[origin] if stream.size]
+        streams = sorted(streams, key=lambda stream: self._oldest(stream, 1)[0][0])[:_PRUNE_STREAMS]
+        rows = [(*row, stream) for stream in streams for row in self._oldest(stream, _PRUNE_ROWS)]
+        for _, slot, data, stream in sorted(rows, key=lambda row: row[:2])[:_PRUNE_ROWS]:
+            if excess <= 0:
+                break
+            excess -= self._remove(stream, slot, data)
+        return streams
+
+    def _oldest(self, stream: Stream, limit: int) -> list[tuple[int, int, bytes]]:
+        """(position, slot, row) of the first values below the stream's base."""
+        rows = self._store.scan(slot_key(tables.VALUE, stream.id, 0)[:-8], limit=limit)
+        found = ((VALUE_ROW.unpack_from(data)[0], int.from_bytes(slot), data) for slot, data in rows)
+        return [row for row in found if row[1] < stream.base]
+
+    def _remove(self, stream: Stream, slot: int, data: bytes) -> int:
+        (position, has_entry), raw = VALUE_ROW.unpack_from(data), data[VALUE_ROW.size :]
+        size, keys = ENTRY_OVERHEAD, [slot_key(tables.VALUE, stream.id, slot)]
+        if has_entry:
+            keys.append(tables.ENTRY + position.to_bytes(8))
+        if raw:
+            value = read_value(raw)
+            size += value.size or len(value.body)
+            keys += part_keys(stream.id, slot, value)
+            if has_entry:
+                value_id, highest = value.id(stream.flow), self.highest[stream.flow]
+                keys.append(seen_key(stream.flow, value_id))
+                highest.pruned, self._changed[stream.flow] = max(highest.pruned, value_id), None
+        for key in keys:
+            self._store.put(key, None)
+        stream.floor = max(stream.floor, slot + 1)
+        stream.size -= size
+        self._sizes[stream.name.origin] -= size
+        self._streams.changed[stream] = None
+        return size

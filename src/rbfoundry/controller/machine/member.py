@@ -1,0 +1,427 @@
+"""One member of a group: frames, ticks and finished syncs in, effects out. Does no I/O, and never blocks.
+
+The proof covers one instance. This machine runs one in each slot of each stream, and adds the following.
+
+*One value in each slot.* `voting` makes a restart, a reset connection and a full buffer mere delays, so the
+proof holds of every slot. `catchup` takes only a value that some correct member has taken.
+
+*What one delivers, all do.* Each stream's lowest open slot always has room for votes and payloads. If a
+correct member has decided it, then by the proof all do, unless one closes it first. But it closes only when
+it is stable, and then any member can fetch it. So the slot becomes stable everywhere, and the next is the
+lowest.
+
+*Every accepted broadcast arrives.* `origin` keeps it on disk, and in a slot of an open epoch, until it is
+stable.
+
+*The same settings.* An id is a hash of origin and payload, and a version is part of the agreed value. Neither
+depends on the order of arrival.
+
+*A liar has only its share.* It has a few streams in each epoch, and a window of slots in each. Votes are
+counted by peer and flow, payloads by flow, the history by origin, and each link takes the flows in turns.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from msgspec import Raw
+
+from rbfoundry.controller.config import MAX_PAYLOAD, Config
+from rbfoundry.controller.events import Event, Health, Missed
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.bookmark import Bookmark
+from rbfoundry.controller.machine.catchup import CatchUp, reports
+from rbfoundry.controller.machine.doubt import Doubt
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.health import Watch
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.outbox import Outbox
+from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.peers import Peer, Peers
+from rbfoundry.controller.machine.recovery import Recovery
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.core.errors import InputError
+
+_KEPT_ALARMS = 32
+_MANY_SLOTS = 32  # a stream that has gained this many is reported at the next tick
+
+
+@dataclass
+class Effects:
+    """For the caller to carry out."""
+
+    frames: dict[str, list[bytes]] = field(default_factory=dict)  # by peer
+    hang_up: list[str] = field(default_factory=list)  # the machine has already forgotten these connections
+    sync: bool = False  # the store has been committed: sync it, and then call `synced`
+    accepted: list[str] = field(default_factory=list)  # ids that are now on this member's disk
+    confirmed: list[str] = field(default_factory=list)  # ids that are now on n - f members' disks
+    alarms: list[str] = field(default_factory=list)
+
+
+@dataclass
+class _Commit:
+    """What is on disk once its sync has ended."""
+
+    number: int
+    position: int
+    taken: list[tuple[Stream, int]]
+    accepted: list[str]
+    oldest_open: int
+
+
+class Machine:
+    """If any method raises, other than with InputError, the member must stop."""
+
+    voting_class = Voting
+    catch_up_class = CatchUp
+
+    def __init__(self, config: Config, store: Store, world: Surroundings, *, first_start: bool) -> None:
+        self.name, self.limits, self.life = config.name, config.limits, world.random_bytes(wire.LIFE_BYTES)
+        name, limits, now = self.name, self.limits, world.monotonic()
+        self._store, self._world, self._commits = store, world, (commits := Commits())
+        self.peers = peers = Peers()
+        self.epochs = epochs = Epochs(config, store, peers, now)
+        self.streams = streams = Streams(store, epochs)
+        self.log = log = Log(store, streams, limits.history_bytes)
+        self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
+        self.bookmark = Bookmark(store, commits, doubt, log.position)
+        self.payloads = payloads = Payloads(limits, store, world, peers, streams)
+        self.order = order = Order(name, store, commits, world, streams, payloads, log, doubt)
+        self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
+        self.catch_up = self.catch_up_class(name, limits, epochs, streams, payloads, order)
+        self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
+        self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
+        self._watch = Watch(limits.timing, epochs, streams, self.origin, now)
+        self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
+        self._accepted: list[str] = []  # since the last commit
+        self._syncing: _Commit | None = None
+        self._committed_at = self._reported_at = now
+        self._unreported: dict[Stream, int] = {}  # how many slots each has gained
+        self._oldest_open = 0  # as it is on disk
+        self._status_due, self._said_recovering = False, True
+        self.catch_up.reported |= dict.fromkeys(streams)
+        self._settle(now)
+
+    # Connections.
+
+    def admits(self, peer: str, epoch: int) -> bool:
+        """Whether a connection under that epoch's keys is welcome. A peer never goes back to older ones."""
+        running, known = self.epochs.find(epoch), self.peers.get(peer)
+        if running is None or running.sealed_at is not None or known not in running.peers:
+            return False
+        return known is not None and not known.convicted and epoch >= known.epoch
+
+    def connect(self, name: str, epoch: int) -> bool:
+        if not self.admits(name, epoch):
+            return False
+        self.disconnect(name)
+        peer = self.peers[name]
+        peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
+        peer.reports, peer.status, peer.listed, peer.owed = {}, None, False, {}
+        peer.say(wire.Hello(self.life, self.recovery.wants_answer(peer)))
+        for stream in self.streams:
+            if stream.voted > stream.base:
+                self.voting.send_again(peer, stream, stream.base, stream.voted)
+        self._status_due = True
+        return True
+
+    def disconnect(self, name: str) -> None:
+        if (peer := self.peers.get(name)) is not None and peer.outbox is not None:
+            peer.outbox, self._status_due = None, True
+            self.payloads.on_disconnect(peer)
+            self.recovery.on_disconnect(peer)
+
+    def refuse(self, name: str, reason: str) -> None:
+        """A connection in this name has failed its handshake, which proves nothing about the peer."""
+        if (peer := self.peers.get(name)) and peer.outbox is None and not (peer.refused or peer.convicted):
+            peer.refused = True
+            self.alarm(f"a connection in the name of {name} was refused: {reason}")
+
+    def receive(self, name: str, frame: bytes | memoryview) -> None:
+        peer = self.peers.get(name)
+        if peer is None or peer.outbox is None:
+            return
+        try:
+            for section in wire.read_frame(frame):
+                self.on_section(peer, section)
+        except wire.Malformed as error:
+            peer.convicted = True
+            self.alarm(f"{name} is a liar, and is ignored from now on: it sent {error}")
+            self._hang_up(peer)
+
+    def on_section(self, peer: Peer, section: wire.Section) -> None:
+        if peer.outbox is None:
+            return
+        match section:
+            case wire.Votes():
+                self.voting.on_votes(peer, section)
+            case wire.Report():
+                self.catch_up.on_report(peer, section)
+            case wire.Status():
+                peer.status, peer.mark = section, section.mark
+            case wire.Ping():
+                peer.say(wire.Pong(section.token))
+            case wire.Pong():
+                peer.outbox.on_pong(section.token)
+            case wire.Chunk():
+                self.payloads.on_chunk(peer, section)
+            case wire.Want():
+                self.payloads.on_want(peer, section)
+            case wire.Again():
+                self.voting.on_again(peer, section)
+            case wire.Ask():
+                self.catch_up.on_ask(peer, section)
+            case wire.Witness():
+                self.catch_up.on_witness(peer, section)
+            case wire.Hello():
+                self.recovery.on_hello(peer, peer.outbox, section)
+                self.origin.on_new_life()
+            case wire.Sent():
+                self.recovery.on_sent(peer, section)
+            case wire.Recall():
+                self.recovery.on_recall(peer, section)
+            case wire.Past():
+                self.recovery.on_past(peer, section)
+                if self.doubt.inspect(section.mark):
+                    self.alarm(f"this node's disk is older than what it told {peer.name} in an earlier life")
+
+    def say(self, name: str, section: wire.Section) -> None:
+        self.peers[name].say(section)
+
+    def _hang_up(self, peer: Peer) -> None:
+        if peer.outbox is not None:
+            self.disconnect(peer.name)
+            self._effects.hang_up.append(peer.name)
+
+    # The program.
+
+    def has_room(self, urgent: bool = False) -> bool:
+        return self.origin.has_room(urgent)
+
+    def accept(self, payload: bytes, urgent: bool = False) -> str:
+        """Returns the id. It counts as accepted once it has come in `Effects.accepted`."""
+        if len(payload) > MAX_PAYLOAD:
+            raise InputError(f"the payload has {len(payload):,} bytes: expected at most {MAX_PAYLOAD:,}")
+        self._accepted.append(self.origin.accept(payload, urgent).hex())
+        return self._accepted[-1]
+
+    def read(self, position: int) -> tuple[list[Event], int]:
+        """Some of the events after `position`, and where they end. Pass each through `bookmark.offer`."""
+        events, position = self.log.read(position)
+        if not self._watch.missed and any(isinstance(event, Missed) for event in events):
+            self._watch.missed = True
+            self.alarm("the program has missed events that were older than the history kept")
+        return events, position
+
+    def reconfigure(self, config: Config) -> None:
+        if not self.epochs.check(config):
+            self.epochs.add(config)
+            for peer in self.peers.values():
+                peer.convicted = False
+            self._on_epochs_changed()
+
+    def alarm(self, text: str) -> None:
+        self._alarms.append(text)
+        self._effects.alarms.append(text)
+
+    @property
+    def recovering(self) -> bool:
+        return not self.origin.ready or not self.recovery.finished
+
+    def health(self) -> Health:
+        config, members = self.epochs.newest.config, self._watch.members(self.recovering)
+        faults_left = self._watch.faults_left(members)
+        return Health(
+            member=self.name,
+            epoch=config.group.epoch,
+            digest=config.digest.hex(),
+            faults_left=faults_left,
+            members=members,
+            unconfirmed=self.origin.unconfirmed,
+            backlog_bytes=sum(peer.outbox.queued_bytes for peer in self.peers.values() if peer.outbox),
+            messages_sent=self.voting.messages_sent,
+            messages_received=self.voting.messages_received,
+            alarms=list(self._alarms),
+            warnings=self._watch.warnings(self._world.monotonic(), faults_left),
+        )
+
+    @property
+    def busy(self) -> bool:
+        """Whether the member has anything left to do without being sent more, heartbeats aside."""
+        saving = self._commits.wanted or self._syncing is not None
+        telling = bool(self._unreported) or self._status_due
+        fetching = self.payloads.busy or self.catch_up.busy or self.recovering
+        queued = any(peer.outbox and peer.outbox.waiting for peer in self.peers.values())
+        sealing = self.epochs.may_seal and not self.epochs.serves_old_keys
+        return saving or telling or fetching or queued or sealing
+
+    def close(self) -> None:
+        """For a clean stop, with no sync under way. Flush and sync once more, and send nothing."""
+        self.bookmark.close()
+        self.doubt.close()
+        self._commits.want()
+
+    # Time and the disk.
+
+    def tick(self) -> None:
+        now, timing = self._world.monotonic(), self.limits.timing
+        self.payloads.tick(now)
+        self.catch_up.tick(now)
+        self.recovery.tick(now)
+        self.voting.resume()
+        self.origin.tick(now)
+        self.bookmark.tick()
+        for stream in self.log.prune():
+            self._unreported.setdefault(stream, 0)
+        if len(self.epochs.running) > 1:
+            self._age_epochs(now)
+        for text in self._watch.tick(now, self.recovering):
+            self.alarm(text)
+        if now >= self._committed_at + timing.save and (self._store.changed or self.streams.changed):
+            self._commits.want()
+        many = max(self._unreported.values(), default=0) >= min(_MANY_SLOTS, self.limits.slots // 4 + 1)
+        pause = timing.report if self._unreported else timing.heartbeat
+        if many or self._status_due or now >= self._reported_at + pause:
+            self._report(now)
+
+    def synced(self) -> None:
+        commit, self._syncing = self._syncing, None
+        if commit is None:
+            raise RuntimeError("a sync has ended that was never begun")
+        self._commits.durable, self.log.durable = commit.number, commit.position
+        self._effects.accepted += commit.accepted
+        self._status_due |= commit.oldest_open != self._oldest_open
+        self._oldest_open = commit.oldest_open
+        for stream, taken in commit.taken:
+            self._unreported[stream] = self._unreported.get(stream, 0) + taken - stream.saved
+            stream.saved = taken
+            self.catch_up.reported[stream] = None
+        self.voting.on_synced()
+
+    def flush(self) -> Effects:
+        """Call it after any inputs. Everything that they have caused leaves together."""
+        now = self._world.monotonic()
+        self._settle(now)
+        self.voting.send()
+        effects, self._effects = self._effects, Effects()
+        for peer in self.peers.values():
+            outbox = peer.outbox
+            if outbox and (outbox.pieces or outbox.waiting) and (frames := outbox.frames(now)):
+                effects.frames[peer.name] = frames
+        if self._commits.wanted and self._syncing is None:
+            self._commit(now)
+            effects.sync = True
+        return effects
+
+    def _settle(self, now: float) -> None:
+        """Pass on what each part has left for the others, until none has more."""
+        order, payloads, catch_up = self.order, self.payloads, self.catch_up
+        while True:
+            while payloads.arrived:
+                stream, slot, candidate = payloads.arrived.pop()
+                if (instance := stream.instances.get(slot)) is not None:
+                    self.voting.on_payload(stream, slot, instance, candidate)
+                if (instance := stream.instances.get(slot)) is not None:
+                    catch_up.consider(stream, slot, instance, candidate)
+            if catch_up.reported:
+                catch_up.weigh_reports(now)
+            if not self.voting.recovered and self.recovery.may_vote(now):
+                self._on_recovered(now)
+            while order.moved:
+                stream, _ = order.moved.popitem()
+                self.voting.on_moved(stream)
+                self.recovery.on_moved(stream)
+                catch_up.step(stream, now)
+                payloads.stirred[stream] = None
+            closed, order.closed = order.closed, []
+            for stream, instance in closed:
+                if (confirmed := self.origin.on_closed(stream, instance)) is not None:
+                    self._effects.confirmed.append(confirmed.hex())
+            self.origin.propose()
+            if not (order.moved or order.closed):
+                break
+        if payloads.stirred:
+            payloads.start_transfers(now)
+        while catch_up.missed:
+            origin, count = catch_up.missed.pop()
+            self._watch.missed = True
+            self.alarm(f"{count:,} broadcasts of {origin} are missed: the peers no longer have them")
+        self._status_due |= self._said_recovering and not self.recovering
+
+    def _on_recovered(self, now: float) -> None:
+        self.doubt.on_recovered()
+        self.bookmark.on_recovered()
+        self.recovery.begin_catching_up(now)
+        self.voting.recovered = self.order.delivering = True
+        for stream in self.streams:
+            self.order.advance(stream)
+        self.voting.resume()
+        self.catch_up.tick(now)
+
+    def _commit(self, now: float) -> None:
+        commits, taken = self._commits, [(stream, stream.taken) for stream in self.order.taken]
+        oldest_open = self.epochs.open[0].number
+        self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open)
+        self.order.taken, self._accepted, self._committed_at = {}, [], now
+        commits.next, commits.wanted = commits.next + 1, False
+        self.streams.write()
+        self.log.write()
+        self.voting.on_commit()
+        self._store.commit()
+
+    def _report(self, now: float) -> None:
+        unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
+        status = wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark())
+        pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), status)]
+        for peer in self.peers.values():
+            if peer.outbox is not None:
+                peer.outbox.pieces += pieces
+        self._unreported, self._status_due, self._reported_at = {}, False, now
+        self._said_recovering = self.recovering
+
+    # Epochs.
+
+    def _age_epochs(self, now: float) -> None:
+        epochs, newest = self.epochs, self.epochs.newest
+        if epochs.seal_if_due(now):
+            self._commits.want()
+        for epoch in epochs.running[:-1]:
+            if epoch.sealed_at is None:
+                continue
+            lingered = now > epoch.sealed_at + self.limits.timing.drain
+            for peer in epoch.peers:
+                if peer.epoch == epoch.number and (lingered or peer in newest.peers):
+                    self._hang_up(peer)
+            # Nothing that an epoch decides can be believed once the group may have more liars than it allows.
+            if self._is_drained(epoch) or (lingered and epoch.config.liars < newest.config.liars):
+                epochs.drop(epoch)
+                self._on_epochs_changed()
+
+    def _is_drained(self, epoch: Epoch) -> bool:
+        peers = self.epochs.newest.peers
+        if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
+            return False
+        streams = [stream for stream in self.streams if stream.epoch is epoch]
+        return all(peer.taken(stream.id) == stream.taken for stream in streams for peer in peers) and all(
+            stream.base == stream.taken for stream in streams
+        )
+
+    def _on_epochs_changed(self) -> None:
+        running = self.epochs.running
+        for peer in list(self.peers.values()):
+            if peer.epoch < running[0].number:
+                self._hang_up(peer)
+            if not any(peer in epoch.peers for epoch in running):
+                self._hang_up(peer)
+                del self.peers[peer.name]
+        for stream in self.streams:
+            if (epoch := self.streams.epoch_of(stream.name)) is not stream.epoch:
+                stream.attach(epoch)
+                if epoch is None:
+                    self.order.shed(stream)
+            self.catch_up.reported[stream] = None
+        self._commits.want()
+        self._status_due = True

@@ -1,0 +1,248 @@
+"""This member's own broadcasts: saved when they are accepted, and kept until they are stable.
+
+Each lane puts its broadcasts in the slots of one stream. When it moves to another, it sends the unconfirmed
+ones again there, and says what must be delivered before them. A broadcast keeps its id, so it is delivered
+once.
+
+A lane moves when its epoch is sealed. Without liars it also moves at each start, to a stream with a random
+name, because such a protocol need not survive two values in one slot. With liars the streams must be few, and
+the protocol does survive that. So the lane stays, unless a lost disk has made it put a second value in a slot
+and neither is decided.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings
+from rbfoundry.controller.machine.streams import Instance, Stream, Streams
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.wire import (
+    GENERATIONS,
+    LANES,
+    LAST_TIME,
+    MAX_AFTER,
+    TAG,
+    StreamName,
+    Value,
+    encode,
+    flow_of,
+)
+
+_decode_pending = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
+
+
+@dataclass(slots=True)
+class _Pending:
+    value: Value
+    payload: bytes
+    since: float
+    sent: bool  # it may be in some slot already
+
+
+@dataclass
+class _Lane:
+    number: int
+    flow: bytes
+    pending: dict[bytes, _Pending] = field(default_factory=dict)  # by id, oldest first
+    pending_bytes: int = 0
+    stream: Stream | None = None
+    unplaced: deque[bytes] = field(default_factory=deque)  # ids that have no slot in that stream
+    next_slot: int = 0
+    greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
+    greet: bool = True  # some may be missing there
+    follow: bool = True  # the next value must say what comes before it
+    disputed: tuple[int, float] = (-1, 0.0)  # the slot at which the stream is stuck, and since when
+
+
+class Origin:
+    def __init__(
+        self,
+        limits: Limits,
+        store: Store,
+        commits: Commits,
+        world: Surroundings,
+        epochs: Epochs,
+        streams: Streams,
+        payloads: Payloads,
+        voting: Voting,
+        life: bytes,
+    ) -> None:
+        self.ready = False  # the member has caught up with its own earlier broadcasts
+        self.stuck = False  # a lane has used up its streams in this epoch
+        self._limits, self._store, self._commits, self._world = limits, store, commits, world
+        self._epochs, self._streams, self._payloads, self._voting = epochs, streams, payloads, voting
+        self._name, self._life = epochs.newest.config.name, life
+        self._lanes = [_Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in LANES]
+        self._number = 0
+        self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
+        for key, data in store.scan(tables.PENDING):
+            time, payload = _decode_pending(data)
+            self._add(self._lanes[key[0]], Value.of(key[1:], time, payload), payload, sent=True)
+            self._rise_above(time)
+
+    @property
+    def unconfirmed(self) -> int:
+        return sum(len(lane.pending) for lane in self._lanes)
+
+    @property
+    def waiting_since(self) -> float | None:
+        oldest = [next(iter(lane.pending.values())).since for lane in self._lanes if lane.pending]
+        return min(oldest, default=None)
+
+    def is_pending(self, value_id: bytes) -> bool:
+        return any(value_id in lane.pending for lane in self._lanes)
+
+    def has_room(self, urgent: bool) -> bool:
+        lane = self._lanes[urgent]
+        return len(lane.pending) < self._limits.window and lane.pending_bytes < self._limits.window_bytes
+
+    def accept(self, payload: bytes, urgent: bool) -> bytes:
+        lane = self._lanes[urgent]
+        self._number += 1
+        self._time = min(max(self._world.time_ns(), self._time + 1), LAST_TIME)
+        value = Value.of(TAG.pack(self._time, self._life, self._number), self._time, payload)
+        self._save(lane, value, payload)
+        return self._add(lane, value, payload, sent=False)
+
+    def _add(self, lane: _Lane, value: Value, payload: bytes, sent: bool) -> bytes:
+        value_id = value.id(lane.flow)
+        lane.pending[value_id] = _Pending(value, payload, self._world.monotonic(), sent)
+        lane.pending_bytes += len(payload)
+        lane.unplaced.append(value_id)
+        return value_id
+
+    def _save(self, lane: _Lane, value: Value, payload: bytes | None) -> None:
+        row = None if payload is None else encode((value.time, payload))
+        self._store.put(tables.PENDING + bytes([lane.number]) + value.tag, row)
+        self._commits.wanted |= payload is not None
+
+    def _rise_above(self, time: int) -> None:
+        """Versions must rise across restarts, even if the clock went back when the disk was lost."""
+        self._earlier_time, self._time = max(self._earlier_time, time), max(self._time, time)
+
+    def on_new_life(self) -> None:
+        for lane in self._lanes:
+            lane.greet = True
+
+    def on_closed(self, stream: Stream, instance: Instance) -> bytes | None:
+        """Returns the id that the instance has confirmed, if any."""
+        lane, taken, proposed = self._lanes[stream.name.lane], instance.decided, instance.broadcast
+        if stream is not lane.stream:
+            lane.follow = True
+        elif proposed is not None and proposed is not taken:
+            lane.unplaced.append(proposed.value.id(lane.flow))
+        if taken is None:
+            return None
+        if TAG.unpack(taken.value.tag)[1] != self._life:
+            self._rise_above(taken.value.time)
+        value_id = taken.value.id(lane.flow)
+        if (pending := lane.pending.pop(value_id, None)) is None:
+            return None
+        lane.pending_bytes -= len(pending.payload)
+        self._save(lane, pending.value, None)
+        return value_id
+
+    def tick(self, now: float) -> None:
+        for lane in self._lanes:
+            stream = lane.stream
+            if (
+                stream is None
+                or not (instance := stream.instances.get(stream.taken))
+                or not instance.disputed
+            ):
+                continue
+            if lane.disputed[0] != stream.taken:
+                lane.disputed = stream.taken, now
+            elif now > lane.disputed[1] + self._limits.timing.stall:
+                self.stuck = stream.name.generation + 1 == GENERATIONS
+                if not self.stuck:
+                    self._enter(lane, stream.name._replace(generation=stream.name.generation + 1))
+
+    def propose(self) -> None:
+        own = self._streams.by_origin.get(self._name, [])
+        if not self.ready:
+            if not self._voting.recovered or any(stream.quiet_below for stream in own):
+                return
+            self.ready = True
+            for earlier in own:
+                sent = [each.broadcast.value.time for each in earlier.instances.values() if each.broadcast]
+                self._rise_above(max([earlier.latest, *sent]))
+        for lane in self._lanes:
+            stream = lane.stream
+            if lane.pending and (
+                stream is None or stream.epoch is None or stream.epoch.sealed_at is not None
+            ):
+                self.stuck = False
+                self._enter(lane, self._first_choice(lane, self._epochs.open[0], own))
+            while lane.unplaced and lane.stream and self._place_one(lane, lane.stream):
+                pass
+
+    def _first_choice(self, lane: _Lane, epoch: Epoch, own: list[Stream]) -> StreamName:
+        name = StreamName(epoch.number, int.from_bytes(self._world.random_bytes(8)), lane.number, self._name)
+        if not epoch.config.liars:
+            return name
+        used = [
+            stream.name.generation
+            for stream in own
+            if (stream.epoch, stream.flow) == (epoch, lane.flow)
+            and (
+                stream.taken or stream.witnessed or any(each.broadcast for each in stream.instances.values())
+            )
+        ]
+        return name._replace(generation=max(used, default=0))
+
+    def _enter(self, lane: _Lane, name: StreamName) -> None:
+        stream = lane.stream = self._streams.open(name.id)
+        there = (instance.decided or instance.broadcast for instance in stream.instances.values())
+        placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
+        lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
+        lane.next_slot, lane.greeted, lane.greet, lane.follow, lane.disputed = 0, {}, True, True, (-1, 0.0)
+
+    def _place_one(self, lane: _Lane, stream: Stream) -> bool:
+        """Returns whether there was room."""
+        if (pending := lane.pending.get(lane.unplaced[0])) is None:
+            lane.unplaced.popleft()
+            return True
+        slot = max(lane.next_slot, stream.taken, stream.witnessed)
+        while (instance := stream.instances.get(slot)) and (instance.broadcast or instance.decided):
+            slot += 1
+        lane.next_slot = slot
+        # Receivers have room for twice as many, since their base may lag.
+        if slot >= stream.base + max(self._limits.slots // 2, 1) or (instance and instance.awaits_payload):
+            return False
+        lane.unplaced.popleft()
+        if not pending.sent and pending.value.time <= self._earlier_time < LAST_TIME:
+            pending.value = replace(pending.value, time=self._earlier_time + 1)
+            self._time = max(self._time, pending.value.time)
+            self._save(lane, pending.value, pending.payload)
+        value = pending.value
+        if pending.sent or lane.greet or lane.follow:
+            value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
+        pending.sent = True
+        candidate = stream.instance(slot).candidate(encode(value))
+        self._payloads.hold(stream, slot, candidate, pending.payload)
+        self._voting.propose(stream, slot, candidate)
+        return True
+
+    def _greets(self, lane: _Lane) -> tuple[bytes, ...]:
+        lives = {peer.name: peer.life for peer in self._epochs.newest.peers if peer.life}
+        lives[self._name] = self._life
+        news = tuple(life for name, life in lives.items() if lane.greeted.get(name) != life)
+        lane.greeted, lane.greet = lives, False
+        return news
+
+    def _after(self, lane: _Lane) -> tuple[tuple[bytes, int], ...]:
+        if not lane.follow:
+            return ()
+        lane.follow = False
+        own = self._streams.by_origin[self._name]
+        earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.base]
+        earlier.sort(key=lambda stream: stream.latest)
+        return tuple((stream.id, stream.base) for stream in earlier[-MAX_AFTER:])

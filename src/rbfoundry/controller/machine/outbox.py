@@ -1,0 +1,154 @@
+"""Decides what goes to one peer next, so that nothing waits long behind a file or behind another origin.
+
+Knows nothing of what sections mean. A link that is given more than it can carry queues the rest where nobody
+can reorder it. So only a *window* of bytes is in flight, measured by pings, and it shrinks when their delay
+shows a queue. What does not fit waits here, and the flows take turns. A flow that has little in flight passes
+even when the window is full, so an alarm never waits for a turn.
+
+A pong must repeat its ping's random token, so a peer cannot open the window for bytes that it has not read.
+"""
+
+from collections import deque
+from collections.abc import Hashable, Iterator
+
+from msgspec import Raw
+
+from rbfoundry.controller.machine.store import Surroundings
+from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES, PAGE, PIECE_BYTES, Ping, Section, encode
+
+_SHARED_WINDOW = 16 << 10  # the smallest windows of all peers together: 65 ms at 2 Mbit/s
+_LARGEST_WINDOW = 1 << 20
+_SHORT_QUEUE, _LONG_QUEUE = 0.02, 0.04  # seconds of delay, below which the window grows and above it shrinks
+_LONGEST_PATH = 0.15  # any round trip beyond this counts as queueing, whatever a peer pretends
+_MEMORY_SECONDS = 0.05  # a window that is not used for this long, and a round trip, is forgotten
+_QUEUED_PIECES = 256  # of one flow
+_JOBS = 2048
+
+Job = Iterator[Section]
+
+
+class Outbox:
+    """One for each connection."""
+
+    def __init__(self, world: Surroundings, peers: int) -> None:
+        self.pieces: list[Raw] = []  # what leaves with the next flush
+        self._world = world
+        self.window = self._smallest_window = _SHARED_WINDOW // max(peers, 2)
+        # Counts of paced bytes: read <= pinged <= sent.
+        self._read = self._pinged = self._sent = 0
+        self._pings: deque[tuple[bytes, int, float]] = deque()  # token, the count that it follows, when
+        self._path_seconds = _LONGEST_PATH
+        self._measured = world.monotonic(), 0  # when the window's use was last looked at, and the count then
+        self._in_flight: dict[bytes, tuple[int, int]] = {}  # by flow: bytes, and the count that ends them
+        self._queues: dict[bytes, deque[Raw | Hashable]] = {}  # by flow, in turn: pieces and names of jobs
+        self._jobs: dict[Hashable, Job] = {}
+        self._ping()
+
+    @property
+    def waiting(self) -> bool:
+        return bool(self._queues)
+
+    @property
+    def queued_bytes(self) -> int:
+        return sum(len(item) for queue in self._queues.values() for item in queue if isinstance(item, Raw))
+
+    def say(self, section: Section) -> None:
+        """For the small sections that steer the rest: they are never held back."""
+        self.pieces.append(Raw(encode(section)))
+
+    def offer(self, flow: bytes, piece: Raw) -> bool:
+        """Send or queue an encoded section. Returns False if too many wait: then serve it by a job."""
+        queue = self._queues.get(flow)
+        if queue is None and (self._sent - self._read < self.window or self._passes(flow, len(piece))):
+            self._sent += len(piece)
+            self.pieces.append(piece)
+        elif queue is None:
+            self._queues[flow] = deque((piece,))
+        elif len(queue) < _QUEUED_PIECES:
+            queue.append(piece)
+        else:
+            return False
+        return True
+
+    def serve(self, flow: bytes, name: Hashable, job: Job) -> None:
+        """Draw sections from `job` as the window allows. It replaces any job of that name."""
+        if name not in self._jobs:
+            self._queues.setdefault(flow, deque()).append(name)
+        self._jobs[name] = job
+
+    def is_serving(self, name: Hashable) -> bool:
+        return name in self._jobs
+
+    @property
+    def has_room_for_jobs(self) -> bool:
+        """Whoever asks for a job that there is no room for asks again later."""
+        return len(self._jobs) < _JOBS
+
+    def on_pong(self, token: bytes) -> None:
+        if not self._pings or self._pings[0][0] != token:
+            return
+        _, count, pinged_at = self._pings.popleft()
+        read, self._read = count - self._read, count
+        round_trip = self._world.monotonic() - pinged_at
+        self._path_seconds = min(self._path_seconds, round_trip)
+        if round_trip < self._path_seconds + _SHORT_QUEUE:
+            self.window = min(self.window + read, _LARGEST_WINDOW)
+        elif round_trip > self._path_seconds + _LONG_QUEUE:
+            self.window = max(self.window - read // 2, self._smallest_window)
+
+    def frames(self, now: float) -> list[bytes]:
+        if now > self._measured[0] + _MEMORY_SECONDS + self._path_seconds:
+            share = (_MEMORY_SECONDS + self._path_seconds) / (now - self._measured[0])
+            used = int(2 * share * (self._sent - self._measured[1]))
+            self.window, self._measured = (
+                max(min(self.window, used), self._smallest_window),
+                (now, self._sent),
+            )
+        while self._queues and self._sent - self._read < self.window:
+            self._take_a_turn()
+        if self._sent - self._pinged >= self.window // 2:
+            self._ping()
+        pieces, self.pieces = self.pieces, []
+        if len(pieces) <= PAGE and len(whole := encode(pieces)) <= MAX_FRAME_BYTES:
+            return [whole] if pieces else []
+        return list(_packed(pieces))
+
+    def _passes(self, flow: bytes, size: int) -> bool:
+        in_flight, end = self._in_flight.get(flow, (0, 0))
+        in_flight = size + (in_flight if end > self._read else 0)
+        if in_flight > max(PIECE_BYTES, size):
+            return False
+        self._in_flight[flow] = in_flight, self._sent + size
+        return True
+
+    def _take_a_turn(self) -> None:
+        flow = next(iter(self._queues))
+        queue = self._queues.pop(flow)
+        item = queue.popleft()
+        if isinstance(item, Raw):
+            self._sent += len(item)
+            self.pieces.append(item)
+        elif (section := next(self._jobs[item], None)) is None:
+            del self._jobs[item]
+        else:
+            self.say(section)
+            self._sent += len(self.pieces[-1])
+            queue.append(item)
+        if queue:
+            self._queues[flow] = queue
+
+    def _ping(self) -> None:
+        token = self._world.random_bytes(8)
+        self._pings.append((token, self._sent, self._world.monotonic()))
+        self._pinged = self._sent
+        self.say(Ping(token))
+
+
+def _packed(pieces: list[Raw]) -> Iterator[bytes]:
+    first, size = 0, 3
+    for index, piece in enumerate(pieces):
+        if size + len(piece) > MAX_FRAME_BYTES or index - first == PAGE:
+            yield encode(pieces[first:index])
+            first, size = index, 3
+        size += len(piece)
+    yield encode(pieces[first:])

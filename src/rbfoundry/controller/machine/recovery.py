@@ -1,0 +1,102 @@
+"""What a member asks of its peers after a start, and what it answers when they start.
+
+A member cannot tell that its disk is old. So it votes and delivers only once every peer has handed back its
+open votes, or n - f have and the rest have had their chance. It then fetches what the group has already taken
+before it votes in those slots, since peers that have closed them have no votes to hand back.
+"""
+
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.catchup import MOST_STREAMS, reports
+from rbfoundry.controller.machine.doubt import Doubt
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.outbox import Job, Outbox
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.wire import Hello, Past, Recall, Sent, pages
+
+
+class Recovery:
+    def __init__(
+        self,
+        timing: Timing,
+        epochs: Epochs,
+        streams: Streams,
+        voting: Voting,
+        doubt: Doubt,
+        first_start: bool,
+        now: float,
+    ) -> None:
+        self._timing, self._epochs, self._streams = timing, epochs, streams
+        self._voting, self._doubt, self._first_start, self._started_at = voting, doubt, first_start, now
+        self._quiet: dict[Stream, None] = {}  # the streams that have a `quiet_below`
+
+    @property
+    def finished(self) -> bool:
+        return self._voting.recovered and not self._quiet
+
+    def wants_answer(self, peer: Peer) -> bool:
+        return not self._first_start and peer.answered < peer.epoch
+
+    def on_sent(self, peer: Peer, sent: Sent) -> None:
+        if peer.past is None and len(peer.sent) < MOST_STREAMS:
+            peer.sent.update(sent.items)
+
+    def on_recall(self, peer: Peer, recall: Recall) -> None:
+        if self.wants_answer(peer):
+            self._voting.on_recall(peer, recall)
+
+    def on_past(self, peer: Peer, past: Past) -> None:
+        peer.listed = True
+        if self.wants_answer(peer):
+            peer.answered = peer.epoch
+            if peer.past is None and len(peer.sent) < MOST_STREAMS:
+                peer.past = past
+
+    def may_vote(self, now: float) -> bool:
+        waited = now > self._started_at + self._timing.recovery
+        for epoch in self._epochs.open:
+            heard = 1 + sum(peer.answered >= epoch.number for peer in epoch.peers)
+            if heard == epoch.config.n or (waited and heard >= epoch.config.quorum):
+                return True
+        return self._first_start
+
+    def begin_catching_up(self, now: float) -> None:
+        for stream in self._streams:
+            if stream.witnessed > stream.base:
+                stream.quiet_below, stream.moved_at, self._quiet[stream] = stream.witnessed, now, None
+
+    def on_moved(self, stream: Stream) -> None:
+        if 0 < stream.quiet_below <= stream.base:
+            stream.quiet_below = 0
+            del self._quiet[stream]
+
+    def tick(self, now: float) -> None:
+        """Liars can vouch for a value and then not serve it, and only this member's votes may complete it."""
+        for stream in [stream for stream in self._quiet if now > stream.moved_at + self._timing.stall]:
+            stream.quiet_below = 0
+            del self._quiet[stream]
+
+    # The same, for the peers.
+
+    def on_disconnect(self, peer: Peer) -> None:
+        """This member's own earlier lives may have sent more of a stream, unless it has greeted this one."""
+        peer.sent_when_lost = {
+            stream.id: max(stream.voted, stream.taken)
+            for stream in self._streams
+            if self._first_start or stream.id in self._doubt.greeted
+        }
+
+    def on_hello(self, peer: Peer, outbox: Outbox, hello: Hello) -> None:
+        if hello.life != peer.life:
+            peer.earlier, peer.life = (peer.life, peer.mark, peer.sent_when_lost), hello.life
+        outbox.serve(b"", "answer", self._answer(peer, hello.recall))
+
+    def _answer(self, peer: Peer, recall: bool) -> Job:
+        yield from reports(list(self._streams))
+        life, mark, sent = peer.earlier
+        if recall:
+            yield from map(Sent, pages(sent.items(), lambda item: len(item[0]) + 8))
+            for stream in self._streams:
+                yield from self._voting.recall(peer, stream)
+        yield Past(life, mark, self._first_start)

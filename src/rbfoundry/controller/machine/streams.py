@@ -1,0 +1,224 @@
+"""The streams that a member knows of and their open instances, in memory and as they are saved.
+
+Knows nothing of rules or of what is sent. Only the slots from a stream's `base` on have instances.
+"""
+
+import struct
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct
+
+from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
+from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, encode, flow_of, read_value
+from rbfoundry.core.protocol import Action, Protocol
+from rbfoundry.core.step import Node, Program
+
+VALUE_ROW = struct.Struct("!Q?")  # the log's position then, and whether that entry is this value's; the value
+_NO_RULES = Program(Protocol("", 1, (), (), ()), 0)  # of a member that does not run the stream's epoch
+
+
+class Candidate:
+    """One value in one instance. The step function sees this object as the value."""
+
+    __slots__ = ("cast", "held", "introducer", "raw", "receipts", "unobtainable", "value", "witnesses")
+
+    def __init__(self, raw: bytes) -> None:
+        self.raw, self.value = raw, read_value(raw)
+        self.held = not self.value.size  # the member has the payload, and may act on it
+        self.unobtainable = False  # every source has failed to serve it at least once
+        self.introducer: Peer | None = None  # whose quota it counts against
+        self.receipts: list[tuple[str, int, bytes]] = []  # peers' votes: sender, type, receipt
+        self.cast: list[tuple[int, int, bytes, int]] = []  # own votes: type, ranks, receipt, commit
+        self.witnesses: dict[str, int] = {}  # peers that have taken it, and the epoch of their keys
+
+
+class Instance(Node[Candidate]):
+    __slots__ = ("candidates", "decided", "disputed", "recalled", "saved")
+
+    def __init__(self, program: Program) -> None:
+        super().__init__(program)
+        self.candidates: dict[bytes, Candidate] = {}
+        self.decided: Candidate | None = None  # by the protocol, or by witnesses
+        # An earlier life's votes that wait for their payload: who recalled it, value, type, receipt.
+        self.recalled: list[tuple[str, Candidate, int, bytes]] = []
+        self.disputed = False  # this member is the origin, and an earlier life put another value here
+        self.saved = False
+
+    @property
+    def awaits_payload(self) -> bool:
+        return not all(candidate.unobtainable for _, candidate, _, _ in self.recalled)
+
+    def candidate(self, raw: bytes) -> Candidate:
+        """Raises Malformed if `raw` is no value."""
+        return self.candidates.get(raw) or self.candidates.setdefault(raw, Candidate(raw))
+
+
+class Stream:
+    """Counts of slots from its start: floor <= base <= delivered <= taken, and saved <= taken."""
+
+    def __init__(self, stream_id: bytes) -> None:
+        self.id, self.name, self.flow = stream_id, StreamName.read(stream_id), flow_of(stream_id)
+        self.floor = 0  # no longer in the history
+        self.base = 0  # delivered and stable, so that the instance is gone
+        self.delivered = 0
+        self.taken = 0  # decided in order and written down
+        self.saved = 0  # on disk, and reported to the peers
+        self.stable = 0  # reported by n - f members
+        self.witnessed = 0  # reported by more peers than there can be liars
+        self.voted = 0  # no vote of this member is in a later slot
+        self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
+        self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
+        self.latest = 0  # the time in the last value taken
+        self.size = 0  # what the slots from `floor` to `base` cost in the history
+        self.instances: dict[int, Instance] = {}
+
+        # The member's part in the protocol, while it runs the stream's epoch.
+        self.epoch: Epoch | None = None
+        self.program = _NO_RULES
+        self.ranks: dict[str, int] = {}  # by name, in order
+        self.heeds: list[int] = []  # by type: the ranks whose votes some rule counts
+        self.saves_votes = False
+
+    def instance(self, slot: int) -> Instance:
+        return self.instances.get(slot) or self.instances.setdefault(slot, Instance(self.program))
+
+    def candidates(self, slot: int) -> list[Candidate]:
+        return list(self.instances[slot].candidates.values()) if slot in self.instances else []
+
+    def attach(self, epoch: Epoch | None) -> None:
+        self.epoch, self.program, self.ranks, self.heeds = epoch, _NO_RULES, {}, []
+        if epoch is not None:
+            names = epoch.config.names
+            first = names.index(self.name.origin)
+            self.ranks = {name: rank for rank, name in enumerate(names[first:] + names[:first])}
+            self.program = epoch.programs[self.ranks[epoch.config.name]]
+            self.heeds = [0] * self.program.types
+            for rule in self.program.rules:
+                for test in rule.tests:
+                    self.heeds[test.type] |= test.senders
+            sends = any(rule.action is not Action.DELIVER for rule in self.program.rules)
+            self.saves_votes = sends and epoch.config.saves_votes
+        for instance in self.instances.values():
+            instance.program = self.program
+
+
+class StreamRow(Struct, array_like=True, frozen=True):
+    floor: int
+    base: int
+    delivered: int
+    taken: int
+    latest: int
+    size: int
+
+
+class _SavedCandidate(Struct, array_like=True, gc=False):
+    raw: bytes
+    received: list[int]  # by type
+    locks: list[int]
+    receipts: list[tuple[str, int, bytes]]
+    cast: list[tuple[int, int, bytes, int]]
+    broadcast: bool
+
+
+_decode_stream = msgspec.msgpack.Decoder(StreamRow).decode
+_decode_instance = msgspec.msgpack.Decoder(list[_SavedCandidate]).decode
+
+
+class Streams:
+    def __init__(self, store: Store, epochs: Epochs) -> None:
+        self._store, self._epochs = store, epochs
+        self.by_id: dict[bytes, Stream] = {}
+        self.by_origin: dict[str, list[Stream]] = {}
+        # What the next commit must write. Dictionaries keep the order the same in every run.
+        self.changed: dict[Stream, None] = {}
+        self.acted: dict[tuple[Stream, int], None] = {}
+        for stream_id, data in store.scan(tables.STREAM):
+            stream, row = self.open(stream_id), _decode_stream(data)
+            stream.floor, stream.delivered = row.floor, row.delivered
+            stream.base = stream.stable = row.base
+            stream.taken = stream.saved = row.taken
+            stream.latest, stream.size = row.latest, row.size
+            for slot in range(row.base, row.taken):
+                instance = stream.instance(slot)
+                instance.decided = instance.candidate(self.value(stream, slot))
+                instance.decided.held = True
+        for key, data in store.scan(tables.OPEN):
+            stream_id, slot = read_slot_key(key)
+            self._thaw(self.open(stream_id), slot, data)
+
+    def __iter__(self) -> Iterator[Stream]:
+        return iter(list(self.by_id.values()))
+
+    def open(self, stream_id: bytes) -> Stream:
+        """Only for a stream that `epoch_of` admits, or that some correct member is known to have."""
+        if (stream := self.by_id.get(stream_id)) is None:
+            stream = self.by_id[stream_id] = Stream(stream_id)
+            self.by_origin.setdefault(stream.name.origin, []).append(stream)
+            stream.attach(self.epoch_of(stream.name))
+        return stream
+
+    def epoch_of(self, name: StreamName) -> Epoch | None:
+        """The running epoch that has such a stream. Where an origin may lie, it has only a few."""
+        epoch = self._epochs.find(name.epoch)
+        if epoch is None or name.origin not in epoch.config.names:
+            return None
+        return None if epoch.config.liars and name.generation >= GENERATIONS else epoch
+
+    def value(self, stream: Stream, slot: int) -> bytes:
+        """The value taken in a slot that is not below the stream's floor."""
+        row = self._store.get(slot_key(tables.VALUE, stream.id, slot))
+        if row is None:
+            raise OSError("a value is missing from the data folder")
+        return row[VALUE_ROW.size :]
+
+    def write(self) -> None:
+        for stream in self.changed:
+            row = stream.floor, stream.base, stream.delivered, stream.taken, stream.latest, stream.size
+            self._store.put(tables.STREAM + stream.id, encode(row))
+        for stream, slot in self.acted:
+            if (instance := stream.instances.get(slot)) is not None:
+                instance.saved = True
+                self._store.put(slot_key(tables.OPEN, stream.id, slot), _freeze(instance))
+        self.changed, self.acted = {}, {}
+
+    def _thaw(self, stream: Stream, slot: int, data: bytes) -> None:
+        instance = stream.instance(slot)
+        instance.saved, stream.voted = True, max(stream.voted, slot + 1)
+        for saved in _decode_instance(data):
+            candidate = instance.candidate(saved.raw)
+            candidate.held, candidate.receipts = True, saved.receipts
+            instance.received |= {(kind, candidate): ranks for kind, ranks in enumerate(saved.received)}
+            instance.locks |= dict.fromkeys(saved.locks, candidate)
+            for kind, ranks, receipt, _ in saved.cast:
+                instance.sent[kind, candidate] = instance.sent.get((kind, candidate), 0) | ranks
+                candidate.cast.append((kind, ranks, receipt, 0))
+            if saved.broadcast:
+                instance.broadcast = candidate
+
+
+def _freeze(instance: Instance) -> bytes:
+    """A vote that the member has not acted on may be forgotten: its sender repeats it, or is a liar."""
+    received, kinds = instance.received, range(instance.program.types)
+    return encode(
+        [
+            _SavedCandidate(
+                candidate.raw,
+                [received.get((kind, candidate), 0) for kind in kinds],
+                [kind for kind, locked in instance.locks.items() if locked is candidate],
+                candidate.receipts,
+                candidate.cast,
+                candidate is instance.broadcast,
+            )
+            for candidate in instance.candidates.values()
+            if candidate.held
+            and (
+                candidate.cast
+                or candidate.value.size
+                or candidate in (instance.delivered, instance.broadcast)
+            )
+        ]
+    )

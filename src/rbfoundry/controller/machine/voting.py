@@ -1,0 +1,338 @@
+"""Runs the step function in every open instance: votes in, votes and decisions out.
+
+It keeps true what the proof assumes of a correct node.
+
+- *It never forgets.* A vote leaves only once the state that justified it is on disk. Against a disk that goes
+  back in time, each vote also carries that state in a sealed receipt, which its receivers hand back.
+- *Its messages arrive.* Open votes are sent again on each connection, and whenever a peer had no room for
+  them. Room is counted by peer and flow, and a stream's lowest open slot always has some, so each slot gets
+  its turn.
+"""
+
+import hashlib
+import hmac
+import struct
+from collections.abc import Sequence
+
+from msgspec import Raw
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine.epochs import Epoch
+from rbfoundry.controller.machine.order import CANDIDATE_OVERHEAD, Order
+from rbfoundry.controller.machine.outbox import Job
+from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.peers import Peer, Peers
+from rbfoundry.controller.machine.store import Commits
+from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
+from rbfoundry.controller.machine.wire import (
+    PAGE,
+    Again,
+    Malformed,
+    Recall,
+    StreamName,
+    Vote,
+    Votes,
+    encode,
+    pages,
+)
+from rbfoundry.core.step import LocalRule
+
+_SEAL_BYTES = 8
+_IS_LOCK, _IS_BROADCAST = 1, 2  # flags in a receipt
+_MOST_RECALLED = 1 << 15  # votes from one peer
+
+Outgoing = dict[tuple[Stream, int], list[Vote]]  # by stream and ranks
+
+
+def vote_bytes(vote: Vote) -> int:
+    return len(vote[2]) + len(vote[3]) + 16
+
+
+class Voting:
+    def __init__(
+        self,
+        name: str,
+        limits: Limits,
+        commits: Commits,
+        peers: Peers,
+        streams: Streams,
+        payloads: Payloads,
+        order: Order,
+        first_start: bool,
+    ) -> None:
+        self.recovered = False  # until the peers have answered, votes are counted but not acted on
+        self.messages_sent = self.messages_received = 0  # to and from other members
+        self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
+        self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
+        self._unsaved: Outgoing = {}
+        self._syncing: Outgoing = {}
+        self._ready: Outgoing = {}
+        self._dropped: dict[Stream, dict[Peer, tuple[int, int]]] = {}  # the slots that had no room
+        self._postponed = {stream: set(stream.instances) for stream in streams if stream.instances}
+
+    def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
+        instance = stream.instances[slot]
+        instance.broadcast, instance.disputed = candidate, bool(instance.recalled)
+        self.act(stream, slot, instance, candidate, stream.program.on_broadcast)
+
+    def on_votes(self, peer: Peer, section: Votes) -> None:
+        if (stream := self._stream(peer, section.stream)) is None:
+            return
+        self.messages_received += len(section.items)
+        rank, heeds = stream.ranks[peer.name], stream.heeds
+        for slot, kind, raw, receipt in section.items:
+            if kind >= len(heeds):
+                raise Malformed("a vote of an unknown type")
+            if slot < stream.base or not heeds[kind] >> rank & 1:
+                continue
+            instance = stream.instances.get(slot)
+            if instance is None or (candidate := instance.candidates.get(raw)) is None:
+                if not self._has_room(peer, stream, slot, instance):
+                    continue
+                candidate, instance = Candidate(raw), stream.instance(slot)
+                candidate.introducer, instance.candidates[raw] = peer, candidate
+                cost = len(raw) + CANDIDATE_OVERHEAD
+                peer.introduced[stream.flow] = peer.introduced.get(stream.flow, 0) + cost
+            if instance.receive(rank, kind, candidate):
+                candidate.receipts.append((peer.name, kind, receipt))
+                self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
+
+    def receive(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
+    ) -> None:
+        """This member's vote to itself."""
+        if instance.receive(rank, kind, candidate):
+            self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
+
+    def act(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rules: Sequence[LocalRule]
+    ) -> None:
+        """Once a value is decided no other is acted on: votes for another cannot help to spread it."""
+        if instance.decided is not None and instance.decided is not candidate:
+            return
+        if not self.recovered or (instance.decided is None and self._must_wait(stream, slot, instance)):
+            self._postponed.setdefault(stream, set()).add(slot)
+        elif candidate.held:
+            sends, delivered = instance.run(rules, candidate)
+            for kind, ranks in sends:
+                self.cast(stream, slot, instance, candidate, kind, ranks)
+            if delivered:
+                self.decide(stream, slot, instance, candidate)
+        elif instance.has_step(candidate):
+            self._payloads.want(stream, slot, candidate)
+
+    def cast(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, ranks: int
+    ) -> None:
+        rank, commit, outgoing = stream.program.rank, 0, self._ready
+        if stream.saves_votes:
+            self._streams.acted[stream, slot] = None
+        if others := ranks & ~(1 << rank):
+            if stream.saves_votes or not rank:  # nothing is broadcast before it is accepted
+                commit, outgoing = self._commits.want(), self._unsaved
+            receipt = self._receipt(stream, slot, instance, candidate, kind)
+            candidate.cast.append((kind, others, receipt, commit))
+            outgoing.setdefault((stream, others), []).append((slot, kind, candidate.raw, receipt))
+            stream.voted = max(stream.voted, slot + 1)
+            self.messages_sent += others.bit_count()
+        if ranks != others:
+            self.receive(stream, slot, instance, candidate, rank, kind)
+
+    def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
+        if stream.saves_votes:
+            self._streams.acted[stream, slot] = None
+        if stream.program.rank or self._trusts_own_word(stream, instance):
+            self._order.decide(stream, slot, instance, candidate)
+
+    def _trusts_own_word(self, stream: Stream, instance: Instance) -> bool:
+        """An origin delivers on its own word only if no lost life can have put another value in the slot.
+
+        Otherwise it learns from witnesses what the slot holds.
+        """
+        epoch = stream.epoch
+        if self._first_start or epoch is None or not epoch.config.liars:
+            return True
+        return not instance.disputed and all(peer.answered >= epoch.number for peer in epoch.peers)
+
+    def _must_wait(self, stream: Stream, slot: int, instance: Instance) -> bool:
+        if slot < stream.quiet_below or slot >= stream.base + self._limits.slots:
+            return True
+        return bool(instance.recalled) and instance.awaits_payload
+
+    def resume(self) -> None:
+        """Take the steps that were put off."""
+        postponed, self._postponed = self._postponed, {}
+        for stream, slots in postponed.items():
+            for slot in sorted(slots):
+                for candidate in stream.candidates(slot):
+                    if (instance := stream.instances.get(slot)) is not None:
+                        self.act(stream, slot, instance, candidate, stream.program.rules)
+
+    def on_payload(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
+        recalled, instance.recalled = instance.recalled, []
+        for vote in recalled:
+            if vote[1] is candidate:
+                self._adopt(stream, slot, instance, *vote[1:])
+            else:
+                instance.recalled.append(vote)
+        self.act(stream, slot, instance, candidate, stream.program.rules)
+
+    def _stream(self, peer: Peer, stream_id: bytes) -> Stream | None:
+        """The stream, if both this member and the peer, under the keys that it has shown, vote in it."""
+        stream = self._streams.by_id.get(stream_id)
+        if stream is None and self._streams.epoch_of(StreamName.read(stream_id)):
+            stream = self._streams.open(stream_id)
+        return stream if stream and peer.name in stream.ranks and stream.name.epoch <= peer.epoch else None
+
+    # Room for votes.
+
+    def _has_room(self, peer: Peer, stream: Stream, slot: int, instance: Instance | None) -> bool:
+        """For a value that is new here."""
+        if instance is not None:
+            introduced = sum(each.introducer is peer for each in instance.candidates.values())
+            if instance.decided is not None or introduced >= _epoch(stream).most_values:
+                return False
+        if slot == stream.base or (
+            slot < stream.base + self._limits.slots
+            and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes
+        ):
+            return True
+        dropped = self._dropped.setdefault(stream, {})
+        start, stop = dropped.get(peer, (slot, slot))
+        dropped[peer] = min(start, slot), max(stop, slot + 1)
+        return False
+
+    def on_moved(self, stream: Stream) -> None:
+        """Ask again for the votes that now have room."""
+        for peer, (first, last) in self._dropped.pop(stream, {}).items():
+            roomy = peer.introduced.get(stream.flow, 0) <= self._limits.vote_bytes // 2
+            start, stop = (
+                max(first, stream.base),
+                min(last, stream.base + (self._limits.slots if roomy else 1)),
+            )
+            if start < stop:
+                peer.say(Again(stream.id, start, stop))
+            if max(start, stop) < last:
+                self._dropped.setdefault(stream, {})[peer] = max(start, stop), last
+
+    # Sending.
+
+    def on_commit(self) -> None:
+        self._syncing, self._unsaved = self._unsaved, {}
+
+    def on_synced(self) -> None:
+        self._send(self._syncing)
+        self._syncing = {}
+
+    def send(self) -> None:
+        if self._ready:
+            self._send(self._ready)
+            self._ready = {}
+
+    def _send(self, outgoing: Outgoing) -> None:
+        for (stream, ranks), votes in outgoing.items():
+            peers = [self._peers[name] for name, rank in stream.ranks.items() if ranks >> rank & 1]
+            for page in (votes,) if len(votes) == 1 else pages(votes, vote_bytes):
+                piece = Raw(encode(Votes(stream.id, page)))
+                for peer in peers:
+                    outbox = peer.outbox
+                    if outbox and stream.name.epoch <= peer.epoch and not outbox.offer(stream.flow, piece):
+                        self.send_again(peer, stream, min(page)[0], max(page)[0] + 1)
+
+    def on_again(self, peer: Peer, again: Again) -> None:
+        if (stream := self._streams.by_id.get(again.stream)) is not None:
+            self.send_again(peer, stream, again.start, again.stop)
+
+    def send_again(self, peer: Peer, stream: Stream, start: int, stop: int) -> None:
+        if peer.outbox is not None and peer.name in stream.ranks and stream.name.epoch <= peer.epoch:
+            first, last = peer.owed.get(stream.id, (start, stop))
+            peer.owed[stream.id] = min(first, start), max(last, stop)
+            if not peer.outbox.is_serving(stream):
+                peer.outbox.serve(stream.flow, stream, self._owed_votes(peer, stream))
+
+    def _owed_votes(self, peer: Peer, stream: Stream) -> Job:
+        while (owed := peer.owed.pop(stream.id, None)) and peer.name in stream.ranks:
+            slot, stop, rank = max(owed[0], stream.base), min(owed[1], stream.voted), stream.ranks[peer.name]
+            votes: list[Vote] = []
+            while slot < stop and len(votes) < PAGE // 4:
+                for candidate in stream.candidates(slot):
+                    votes += [
+                        (slot, kind, candidate.raw, receipt)
+                        for kind, ranks, receipt, commit in candidate.cast
+                        if ranks >> rank & 1 and commit <= self._commits.durable
+                    ]
+                slot += 1
+            if slot < stop:
+                peer.owed[stream.id] = slot, stop
+            for page in pages(votes, vote_bytes):
+                yield Votes(stream.id, page)
+
+    # Receipts.
+
+    def _receipt(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int
+    ) -> bytes:
+        flags = _IS_LOCK * (instance.locks[kind] is candidate) | _IS_BROADCAST * (
+            instance.broadcast is candidate
+        )
+        types = stream.program.types
+        received = [instance.received.get((each, candidate), 0) for each in range(types)]
+        state = struct.pack(f"!B{types}I", flags, *received)
+        return state + _seal(stream, slot, kind, candidate.raw, state)
+
+    def recall(self, peer: Peer, stream: Stream) -> Job:
+        votes = (
+            (slot, kind, candidate.raw, receipt)
+            for slot, instance in list(stream.instances.items())
+            for candidate in list(instance.candidates.values())
+            for sender, kind, receipt in list(candidate.receipts)
+            if sender == peer.name
+        )
+        return (Recall(stream.id, page) for page in pages(votes, vote_bytes))
+
+    def on_recall(self, peer: Peer, recall: Recall) -> None:
+        if (stream := self._stream(peer, recall.stream)) is None:
+            return
+        for slot, kind, raw, receipt in recall.items:
+            state, seal = receipt[:-_SEAL_BYTES], receipt[-_SEAL_BYTES:]
+            if slot < stream.base or not hmac.compare_digest(seal, _seal(stream, slot, kind, raw, state)):
+                continue
+            instance = stream.instance(slot)
+            if raw not in instance.candidates:
+                peer.recalled += 1
+            if peer.recalled > _MOST_RECALLED:
+                return
+            candidate = instance.candidate(raw)
+            if state[0] & _IS_BROADCAST and instance.broadcast not in (None, candidate):
+                instance.disputed = True
+            if candidate.held:
+                self._adopt(stream, slot, instance, candidate, kind, receipt)
+            elif (vote := (peer.name, candidate, kind, receipt)) not in instance.recalled:
+                # A lock without its payload would leave this member unable to finish what it began.
+                instance.recalled.append(vote)
+                self._payloads.want(stream, slot, candidate)
+
+    def _adopt(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
+    ) -> None:
+        """Go back to the state in which an earlier life cast this vote."""
+        flags, *received = struct.unpack(f"!B{len(receipt[1:-_SEAL_BYTES]) // 4}I", receipt[:-_SEAL_BYTES])
+        for each, ranks in enumerate(received):
+            instance.received[each, candidate] = instance.received.get((each, candidate), 0) | ranks
+        if flags & _IS_LOCK:
+            instance.locks.setdefault(kind, candidate)
+        if flags & _IS_BROADCAST:
+            instance.broadcast = instance.broadcast or candidate
+            instance.disputed |= instance.broadcast is not candidate
+        self._postponed.setdefault(stream, set()).add(slot)
+
+
+def _epoch(stream: Stream) -> Epoch:
+    if stream.epoch is None:
+        raise RuntimeError("a vote was handled in an epoch that is not running")
+    return stream.epoch
+
+
+def _seal(stream: Stream, slot: int, kind: int, raw: bytes, state: bytes) -> bytes:
+    sealed = encode((stream.id, slot, kind, raw, state))
+    return hashlib.blake2b(sealed, key=_epoch(stream).key, digest_size=_SEAL_BYTES).digest()

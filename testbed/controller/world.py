@@ -1,0 +1,423 @@
+"""A seeded world for the controller's machine: a clock, a network, disks, programs and epochs.
+
+It judges nothing. A test or a judge reads each member's `events`, `accepted`, `confirmed` and `alarms`.
+A liar is any `Party`: it gets real frames, and may put any bytes on its own connections.
+"""
+
+import heapq
+import itertools
+import random
+from functools import cache
+
+from rbfoundry.controller.config import Config, Limits
+from rbfoundry.controller.group import Group, Keys, Member
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.store import Surroundings
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from testbed.controller.disk import Disk
+
+PACKET_BYTES, PACKET_OVERHEAD = 1400, 70  # on a slow uplink, connections take turns by packet
+
+
+@cache
+def _protocol(source, n, fault):
+    return parse(source, Model.parse(n, fault))
+
+
+class Party:
+    """Whatever stands at one name. The world calls these, and the party calls `send` and `reset`."""
+
+    def __init__(self, world, name):
+        self.world, self.name = world, name
+        self.up = True
+
+    def admits(self, peer, epoch):
+        return True
+
+    def on_connect(self, peer, epoch):
+        pass
+
+    def on_disconnect(self, peer):
+        pass
+
+    def on_frame(self, peer, frame):
+        pass
+
+    @property
+    def busy(self):
+        return False
+
+
+class Node(Party):
+    """A member that runs the real machine, with its disk and its program."""
+
+    machine_class = Machine
+
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        self.up, self.machine, self.disk = False, None, Disk()
+        self.epoch = len(world.epochs)  # of the files that it starts with
+        self.limits = world.limits
+        self.clock_offset = 0.0  # of its wall clock
+        self.lives, self._syncing = 0, False
+        # Over all its lives. `submitted` is id -> (payload, urgent), and the times are by id or by event.
+        self.submitted, self.accepted, self.confirmed = {}, {}, {}
+        self.events, self.event_times, self.alarms = [], [], []
+        self.reading = True  # whether its program takes events; call `wake` after changing it
+        self.position = None  # the program's, if it has one that belongs to this disk
+        self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
+
+    def start(self, *, first_start=False, resume=True):
+        """With `resume`, the program passes its position if it has one and that is not refused."""
+        world = self.world
+        surroundings = Surroundings(
+            lambda: world.now,
+            lambda: max(int((world.now + self.clock_offset) * 1e9), 0),
+            world.random.randbytes,
+        )
+        config = world.config(self.name, self.epoch, self.limits)
+        self.machine = self.machine_class(config, self.disk, surroundings, first_start=first_start)
+        self.up, self._flush_due, self._tick_at, self.lives = True, False, float("inf"), self.lives + 1
+        after = self.position if resume else None
+        try:
+            self._cursor = self.machine.bookmark.begin(after)
+        except InputError:
+            self._cursor = self.machine.bookmark.begin(after := None)
+        self._waits, self.position = after is None, after
+        # The real controller saves its start before it listens.
+        self._carry_out(self.machine.flush(), sync_at_once=True)
+        self.wake()
+        world.dial_soon(self.name)
+
+    def crash(self, *, keep_unsynced=None):
+        keep = self.world.random.random() < 0.5 if keep_unsynced is None else keep_unsynced
+        self.up, self.machine, self.disk = False, None, self.disk.after_a_crash(keep)
+        self.world.drop_connections(self.name)
+
+    def stop(self):
+        machine, self.up = self.machine, False
+        self.world.drop_connections(self.name)
+        if self._syncing:
+            self.disk.sync()
+            machine.synced()
+        machine.close()
+        self._carry_out(machine.flush(), sync_at_once=True)
+        self._note(machine.flush())
+        self.machine, self.disk = None, Disk(self.disk.durable)
+
+    def copy_disk(self):
+        return dict(self.disk.durable)
+
+    def put_disk_back(self, copy=()):
+        """While it is down. With no copy the disk is empty. The program gives up its position."""
+        self.disk, self.position = Disk(copy), None
+
+    def move(self, epoch=None):
+        """Install an epoch's files, by default the newest, and send SIGHUP if it is running."""
+        self.epoch = epoch or len(self.world.epochs)
+        if self.up:
+            self.machine.reconfigure(self.world.config(self.name, self.epoch, self.limits))
+            self.wake()
+            self.world.dial_soon(self.name)
+
+    def broadcast(self, payload, *, urgent=False):
+        """Returns the id, or None if the window is full."""
+        if not self.machine.has_room(urgent):
+            return None
+        value_id = self.machine.accept(payload, urgent)
+        self.submitted[value_id] = payload, urgent
+        self.wake()
+        return value_id
+
+    def admits(self, peer, epoch):
+        return self.machine.admits(peer, epoch)
+
+    def on_connect(self, peer, epoch):
+        self.machine.connect(peer, epoch)
+        self.wake()
+
+    def on_disconnect(self, peer):
+        self.machine.disconnect(peer)
+        self.wake()
+
+    def on_frame(self, peer, frame):
+        self.machine.receive(peer, frame)
+        self.wake()
+
+    @property
+    def busy(self):
+        return self.up and (self._flush_due or self.machine.busy)
+
+    def wake(self):
+        if not self._flush_due:
+            self._flush_due = True
+            self.world.at(self.world.now + self.world.turn_seconds, self._flush, self.machine)
+
+    def _flush(self, machine):
+        if machine is not self.machine:
+            return
+        self._flush_due = False
+        self._carry_out(machine.flush())
+        if self.reading and (machine.bookmark.ready or not self._waits):
+            self._read()
+        timing, now = self.limits.timing, self.world.now
+        if self._tick_at > now + timing.tick:
+            due = now + (timing.tick if machine.busy else timing.idle_tick)
+            if due < self._tick_at:
+                self._tick_at = due
+                self.world.at(due, self._tick, machine, due)
+
+    def _tick(self, machine, due):
+        if machine is self.machine and due == self._tick_at:
+            self._tick_at = float("inf")
+            machine.tick()
+            self._flush(machine)
+
+    def _carry_out(self, effects, sync_at_once=False):
+        world = self.world
+        self._note(effects)
+        for peer, frames in effects.frames.items() if self.up else ():
+            for frame in frames:
+                world.send(self.name, peer, frame)
+        for peer in effects.hang_up:
+            world.reset(self.name, peer)
+        if sync_at_once:
+            self._syncing = False
+            if effects.sync:
+                self.disk.sync()
+                self.machine.synced()
+        elif effects.sync:
+            self._syncing = True
+            world.at(world.now + world.sync_seconds(self.name), self._synced, self.machine)
+
+    def _note(self, effects):
+        self.alarms += effects.alarms
+        for value_id in effects.accepted:
+            self.accepted[value_id] = self.world.now
+        for value_id in effects.confirmed:
+            self.confirmed.setdefault(value_id, self.world.now)
+
+    def _synced(self, machine):
+        if machine is self.machine:
+            self._syncing = False
+            self.disk.sync()
+            machine.synced()
+            self._flush(machine)
+
+    def _read(self):
+        machine = self.machine
+        while self._cursor < machine.log.durable:
+            events, self._cursor = machine.read(self._cursor)
+            for event in events:
+                self.events.append(machine.bookmark.offer(event))
+                self.event_times.append(self.world.now)
+                self.position = event.position
+                machine.bookmark.handle(event.position)
+
+
+class _Connection:
+    """Like TCP: in order, and each end learns of a reset in its own time."""
+
+    def __init__(self, epoch):
+        self.epoch, self.broken = epoch, False
+        self.arrives = {}  # by sender: when its last frame does
+        self.packets = {}  # by sender: [bytes left, frame] that wait for its slow uplink
+
+
+class World:
+    def __init__(self, seed, source, fault, names, limits=None, parties=None):
+        """`parties` maps a name to what makes its party from (world, name); the default is Node."""
+        self.random, self.now, self.limits = random.Random(seed), 1000.0, limits or Limits()
+        self.turn_seconds = 0.0002  # inputs that come this close together share a flush
+        self.uplinks = {}  # bytes a second, by name; the default is no limit
+        self.cut = set()  # frozenset pairs that cannot connect
+        self.bytes_sent = {}  # by (sender, receiver), without packet overhead
+        self.in_flight = 0
+        self.epochs, self.parties = [], {}
+        self._makers = parties or {}
+        self._events, self._order = [], itertools.count()
+        self._ends = {}  # (name, peer) -> the connection that `name` believes it has
+        self._dialling = set()
+        self._turns = {}  # by name: the (peer, connection) that have packets for its uplink
+        self.add_epoch(source, fault, names)
+
+    def __getitem__(self, name):
+        return self.parties[name]
+
+    @property
+    def nodes(self):
+        return [party for party in self.parties.values() if isinstance(party, Node)]
+
+    # Override or replace these three to shape time.
+
+    def delay(self, sender, receiver, frame):
+        return self.random.uniform(0.0005, 0.003)
+
+    def sync_seconds(self, name):
+        return self.random.uniform(0.0005, 0.003)
+
+    def notice_seconds(self):
+        """How long it takes to learn of a reset, or to dial again."""
+        return self.random.uniform(0.001, 0.05)
+
+    # Epochs.
+
+    def add_epoch(self, source, fault, names):
+        """Make the files of the next epoch. New names get a party, which is not started."""
+        number, names = len(self.epochs) + 1, list(names)
+        members = tuple(Member(name, f"{name}:1") for name in names)
+        group = Group(
+            name="world", epoch=number, faults=(fault,), members=members, key_set=str(number), issued=0
+        )
+        secrets = {name: self.random.randbytes(32) for name in names}
+        self.epochs.append((_protocol(source, len(names), fault), group, secrets))
+        for name in names:
+            if name not in self.parties:
+                self.parties[name] = self._makers.get(name, Node)(self, name)
+
+    def config(self, name, epoch, limits=None):
+        """The world authenticates connections itself, so only each member's own key matters."""
+        protocol, group, secrets = self.epochs[epoch - 1]
+        keys = Keys(member=name, key_set=group.key_set, pairs=dict.fromkeys(group.names, secrets[name]))
+        return Config(protocol, group, keys, limits or self.limits)
+
+    def start(self):
+        for node in self.nodes:
+            node.start(first_start=True)
+        return self
+
+    # Time.
+
+    def at(self, when, action, *arguments):
+        heapq.heappush(self._events, (when, next(self._order), action, arguments))
+
+    def run(self, seconds):
+        end, events = self.now + seconds, self._events
+        while events and events[0][0] <= end:
+            self.now, _, action, arguments = heapq.heappop(events)
+            action(*arguments)
+        self.now = end
+
+    def until(self, condition, seconds=120.0, step=0.05):
+        """Returns whether it came true in time."""
+        end = self.now + seconds
+        while not (holds := condition()) and self.now < end:
+            self.run(step)
+        return bool(holds)
+
+    @property
+    def quiet(self):
+        return not (self.in_flight or self._dialling or any(party.busy for party in self.parties.values()))
+
+    def settle(self, seconds=120.0):
+        """Until nothing is in flight and nobody is busy. A retry after a stall may still be to come."""
+        return self.until(lambda: self.quiet, seconds, step=0.037)
+
+    # The network.
+
+    def partition(self, pairs):
+        """Replaces the last one, so `partition([])` heals."""
+        was, self.cut = self.cut, {frozenset(pair) for pair in pairs}
+        for one, other in sorted(map(sorted, self.cut ^ was)):
+            self.reset(one, other)
+
+    def isolate(self, name):
+        self.partition([(name, other) for other in self.parties if other != name])
+
+    def reset(self, name, peer):
+        """Break the connection. `name` knows at once. What is in flight arrives until the other end knows."""
+        for end, seconds in (((name, peer), 0.0), ((peer, name), self.notice_seconds())):
+            if (connection := self._ends.get(end)) is not None:
+                connection.broken = True
+                self.at(self.now + seconds, self._notice, end, connection)
+        self._dial_pair(name, peer)
+
+    def drop_connections(self, name):
+        for peer in self.parties:
+            if peer != name:
+                self.reset(name, peer)
+                self._ends.pop((name, peer), None)
+
+    def _notice(self, end, connection):
+        if self._ends.get(end) is connection:
+            del self._ends[end]
+            if self.parties[end[0]].up:
+                self.parties[end[0]].on_disconnect(end[1])
+
+    def dial_soon(self, name):
+        for peer in self.parties:
+            if peer != name:
+                self._dial_pair(name, peer)
+
+    def _dial_pair(self, name, peer):
+        if (pair := (min(name, peer), max(name, peer))) not in self._dialling:
+            self._dialling.add(pair)
+            self.at(self.now + self.notice_seconds(), self._dial, pair)
+
+    def _dial(self, pair):
+        """Under the newest keys that both have."""
+        self._dialling.remove(pair)
+        one, other = (self.parties[name] for name in pair)
+        if not (one.up and other.up) or frozenset(pair) in self.cut:
+            return
+        present = self._ends.get(pair)
+        lowest = present.epoch if present and not present.broken else 0
+        for epoch in range(len(self.epochs), lowest, -1):
+            listed = set(pair) <= self.epochs[epoch - 1][2].keys()
+            if listed and one.admits(other.name, epoch) and other.admits(one.name, epoch):
+                self._ends[pair] = self._ends[pair[::-1]] = _Connection(epoch)
+                one.on_connect(other.name, epoch)
+                other.on_connect(one.name, epoch)
+                return
+
+    def connected(self, name, peer):
+        return (name, peer) in self._ends
+
+    def send(self, sender, receiver, frame):
+        connection = self._ends.get((sender, receiver))
+        if connection is None or connection.broken:
+            return
+        self.bytes_sent[sender, receiver] = self.bytes_sent.get((sender, receiver), 0) + len(frame) + 20
+        self.in_flight += 1
+        if sender not in self.uplinks:
+            self._launch(sender, receiver, connection, frame)
+            return
+        packets, turns = connection.packets.setdefault(sender, []), self._turns.get(sender)
+        packets.append([len(frame) + 20, frame])
+        if turns is None:
+            self._turns[sender] = [(receiver, connection)]
+            self._next_packet(sender)
+        elif len(packets) == 1:
+            turns.append((receiver, connection))
+
+    def _next_packet(self, sender):
+        turns = self._turns[sender]
+        if not turns:
+            del self._turns[sender]
+            return
+        packet = turns[0][1].packets[sender][0]
+        size = min(packet[0], PACKET_BYTES)
+        packet[0] -= size
+        seconds = (size + PACKET_OVERHEAD) / self.uplinks.get(sender, float("inf"))
+        self.at(self.now + seconds, self._packet_sent, sender)
+
+    def _packet_sent(self, sender):
+        receiver, connection = turn = self._turns[sender].pop(0)
+        packets = connection.packets[sender]
+        if not packets[0][0]:
+            self._launch(sender, receiver, connection, packets.pop(0)[1])
+        if packets:
+            self._turns[sender].append(turn)
+        self._next_packet(sender)
+
+    def _launch(self, sender, receiver, connection, frame):
+        when = max(self.now + self.delay(sender, receiver, frame), connection.arrives.get(sender, 0.0))
+        connection.arrives[sender] = when
+        self.at(when, self._arrive, sender, receiver, connection, frame)
+
+    def _arrive(self, sender, receiver, connection, frame):
+        self.in_flight -= 1
+        if self._ends.get((receiver, sender)) is connection and self.parties[receiver].up:
+            self.parties[receiver].on_frame(sender, frame)
