@@ -110,7 +110,8 @@ def test_search_saves_its_answer_on_replicas_that_can_be_lost(user):
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_a_stopped_search_leaves_no_process_and_a_usable_folder(user, number):
-    with user.start(*SEARCH, "--budget", 6, "--time", 600, "--json") as search:
+    unsolved = "--n", 7, "--fault", "byzantine:2", "--budget", 30, "--time", 600
+    with user.start("search", *unsolved, "--data", "my ledger", "--workers", 2, "--json") as search:
         while len(user.processes()) < 10:
             assert search.poll() is None
         search.send_signal(number)

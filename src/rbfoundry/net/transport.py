@@ -26,6 +26,8 @@ from rbfoundry.net.gate import Entrant, Gate, notice_silent_peer
 from rbfoundry.net.layout import Address
 
 MAX_CALLS_A_CONNECTION = 4096
+MAX_HANDSHAKES = 2048
+"""More than a cluster's workers, which all connect at once after a failover and may be slow about it."""
 
 _log = logging.getLogger(__name__)
 
@@ -78,7 +80,7 @@ class Server:
 
     async def start(self, listener: socket.socket) -> None:
         """Take over a socket made by `listen`."""
-        self._gate = Gate(listener, lambda: _Incoming(self), self.credentials.server_context)
+        self._gate = Gate(listener, lambda: _Incoming(self), self.credentials.server_context, MAX_HANDSHAKES)
 
     def close(self) -> None:
         """Stop listening, end every connection and cancel the handlers that are running."""
