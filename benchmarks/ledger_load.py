@@ -269,6 +269,7 @@ class Bench:
     type=click.Path(file_okay=False, exists=True),
     help="Where to put the data. What was preloaded stays there, for the next run.",
 )
+@click.option("--mostly-failures", is_flag=True, help="Nine in ten, as a busy search saves them.")
 def main(
     rates: tuple[int, ...],
     faults: bool,
@@ -277,8 +278,12 @@ def main(
     preloaded: int,
     writers: int,
     folder: str | None,
+    mostly_failures: bool,
 ) -> None:
     samples = real_verdicts()
+    if mostly_failures:
+        failures = [sample for sample in samples if sample.outcome == "failed"]
+        samples = failures + [sample for sample in samples if sample not in failures][: len(failures) // 9]
     passes = sum(sample.outcome == "verified" for sample in samples) / len(samples)
     size = sum(len(s.source) + len(s.body) + len(s.note or b"") for s in samples) / len(samples)
     print(f"verdicts of {size:.0f} bytes on average, {passes:.0%} of them passes", flush=True)
