@@ -1,4 +1,4 @@
-"""Plants each bug of tests/check/plants.py in a copy of the package, and sees what becomes of it.
+"""Plants each bug of testbed/check/plants.py in a copy of the package, and sees what becomes of it.
 
     python -m benchmarks.planted_bugs [NAME...]
 
@@ -36,7 +36,7 @@ class Result(NamedTuple):
 
 def copy_project(folder: Path) -> Path:
     """Returns the copy of the package."""
-    for name in ("src/rbfoundry", "tests", "benchmarks"):
+    for name in ("src/rbfoundry", "tests", "testbed", "benchmarks"):
         shutil.copytree(ROOT / name, folder / name, ignore=shutil.ignore_patterns("__pycache__"))
     shutil.copy(ROOT / "pyproject.toml", folder)
     return folder / "src/rbfoundry"

@@ -3,20 +3,20 @@
 A walk is steered by the re-checker alone, so the cases do not depend on the checker under test.
 """
 
-import json
 import math
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from enum import StrEnum
 from functools import cache
-from pathlib import Path
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck import Recheck, recheck
+from testbed.known import ANSWERS, DATA
+from testbed.records import RECORDS
 
-DATA = Path(__file__).resolve().parent / "data"
 SIZES = (4, 4, 4, 5, 5, 5, 6, 6, 7, 7, 7, 8, 8, 9, 9, 10, 11, 12, 13, 14, 15, 16, 16)
 FAULTS = (
     (1, 0),
@@ -69,6 +69,16 @@ on ECHO from (n+f)/2+1 of all: relay READY to all, relay ECHO to others
 on READY from f+1 of all and ECHO from f+1 of all: send READY to all
 on READY from 2*f+1 of all: deliver
 """
+
+
+class Start(StrEnum):
+    """Where a walk begins."""
+
+    ROLES = "a few roles"
+    TINY = "2 or 3 nodes"  # where the literal search can exhaust its states
+    RECORD = "a record, with one role a node"
+    SCATTERED = "random edits, with one role a node"
+
 
 Roles = frozenset[int]
 """Indexes into `Draft.sizes`, where 0 is the origin."""
@@ -146,6 +156,28 @@ def _draft(text: str, model: Model) -> Draft:
     return Draft(tuple(role.bit_count() for role in members), rules, model)
 
 
+def _one_role_a_node(draft: Draft) -> Draft:
+    owners = [role for role, size in enumerate(draft.sizes) for _ in range(size)]
+
+    def nodes(roles: Roles) -> Roles:
+        return frozenset(rank for rank, role in enumerate(owners) if role in roles)
+
+    return _with_roles(draft, (1,) * len(owners), nodes)
+
+
+def _with_roles(draft: Draft, sizes: tuple[int, ...], renamed: Callable[[Roles], Roles]) -> Draft:
+    rules = tuple(
+        replace(
+            rule,
+            at=renamed(rule.at),
+            to=renamed(rule.to),
+            tests=tuple(replace(test, senders=renamed(test.senders)) for test in rule.tests),
+        )
+        for rule in draft.rules
+    )
+    return replace(draft, sizes=sizes, rules=rules)
+
+
 def _near(rng: random.Random, draft: Draft, roles: Roles) -> Roles:
     everyone = frozenset(range(len(draft.sizes)))
     return rng.choice([roles ^ {rng.choice(sorted(everyone))}] * 4 + [everyone, everyone - {0}]) or everyone
@@ -186,17 +218,8 @@ def _split_role(rng: random.Random, draft: Draft) -> Draft:
     def widen(roles: Roles) -> Roles:
         return frozenset({r for r in roles if r <= role} | {r + 1 for r in roles if r >= role})
 
-    rules = tuple(
-        replace(
-            rule,
-            at=widen(rule.at),
-            to=widen(rule.to),
-            tests=tuple(replace(test, senders=widen(test.senders)) for test in rule.tests),
-        )
-        for rule in draft.rules
-    )
     sizes = (*draft.sizes[:role], first, draft.sizes[role] - first, *draft.sizes[role + 1 :])
-    return replace(draft, sizes=sizes, rules=rules)
+    return _with_roles(draft, sizes, widen)
 
 
 def _edit_group(rng: random.Random, draft: Draft) -> Draft:
@@ -225,9 +248,14 @@ def mutate(rng: random.Random, draft: Draft) -> Draft:
         return _edit_group(rng, draft)
     rules = list(draft.rules)
     rule = rules.pop(rng.randrange(len(rules)))
+    per_node = len(draft.sizes) > MOST_ROLES + 1
+    if per_node and len(rule.at) > 1 and rng.random() < 0.5:  # the edit is for one node alone
+        one = frozenset({rng.choice(sorted(rule.at))})
+        rules.append(replace(rule, at=rule.at - one))
+        rule = replace(rule, at=one)
     if kind > 0.2 or not rules:
         rules.append(_edit_rule(rng, draft, rule))
-    if kind > 0.82 and len(rules) < MOST_RULES:
+    if kind > 0.82 and (per_node or len(rules) < MOST_RULES):
         rules.append(rule)
     return replace(draft, rules=tuple(rules))
 
@@ -239,8 +267,7 @@ def second_opinion(text: str, model: Model) -> Recheck:
 @cache
 def found_protocols() -> list[tuple[str, Model]]:
     """The verified ones among the known answers."""
-    answers = map(json.loads, (DATA / "known-answers.jsonl").read_text().splitlines())
-    return [(a["source"], Model.parse(a["n"], a["fault"])) for a in answers if a["verdict"] == "verified"]
+    return [(a["source"], Model.parse(a["n"], a["fault"])) for a in ANSWERS if a["verdict"] == "verified"]
 
 
 @cache
@@ -268,13 +295,19 @@ def _verified_start(rng: random.Random, tiny: bool) -> Draft:
                 return draft
 
 
-def walk(seed: str, length: int, tiny: bool = False) -> Iterator[tuple[str, Model, Recheck]]:
-    """Up to `length` mutants, each an edit or two from a verified protocol, with the re-checker's answers.
+def _start(rng: random.Random, start: Start) -> Draft:
+    if start is Start.RECORD:
+        record = rng.choice(RECORDS)
+        return _one_role_a_node(_draft(record.source, rng.choice(record.models)))
+    draft = _verified_start(rng, start is Start.TINY)
+    return _one_role_a_node(draft) if start is Start.SCATTERED else draft
 
-    They have 4 to 16 nodes, or if `tiny` 2 or 3, where the literal search can exhaust its states.
-    """
+
+def walk(seed: str, length: int, start: Start = Start.ROLES) -> Iterator[tuple[str, Model, Recheck]]:
+    """Up to `length` mutants, each an edit or two from a verified protocol, with the re-checker's answers."""
     rng = random.Random(seed)
-    current = _verified_start(rng, tiny)
+    current = _start(rng, start)
+    wandering = 1.0 if start is Start.SCATTERED else 0.15
     seen, messages = {current}, math.inf
     for _ in range(length):
         mutant = mutate(rng, current)
@@ -287,6 +320,7 @@ def walk(seed: str, length: int, tiny: bool = False) -> Iterator[tuple[str, Mode
         answer = second_opinion(text, mutant.model)
         yield text, mutant.model, answer
         # Follow edits that save messages, and few others: slack would keep later edits far from the edge.
+        # A scattering walk follows them all, until no two nodes are alike.
         saved = answer.messages is not None and answer.messages < messages
-        if answer.outcome == "verified" and (saved or rng.random() < 0.15):
+        if answer.outcome == "verified" and (saved or rng.random() < wandering):
             current, messages = mutant, answer.messages

@@ -1,5 +1,6 @@
 """Bugs to plant in a copy of the checker. `python -m benchmarks.planted_bugs` tries them one at a time."""
 
+import re
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,43 +14,66 @@ class Plant(NamedTuple):
     def applied_to(self, package: Path) -> str:
         """The text of the file with the bug in it."""
         text = (package / self.file).read_text()
-        if text.count(self.old) != 1:
-            raise ValueError(f"{self.name}: {self.old!r} is in {self.file} {text.count(self.old)} times")
-        return text.replace(self.old, self.new)
+        pattern = r"\s+".join(map(re.escape, self.old.split()))  # however its lines are broken
+        planted, count = re.subn(pattern, lambda _: self.new, text)
+        if count != 1:
+            raise ValueError(f"{self.name}: {self.old!r} is in {self.file} {count} times")
+        return planted
 
 
-HEADER, SPACE, SPREAD, DECIDE, LITERAL, STORE, SEARCH = (
-    f"check/native/{name}"
-    for name in ("space.h", "space.c", "spread.c", "decide.c", "literal.c", "store.c", "search.c")
+SPACE, SPREAD, BOUNDS, DECIDE, ORDER, EXPAND, LITERAL, STORE, SEARCH = (
+    f"check/native/{name}.c"
+    for name in ("space", "spread", "bounds", "decide", "order", "expand", "literal", "store", "search")
 )
 PLACEMENTS, RELEVANCE = "check/placements.py", "check/relevance.py"
 PROTOCOL, NORMAL, CANONICAL = "core/protocol.py", "language/normal.py", "language/canonical.py"
 
 PLANTS = [
-    Plant("threshold-too-high", HEADER, "(threshold - 1)", "(threshold)"),
-    Plant("threshold-too-low", HEADER, "(threshold - 1)", "(threshold > 1 ? threshold - 2 : 0)"),
+    Plant("threshold-too-high", SPREAD, "size_of(heard) < test->count", "size_of(heard) <= test->count"),
     Plant(
-        "threshold-one-liar-only",
+        "threshold-too-low",
         SPREAD,
-        "size_of(choices->faulty.liars & space->channel[c].senders)",
-        "size_of(first_of(choices->faulty.liars & space->channel[c].senders))",
+        "size_of(heard) < test->count",
+        "!heard || size_of(heard) < test->count - 1",
     ),
-    Plant("threshold-sender-counts-twice", SPREAD, "to &= ~other->targets[node];", ";"),
+    Plant("threshold-one-liar-only", SPREAD, "type, liar) & ~lies)", "type, liar))"),
     Plant(
-        "threshold-first-test-only", SPREAD, "nodes && test < rule->test + rule->tests", "test == rule->test"
+        "threshold-sender-counts-twice",
+        SPREAD,
+        "rule->targets[crasher] & ~*reached",
+        "rule->targets[crasher]",
+    ),
+    Plant(
+        "threshold-first-test-only",
+        SPREAD,
+        "test < rule->test + rule->tests",
+        "test == rule->test && rule->tests",
     ),
     Plant(
         "threshold-ring-too-long", SPACE, "size_of(targets) < rule->next", "size_of(targets) <= rule->next"
     ),
-    Plant("threshold-help-from-liars-only", SPACE, "alike[node], liars + crashes", "alike[node], liars"),
-    Plant("threshold-crashers-always-heard", SPREAD, "senders & choices->correct;", "senders;"),
     Plant(
-        "lock-never-contested", DECIDE, "space->has_lock[type] & look.forged.sent[type] & not_zero[type]", "0"
+        "threshold-help-from-liars-only",
+        DECIDE,
+        "test->senders & ~look->choices->correct",
+        "test->senders & look->choices->faulty.liars",
     ),
-    Plant("lock-excuses-nothing", DECIDE, " & ~excusable(look, rule);", ";"),
+    Plant(
+        "threshold-crashers-always-heard",
+        BOUNDS,
+        "ALL_NODES : choices->correct)",
+        "ALL_NODES : ~choices->faulty.liars)",
+    ),
+    Plant(
+        "lock-never-contested",
+        BOUNDS,
+        "space->type[type].has_lock & look->forged.sent[type] & not_zero[type]",
+        "0",
+    ),
+    Plant("lock-excuses-nothing", BOUNDS, "& ~excusable(look, rule);", ";"),
     Plant(
         "lock-excuses-a-relay",
-        DECIDE,
+        BOUNDS,
         "rule->action == SEND ? look->contested",
         "rule->action != DELIVER ? look->contested",
     ),
@@ -61,20 +85,20 @@ PLANTS = [
     ),
     Plant(
         "lock-taken-by-any-promise",
-        DECIDE,
+        BOUNDS,
         "if (rule->action == SEND) choices->lock[0]",
         "if (rule->action != DELIVER) choices->lock[0]",
     ),
     Plant(
         "lock-ignored-by-value-1",
-        DECIDE,
+        BOUNDS,
         "{.may_send = not_zero}",
-        "{.may_send = (Nodes[]){-1, -1, -1, -1, -1}}",
+        "{.may_send = (Nodes[MAX_TYPES]){-1, -1, -1, -1, -1}}",
     ),
     Plant(
         "lock-not-taken-by-a-relay", SPREAD, "if (rule->action == RELAY && limits.may_relay)", "if (false)"
     ),
-    Plant("lock-of-a-relay-undecided", DECIDE, " || decide_lock(&look)", ""),
+    Plant("lock-of-a-relay-undecided", ORDER, "decide_lock(look, sink) ||", ""),
     Plant("lock-taken-with-no-target", SPACE, "if (!rule->targets[node]) rule->at &= ~only(node);", ""),
     Plant(
         "placement-origin-never-lies",
@@ -87,34 +111,42 @@ PLANTS = [
     Plant("placement-ignores-next", PROTOCOL, "if self.uses_next:", "if False:"),
     Plant("placement-ignores-senders", PROTOCOL, ", (test.senders for test in rule.tests))", ")"),
     Plant("placement-uniform-ignored", SPACE, "(space->uniform ? choices->faulty.crashers : 0)", "0"),
-    Plant("symmetry-ignores-at", SPACE, "tell_apart(space->twins, space->n, rule->at);", ""),
-    Plant("symmetry-ignores-to", SPACE, "tell_apart(space->twins, space->n, rule->to);", ""),
-    Plant("symmetry-ignores-senders", SPACE, "tell_apart(space->twins, space->n, code[2]);", ""),
+    Plant("symmetry-ignores-at", SPACE, "tell_apart(type->write_alike, space->n, rule->at);", ""),
+    Plant("symmetry-ignores-to", SPACE, "tell_apart(type->hear_alike, space->n, rule->to);", ""),
+    Plant(
+        "symmetry-ignores-senders",
+        SPACE,
+        "write_alike[node] = type->channel[node].senders",
+        "write_alike[node] = space->everyone",
+    ),
     Plant(
         "symmetry-ignores-faults",
         DECIDE,
-        "(choices->correct >> node & 1 ? choices->correct : choices->faulty.crashers)",
+        "has(choices->correct, node) ? choices->correct : choices->faulty.crashers",
         "~choices->faulty.liars",
     ),
-    Plant("symmetry-ignores-memory", DECIDE, "choices->helped >> node & 1 ? 0 : rule->reads", "0"),
+    Plant("symmetry-ignores-memory", DECIDE, "has(choices->helped, node) ? 0 : rule->reads", "0"),
     Plant("symmetry-ignores-own-next", DECIDE, "if (rule->next || rule->ringers", "if (rule->ringers"),
     Plant("symmetry-ignores-incoming-next", DECIDE, " || rule->ringers & ~choices->faulty.liars", ""),
     Plant("symmetry-promises-for-all", DECIDE, "plane == way ? first_of(peers) : peers", "peers"),
-    Plant("decisions-skip-consistency", DECIDE, "if (initial && origin_lies) emit", "if (false) emit"),
-    Plant("decisions-skip-integrity", DECIDE, "if (initial && !origin_lies &&", "if (false &&"),
-    Plant("decisions-skip-the-victim", DECIDE, " || decide_victim(&look)", ""),
-    Plant("decisions-forget-help", DECIDE, " || decide_help(&look)", ""),
-    Plant("decisions-always-withhold", DECIDE, "if (channel->given.planes) emit", "if (false) emit"),
-    Plant("decisions-withhold-everything", DECIDE, "channel->cap - (last - 1)", "channel->cap"),
+    Plant("symmetry-ignores-readers", DECIDE, "peers &= space->type[type].read_alike[node];", ""),
+    Plant("symmetry-ignores-deliverers", SPACE, "tell_apart(space->deliver_alike, space->n, rule->at);", ""),
+    Plant("symmetry-ignores-tied-writers", DECIDE, "peers &= writing_alike(space, rule, node);", ""),
+    Plant(
+        "decisions-skip-consistency", EXPAND, "if (initial && choices->faulty.liars & ORIGIN)", "if (false)"
+    ),
+    Plant("decisions-skip-integrity", EXPAND, "if (initial && integrity_is_violated(&look))", "if (false)"),
+    Plant("decisions-skip-the-victim", ORDER, "decide_victim(look, sink) ||", ""),
+    Plant("decisions-forget-help", ORDER, "|| decide_help(look, sink);", ";"),
+    Plant("decisions-always-withhold", DECIDE, "if (channel->shared) emit", "if (false) emit"),
+    Plant("decisions-withhold-everything", DECIDE, "allowed & ~first_few(faulty, last - 1)", "allowed"),
     Plant(
         "decisions-crashers-keep-locks",
         DECIDE,
-        "open &= ~choices->helped | excusable(look, rule);",
-        "open &= choices->consistency ? excusable(look, rule) : ~choices->helped;",
+        "open & (~choices->helped | excusable(look, rule));",
+        "open & (choices->consistency ? excusable(look, rule) : ~choices->helped);",
     ),
-    Plant(
-        "decisions-spread-one-pass", SPREAD, "for (bool first = true; news;", "for (bool first = true; first;"
-    ),
+    Plant("decisions-spread-one-pass", SPREAD, "had_mail = has_mail;", "had_mail = 0;"),
     Plant("decisions-ring-covers-a-longer", SPACE, " && rule->next <= after->next", ""),
     Plant(
         "order-skips-a-node",
@@ -124,28 +156,27 @@ PLANTS = [
     ),
     Plant(
         "bounds-one-delivery-is-all",
-        DECIDE,
+        BOUNDS,
         "!(look->choices->correct & ~look->least.delivers)",
         "look->choices->correct & look->least.delivers",
     ),
     Plant(
-        "bounds-help-is-obliged",
-        DECIDE,
-        "Limits obliged = {choices->given",
-        "Limits obliged = {choices->allowed",
+        "bounds-help-is-obliged", BOUNDS, ".help = &look->choices->given", ".help = &look->choices->allowed"
     ),
-    Plant("bounds-help-is-absent", DECIDE, "{choices->allowed, not_one", "{choices->given, not_one"),
-    Plant("bounds-skip-validity", DECIDE, "!zero && !(choices->correct & only(0))", "!zero"),
-    Plant("bounds-one-node-disagrees", DECIDE, " || size_of(zero | one) < 2", ""),
+    Plant(
+        "bounds-help-is-absent", BOUNDS, ".help = &look->choices->allowed", ".help = &look->choices->given"
+    ),
+    Plant("bounds-skip-validity", BOUNDS, "!(look->choices->correct & ORIGIN) &&", ""),
+    Plant("bounds-one-node-disagrees", BOUNDS, "|| size_of(zero | one) < 2", ""),
     Plant("implication-ignores-outsiders", SPACE, "test->count - outsiders", "test->count"),
     Plant(
         "implication-from-a-shared-effect",
-        DECIDE,
+        BOUNDS,
         "promised[rule->effect] & rule->alone",
         "promised[rule->effect]",
     ),
     Plant(
-        "implication-despite-a-lock", DECIDE, "|= look->bound[*other]", "|= never[space->rule[*other].effect]"
+        "implication-despite-a-lock", BOUNDS, "|= look->bound[other]", "|= never[space->rule[other].effect]"
     ),
     Plant("relevance-stops-early", RELEVANCE, "if matters == before:", "if True:"),
     Plant(
@@ -161,7 +192,7 @@ PLANTS = [
         "test.count < test.senders",
     ),
     Plant("literal-send-ignores-the-lock", LITERAL, "rule->action == RELAY || !(", "true || !("),
-    Plant("literal-crashers-owe-steps", LITERAL, " && choices->correct >> node & 1) final", ") final"),
+    Plant("literal-crashers-owe-steps", LITERAL, "sink) && has(choices->correct, node))", "sink))"),
     Plant("literal-liars-stay-silent", LITERAL, "value, faulty, liars, sink", "value, faulty, 0, sink"),
     Plant(
         "visited-trusts-the-hash",
@@ -209,4 +240,25 @@ PLANTS = [
         "self.ordered = False",
     ),
     Plant("canonical-key-without-the-model", CANONICAL, "fault {model.fault}", "fault {model.f}"),
+    Plant("canonical-prunes-a-tie", "language/labelling.py", "certificate > least[", "certificate >= least["),
+    Plant(
+        "rivalry-never-happens",
+        DECIDE,
+        "emit_flipped(look->space, sink, look->state, field, RIVALLED, 1);",
+        "",
+    ),
+    Plant(
+        "rivalry-always-happens",
+        DECIDE,
+        "emit_flipped(look->space, sink, look->state, field, UNRIVALLED, 1);",
+        "",
+    ),
+    Plant(
+        "rivalry-needs-two-locks",
+        BOUNDS,
+        "if (!look->contested[type]) return",
+        "if (size_of(look->contested[type]) < 2) return",
+    ),
+    Plant("merging-keeps-the-last-targets", RELEVANCE, "targets.get(rank, 0) | rule.to", "rule.to"),
+    Plant("merging-joins-rings", RELEVANCE, "to=rule.to if rule.next else 0", "to=0"),
 ]

@@ -77,7 +77,7 @@ def test_the_most_types_rules_tests_and_roles():
     lines.append("on T15 from 30 of all: deliver")
     model = Model(32, 1)
     protocol = parse("\n".join(lines), model)
-    assert Space(protocol, model).width > 2000
+    assert Space(protocol, model).width > 250
     with pytest.raises(TooLargeError, match="initial states"):
         Space(protocol, Model(32, 5))
     verdict = check(protocol, model, max_states=2000, key="not needed")

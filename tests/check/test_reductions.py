@@ -8,6 +8,7 @@ import pytest
 import rbfoundry
 from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude
+from rbfoundry.check.orders import ORDERS, Order
 from rbfoundry.check.relevance import relevant
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
@@ -16,8 +17,9 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from testbed.check.plants import PLANTS
-from testbed.check.sharp import SHARP
+from testbed.check.sharp import SHARP, hard_case
 from testbed.known import load, source
+from testbed.records import RECORDS
 from tests.check.tiny import search_on, tiny_protocol
 
 # Nodes a and b have one value each to relay. For p and q to disagree, each must send the other's value before
@@ -59,6 +61,8 @@ def test_fine_point(case):
     for form in (protocol, canonical(protocol).protocol):
         verdict = check(form, model)
         assert (verdict.outcome, verdict.messages, verdict.steps) == expected, verdict.detail
+    for order in ORDERS:
+        assert check(protocol, model, order=order).outcome == case["verdict"], order
     for stage in list(Reduction)[1:-1]:
         verdict = check(protocol, model, reduce=stage, max_states=20_000)
         assert verdict.reason is Reason.STATE_LIMIT or verdict.outcome == case["verdict"], stage
@@ -75,7 +79,7 @@ def test_relays_that_wait_for_each_other_give_no_run():
 def test_every_violating_state_has_a_run(fault):
     rng, found = random.Random(fault), 0
     for _ in range(100):
-        space = Space(tiny_protocol(rng, 4, 2), Model.parse(4, fault))
+        space = Space(tiny_protocol(rng, 4, 2), Model.parse(4, fault), order=ORDERS[found % len(ORDERS)])
         for state in search_on(space, 2000)[1]:
             found += 1
             verdict = conclude(
@@ -117,6 +121,20 @@ def test_symmetry_survives_next_in_rules_that_are_not_tied_to_the_vote():
     ring_at_the_start = source("bracha").replace("INIT to all", "INIT to all, send INIT to next 1 of all")
     # Each of 15 placements of a lying origin and one more liar is as small as the one that stood for them.
     assert states(ring_at_the_start, 16, "byzantine:2") == 15 * 48 + 105
+
+
+def test_a_vote_among_nodes_that_all_differ_elsewhere_stays_small():
+    """No two of its nodes are interchangeable, but most are alike as voters."""
+    protocol, model = read(hard_case("irregular-n16"), 16, "byzantine:2")
+    chosen = check(protocol, model, max_states=100_000)
+    assert chosen.outcome == "verified"
+    assert 3 * chosen.states < check(protocol, model, order=Order.PLAIN).states
+
+
+@pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
+def test_every_record_takes_under_100_000_states(record):
+    for model in record.models:
+        assert check(parse(record.source, model), model, max_states=100_000).outcome == "verified"
 
 
 def test_implied_triggers_spare_decisions():

@@ -18,7 +18,7 @@ from rbfoundry.recheck.solver import solve
 from rbfoundry.recheck.wiring import Wiring
 from testbed import per_node
 from testbed.known import ANSWERS, source
-from testbed.near_misses import walk
+from testbed.near_misses import Start, walk
 from testbed.per_node import faults_of
 from testbed.recheck_unrolled import recheck_unrolled
 
@@ -150,7 +150,9 @@ def test_one_correct_node_cannot_be_inconsistent_with_itself():
 def test_agrees_with_the_unrolled_encoding(seed):
     outcomes = set()
     for number in range(12):
-        for text, model, answer in walk(f"unrolled/{seed}/{number}", 20, tiny=number % 3 == 0):
+        for text, model, answer in walk(
+            f"unrolled/{seed}/{number}", 20, Start.ROLES if number % 3 else Start.TINY
+        ):
             if model.n <= 5:
                 assert recheck_unrolled(text, model.n, faults_of(model), math.inf) == answer.outcome, (
                     text,

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from benchmarks.differential import Case, Limits, compare, make_cases, shortfalls
 from rbfoundry.core.model import Model
+from testbed.differential import Case, Limits, compare, make_cases, shortfalls
 from testbed.near_misses import second_opinion
 
 LIMITS = Limits(full=30_000, exhaustive=5_000)
@@ -22,6 +22,8 @@ def test_checker_and_rechecker_agree_on_near_misses(seed):
     assert tally["checker agrees on verified"] >= 100
     assert tally["checker agrees on failed"] >= 100
     assert tally["literal search agrees on failed (n under 4)"] > 0
+    assert tally["one role a node, verified"] and tally["one role a node, failed"]
+    assert tally["another order agrees on verified"] >= 100
     assert all(tally[f"uses {word}"] for word in ("relay", "and", "next"))
 
 

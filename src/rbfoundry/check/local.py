@@ -6,12 +6,14 @@ from collections.abc import Callable
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.conclude import Ending, Stopped, conclude
+from rbfoundry.check.orders import Order
 from rbfoundry.check.space import Space, TooLargeError
 from rbfoundry.check.store import Room, Store, StoreFullError
 from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import Cost
 from rbfoundry.language.cost import cost as cost_of
 
@@ -34,13 +36,15 @@ def check(
     key: str | None = None,
     cost: Cost | None = None,
     progress: Progress | None = None,
+    order: Order | None = None,
 ) -> Verdict:
     """The explicit-state checker's verdict alone. Only `rbfoundry.proof.prove` makes one fit to hand over."""
-    cost = cost or cost_of(protocol, model)  # it may refuse, so it goes before the search
+    # Either may refuse, so they go before the search.
+    cost, key = cost or cost_of(protocol, model), key or canonical(protocol).key(model)
     space, states = None, 0
     ending: Ending
     try:
-        space = Space(protocol, model, reduce)
+        space = Space(protocol, model, reduce, order)
         store = Store(space, Room(max_bytes), max_states)
         ending = explore(store, seconds, progress)
         states = len(store)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from rbfoundry.core.protocol import Action, Rule
+from rbfoundry.core.protocol import MAX_RULES, Action, Rule, ranks
 
 
 def relevant(rules: Sequence[Rule], types: int) -> list[Rule]:
@@ -28,6 +28,32 @@ def relevant(rules: Sequence[Rule], types: int) -> list[Rule]:
         if at:
             kept.append(rule if at == rule.at else rule._replace(at=at))
     return kept
+
+
+def merged(rules: Sequence[Rule]) -> list[Rule]:
+    """The same steps in fewer rules, so that there are fewer questions, and nodes that are alike look alike.
+
+    A node's sends on one trigger become one, and rules that differ only in where they run become one.
+    """
+    groups: dict[Rule, list[Rule]] = {}
+    for rule in rules:
+        shape = rule._replace(at=0, tests=tuple(sorted(rule.tests)), to=rule.to if rule.next else 0)
+        groups.setdefault(shape, []).append(rule)
+    fewer = []
+    for shape, group in groups.items():
+        if len(group) == 1:
+            fewer += group
+            continue
+        targets: dict[int, int] = {}  # by rank
+        for rule in group:
+            for rank in ranks(rule.at):
+                targets[rank] = targets.get(rank, 0) | rule.to
+        places: dict[int, int] = {}  # by set of targets
+        for rank, to in targets.items():
+            places[to] = places.get(to, 0) | 1 << rank
+        joined = [shape._replace(at=at, to=to) for to, at in places.items()]
+        fewer += joined
+    return fewer if len(fewer) <= MAX_RULES else list(rules)
 
 
 def upstream_first(rules: Sequence[Rule], types: int) -> list[Rule]:

@@ -5,8 +5,9 @@ depend only on the protocol, the model and the reductions, so every process that
 """
 
 from rbfoundry.check._native import ffi, lib
+from rbfoundry.check.orders import Order, choose_orders
 from rbfoundry.check.placements import TooLargeError, placements
-from rbfoundry.check.relevance import relevant, upstream_first
+from rbfoundry.check.relevance import merged, relevant, upstream_first
 from rbfoundry.core.accounts import Reduction, weight
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule
@@ -21,15 +22,20 @@ _WEIGHTS = ffi.new("uint64_t[]", [weight(r, lies=lies) for r in range(MAX_NODES)
 
 
 class Space:
-    """Raises TooLargeError if there are too many placements, or states would be too wide."""
+    """Raises TooLargeError if there are too many placements, or states would be too wide.
 
-    def __init__(self, protocol: Protocol, model: Model, reduce: Reduction = Reduction.FULL) -> None:
+    `order` is for tests of the full reduction, which otherwise chooses its own.
+    """
+
+    def __init__(
+        self, protocol: Protocol, model: Model, reduce: Reduction = Reduction.FULL, order: Order | None = None
+    ) -> None:
         _require_in_bounds(protocol, model)
         self.protocol = protocol
         self.model = model
         self.reduce = reduce = Reduction(reduce)
         types = len(protocol.types)
-        rules = relevant(protocol.rules, types) if reduce is Reduction.FULL else list(protocol.rules)
+        rules = merged(relevant(protocol.rules, types)) if reduce is Reduction.FULL else list(protocol.rules)
         self.rules: list[Rule] = upstream_first(rules, types)
         if reduce.includes(Reduction.PLACEMENTS):
             faults = placements(protocol.classes(), model, only_full=model.f + 2 <= model.n)
@@ -58,6 +64,11 @@ class Space:
                 f"{len(self._placements):,} initial states of {self.width} bytes: "
                 f"the limit is {MAX_INITIAL_BYTES >> 20} MiB in all"
             )
+        if order is not None and reduce is Reduction.FULL:
+            for branch in range(lib.BRANCHES):
+                lib.space_set_order(native, branch, order)
+        elif reduce is Reduction.FULL:
+            choose_orders(native)
 
 
 def _require_in_bounds(protocol: Protocol, model: Model) -> None:

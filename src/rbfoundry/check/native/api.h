@@ -5,6 +5,7 @@
 #define MAX_RULES 512
 #define MAX_TESTS 8
 #define MAX_CHANNELS 512
+#define MAX_BEAM 1024
 #define MAX_FIRINGS 32768
 
 typedef uint32_t Nodes; /* bit i is rank i */
@@ -12,12 +13,24 @@ typedef struct Space Space;
 
 enum Stage { LITERAL, DECISIONS, PLACEMENTS, ORDER, SYMMETRY, BOUNDS, FULL };
 enum Goal { INTEGRITY, CONSISTENCY, FINAL };
+/* The states fall into three branches, and each asks its questions in an order of its own. */
+enum Branch { HONEST_ORIGIN, LYING_ORIGIN, TWO_VALUES, BRANCHES };
+enum Order { RIVALRY_FIRST = 1, HELP_FIRST = 2, INFLUENCE_FIRST = 4, DOWNSTREAM_FIRST = 8 };
 enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY };
 
-typedef struct { Nodes liars, crashers; } Placement;
-typedef struct { uint64_t states, checksum; } Tally;
-typedef struct { Tally generated, received, stored, duplicates, expanded, placements; } Books;
-typedef struct { uint8_t *bytes; size_t used, room; } Buffer;
+typedef struct {
+    Nodes liars, crashers;
+} Placement;
+typedef struct {
+    uint64_t states, checksum;
+} Tally;
+typedef struct {
+    Tally generated, received, stored, duplicates, expanded, placements;
+} Books;
+typedef struct {
+    uint8_t *bytes;
+    size_t used, room;
+} Buffer;
 
 /* A visited set for one range: the states in order of arrival, a hash index into them, and their books. */
 typedef struct {
@@ -31,7 +44,10 @@ typedef struct {
 } Store;
 
 /* Precedes a state that travels. A range's tenure counts how often it has changed hands. */
-typedef struct { uint16_t source; uint8_t source_tenure, tenure; } Label;
+typedef struct {
+    uint16_t source;
+    uint8_t source_tenure, tenure;
+} Label;
 
 /* A state's range is a hash of its bits under `key`. Range r is held in stores[r], if here, and its states
    travel in outbox route[r], if any. */
@@ -45,22 +61,41 @@ typedef struct {
 } Router;
 
 /* Where successors are made. With a router they stay there only if they all have their parent's key. */
-typedef struct { Buffer made; Router *router; int status; } Sink;
+typedef struct {
+    Buffer made;
+    Router *router;
+    int status;
+} Sink;
 
-/* A violating run in outline. `help` bounds the faulty messages with value 0 that each node takes. */
-typedef struct { uint8_t value; uint16_t rule; Nodes nodes; } Firing;
+/* The most faulty messages with value 0 that each node takes, of one type from these senders. */
+typedef struct {
+    int type;
+    Nodes senders;
+    uint8_t help[MAX_NODES];
+} Help;
+
+/* A violating run in outline. */
+typedef struct {
+    uint8_t value;
+    uint16_t rule;
+    Nodes nodes;
+} Firing;
+
 typedef struct {
     int goal, firings, channels;
     Placement faulty;
     Nodes locked_to[2][MAX_TYPES], blocked[MAX_TYPES];
-    struct { int type; Nodes senders; uint8_t help[MAX_NODES]; } channel[MAX_CHANNELS];
+    Help channel[MAX_CHANNELS];
     Firing firing[MAX_FIRINGS];
 } Attack;
 
-/* `code` holds each rule as: at, action, type, to, next, number of tests, then type, count, senders of each. */
-Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code, int rules,
-                 const Placement *placements, uint32_t placement_count, const uint64_t *weights);
+/* `code` holds each rule as: at, action, type, to, next, number of tests, then type, count, senders of each.
+ */
+Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code,
+                 int rules, const Placement *placements, uint32_t placement_count, const uint64_t *weights);
 size_t space_width(const Space *space);
+void space_set_order(Space *space, int branch, int order);
+int64_t space_estimate(const Space *space, int branch, uint32_t beam);
 bool space_attack(const Space *space, const uint8_t *state, Attack *attack);
 
 int store_insert(Store *store, const uint8_t *batch, size_t count);

@@ -1,4 +1,5 @@
-/* Expands stored states, counts their successors and passes them on: to the same store, or by range to others. */
+/* Expands stored states, counts their successors and passes them on: to the same store, or by range to
+ * others. */
 
 uint32_t router_range(const Router *router, const uint8_t *state, size_t width) {
     return (uint32_t)((hash_of(state, router->key, width) >> 32) * router->ranges >> 32);
@@ -39,22 +40,31 @@ static inline void dispatch(Store *store, const uint8_t *parent, Sink *sink, siz
 /* Stores a batch of labelled states from `*next` on, and leaves `*next` at one that finds no room. A state is
    ignored if its range, or the range that made it, has changed hands since. */
 int router_deliver(const Router *router, const uint8_t *batch, size_t width, size_t *next, size_t end) {
-    struct { Store *store; const uint8_t *state; uint64_t hash; Label label; } mail[BATCH];
+    struct {
+        Store *store;
+        const uint8_t *state;
+        uint64_t hash;
+        Label label;
+    } mail[BATCH];
     while (*next < end) {
         size_t taken = end - *next < BATCH ? end - *next : BATCH;
         for (size_t index = 0; index < taken; index++) {
             const uint8_t *state = batch + (*next + index) * (sizeof(Label) + width) + sizeof(Label);
             Label *label = memcpy(&mail[index].label, state - sizeof(Label), sizeof(Label));
             uint32_t range = router_range(router, state, width);
-            bool current = label->source < router->ranges && label->source_tenure == router->tenures[label->source] &&
+            bool current = label->source < router->ranges &&
+                           label->source_tenure == router->tenures[label->source] &&
                            label->tenure == router->tenures[range];
-            mail[index].store = current ? router->stores[range] : NULL, mail[index].state = state;
+            mail[index].store = current ? router->stores[range] : NULL;
+            mail[index].state = state;
             if (mail[index].store) mail[index].hash = look_ahead(mail[index].store, state);
         }
-        for (size_t index = 0; index < taken; index++, ++*next) {
-            if (!mail[index].store) continue;
-            int status = admit(mail[index].store, mail[index].state, mail[index].hash, mail[index].label.source);
+        for (size_t index = 0; index < taken; index++) {
+            Store *store = mail[index].store;
+            uint32_t source = mail[index].label.source;
+            int status = store ? admit(store, mail[index].state, mail[index].hash, source) : DONE;
             if (status != DONE) return status;
+            ++*next;
         }
     }
     return DONE;
@@ -62,10 +72,12 @@ int router_deliver(const Router *router, const uint8_t *batch, size_t width, siz
 
 /* Generates the initial states of the store's range, into a sink that is empty. */
 void store_seed(Store *store, Sink *sink) {
-    size_t width = store->space->width, kept = 0;
+    size_t width = store->space->width;
+    size_t kept = 0;
     emit_initial(store->space, sink);
     for (size_t at = 0; at < sink->made.used; at += width) {
-        if (sink->router && router_range(sink->router, sink->made.bytes + at, width) != store->range) continue;
+        if (sink->router && router_range(sink->router, sink->made.bytes + at, width) != store->range)
+            continue;
         count_generated(store, memmove(sink->made.bytes + kept, sink->made.bytes + at, width), store->range);
         kept += width;
     }
@@ -79,6 +91,7 @@ static int expand(const Space *space, uint8_t *state, Choices *choices, Sink *si
 
 /* Expands the states from `*next` up to `end`. A violation leaves `*next` at the state that shows it. */
 int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
+    INVARIANT(end <= store->count);
     const Space *space = store->space;
     uint8_t state[MAX_WIDTH];
     Choices choices;
@@ -92,12 +105,16 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
         add_to(&store->books.expanded, hash_of(state, NULL, space->width));
         if (!is_initial(space, state)) continue;
         uint64_t product = 1;
-        EACH(node, choices.faulty.crashers) product *= space->weights[2 * node];
-        EACH(node, choices.faulty.liars) product *= space->weights[2 * node + 1];
+        EACH (node, choices.faulty.crashers)
+            product *= space->weights[2 * node];
+        EACH (node, choices.faulty.liars)
+            product *= space->weights[2 * node + 1];
         add_to(&store->books.placements, product);
     }
     return sink->status;
 }
+
+#define SMALL_SEARCH 100000 /* states */
 
 /* Searches depth first for `quota` more states. `stack` holds the positions of the frontier. */
 int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating) {
@@ -108,15 +125,20 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violatin
         uint32_t position = (uint32_t)store->count;
         status = store_insert(store, sink.made.bytes, sink.made.used / store->space->width);
         if (sink.status != DONE) status = sink.status;
-        for (sink.made.used = 0; position < store->count; position++) {
+        sink.made.used = 0;
+        for (; position < store->count; position++) {
             uint32_t *top = (uint32_t *)extend(stack, sizeof position);
-            if (top) *top = position;
-            else status = NO_MEMORY;
+            if (top)
+                *top = position;
+            else
+                status = NO_MEMORY;
         }
         if (status != DONE || !stack->used) break;
         if (store->books.expanded.states >= goal) status = MORE;
-        /* A small search goes straight down, to a counterexample. A large one waits on memory, so takes batches. */
-        for (int taken = store->count < 100000 ? 1 : BATCH; taken && stack->used && status == DONE; taken--) {
+        /* A small search goes straight down to a counterexample. A large one waits on memory, so it takes
+           batches. */
+        for (int taken = store->count < SMALL_SEARCH ? 1 : BATCH; taken && stack->used && status == DONE;
+             taken--) {
             stack->used -= sizeof position;
             memcpy(&position, stack->bytes + stack->used, sizeof position);
             *violating = position;
@@ -125,22 +147,4 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violatin
     }
     free(sink.made.bytes);
     return status;
-}
-
-/* Outlines the run behind a violating state. Returns false if the state shows no violation. */
-bool space_attack(const Space *space, const uint8_t *packed, Attack *attack) {
-    uint8_t state[MAX_WIDTH];
-    Choices choices;
-    if (!open_state(space, packed, state, &choices)) return false;
-    attack->goal = expand(space, state, &choices, NULL);
-    if (attack->goal == NOTHING) return false;
-    if (attack->goal == FINAL) take_help_away(space, &choices);
-    attack->faulty = choices.faulty, attack->firings = 0, attack->channels = space->channels;
-    for (int c = 0; c < space->channels; c++) {
-        attack->channel[c].type = space->channel[c].type, attack->channel[c].senders = space->channel[c].senders;
-        memcpy(attack->channel[c].help, &choices.given[c], MAX_NODES);
-    }
-    Spread run[2];
-    run_in_order(space, &choices, run, attack);
-    return true;
 }

@@ -1,4 +1,5 @@
-/* Lays a protocol out: its rules' targets, its channels, its interchangeable nodes and the bits of a state. */
+/* Lays a protocol out: its rules' targets, its channels, its interchangeable nodes and the bits of a state.
+ */
 
 static Nodes targets_of(const Space *space, const Rule *rule, int node) {
     if (!rule->next) return rule->to;
@@ -8,52 +9,74 @@ static Nodes targets_of(const Space *space, const Rule *rule, int node) {
     return targets;
 }
 
-static void tell_apart(Nodes *twins, int n, Nodes set) {
-    for (int node = 0; node < n; node++) twins[node] &= set >> node & 1 ? set : ~set;
+static void tell_apart(Nodes *alike, int n, Nodes set) {
+    for (int node = 0; node < n; node++)
+        alike[node] &= has(set, node) ? set : ~set;
 }
 
+/* Returns where the next rule's code begins. */
 static const uint32_t *read_rule(Space *space, int index, const uint32_t *code) {
     Rule *rule = &space->rule[index];
-    *rule = (Rule){.at = code[0], .action = (int)code[1], .type = (int)code[2], .to = code[3], .next = (int)code[4],
-                   .tests = (int)code[5], .effect = index};
+    rule->at = *code++;
+    rule->action = (int)*code++;
+    rule->type = (int)*code++;
+    rule->to = *code++;
+    rule->next = (int)*code++;
+    rule->tests = (int)*code++;
+    INVARIANT(rule->type < MAX_TYPES && rule->tests <= MAX_TESTS);
+    rule->effect = index;
     rule->writes = rule->action == DELIVER ? DELIVERY : 1u << rule->type;
-    code += 6;
-    for (int t = 0; t < rule->tests; t++, code += 3) {
-        rule->test[t] = (Test){.type = (int)code[0], .count = (int)code[1], .senders = code[2]};
-        rule->reads |= 1u << code[0];
-        tell_apart(space->twins, space->n, code[2]);
+    for (Test *test = rule->test; test < rule->test + rule->tests; test++) {
+        test->type = (int)*code++;
+        test->count = (int)*code++;
+        test->senders = *code++;
+        INVARIANT(test->type < space->types && test->count >= 1);
+        test->share = 60 / test->count;
+        rule->reads |= 1u << test->type;
     }
-    tell_apart(space->twins, space->n, rule->at);
-    tell_apart(space->twins, space->n, rule->to);
-    EACH(node, rule->action == DELIVER ? 0 : rule->at) {
+    if (rule->action == DELIVER) {
+        tell_apart(space->deliver_alike, space->n, rule->at);
+        return code;
+    }
+    INVARIANT(index == space->first_delivery);
+    space->first_delivery++;
+    EACH (node, rule->at) {
         rule->targets[node] = targets_of(space, rule, (int)node);
-        if (!rule->targets[node]) rule->at &= ~only(node); /* with nobody to send to, it takes no lock */
+        /* With nobody to send to, it takes no lock. */
+        if (!rule->targets[node]) rule->at &= ~only(node);
     }
-    if (rule->action == SEND) space->has_lock[rule->type] |= rule->at;
+    if (rule->action == SEND) space->type[rule->type].has_lock |= rule->at;
     return code;
 }
 
-static uint32_t bits_for(uint32_t largest) { return largest ? 32 - (uint32_t)__builtin_clz(largest) : 0; }
+static uint32_t bits_for(uint32_t largest) {
+    return largest ? 32 - (uint32_t)__builtin_clz(largest) : 0;
+}
 
 static Field new_field(uint32_t *used, Nodes nodes, uint32_t planes) {
-    uint32_t first = nodes ? (uint32_t)__builtin_ctz(nodes) : 0;
+    uint32_t first = nodes ? rank_of(nodes) : 0;
     Field field = {*used, first, bits_for(nodes) - first, planes};
     *used += field.bits * planes;
     return field;
 }
 
+/* Whether `rule` sends nothing new at a node that has fired `after`. */
 static bool adds_nothing(const Rule *rule, const Rule *after) {
     if (rule->writes != after->writes) return false;
-    return after->next ? rule->to == after->to && rule->next && rule->next <= after->next : !(rule->to & ~after->to);
+    if (!after->next) return !(rule->to & ~after->to);
+    return rule->to == after->to && rule->next && rule->next <= after->next;
 }
 
 static void add_effect(Space *space, int index, uint32_t *used) {
-    Rule *first = &space->rule[index], *end = space->rule + space->rules;
+    Rule *first = &space->rule[index];
     Nodes at = 0;
-    for (Rule *rule = space->rule; rule < end; rule++) {
+    for (Rule *rule = space->rule; rule < space->rule + space->rules; rule++) {
         if (!adds_nothing(first, rule)) continue;
         rule->covers.index[rule->covers.count++] = (uint16_t)index;
-        if (rule->action == first->action && adds_nothing(rule, first)) rule->effect = index, at |= rule->at;
+        if (rule->action == first->action && adds_nothing(rule, first)) {
+            rule->effect = index;
+            at |= rule->at;
+        }
     }
     first->fate = new_field(used, space->stage == LITERAL ? 0 : at, 2);
 }
@@ -67,85 +90,129 @@ static bool implies(const Rule *rule, const Rule *other) {
         }
         if (!met) return false;
     }
-    return other->tests;
+    return other->tests > 0;
 }
 
 static void add_implications(Space *space, Rule *rule) {
     rule->alone = rule->at;
     for (const Rule *other = space->rule; other < space->rule + space->rules; other++) {
         if (other == rule || !(other->at & rule->at)) continue;
-        if (implies(rule, other)) rule->implies.index[rule->implies.count++] = (uint16_t)(other - space->rule);
+        if (implies(rule, other))
+            rule->implies.index[rule->implies.count++] = (uint16_t)(other - space->rule);
         if (other->effect == rule->effect && !implies(other, rule)) rule->alone &= ~other->at;
     }
 }
 
-static void add_channel(Space *space, int type, Nodes senders, int faults, uint32_t *used) {
-    int largest_count = 0;
-    Nodes receivers = 0;
-    bool shared = false; /* whether some trigger could do without this channel's help by leaning on another's */
-    for (Rule *rule = space->rule; rule < space->rule + space->rules; rule++)
-        for (Test *test = rule->test; test < rule->test + rule->tests; test++)
-            if (test->type == type && test->senders & senders) {
-                test->channels |= 1u << (space->channels - space->first_channel[type]);
-                if (test->count > largest_count) largest_count = test->count;
-                receivers |= rule->at;
-                shared |= rule->tests > 1 || test->senders != senders;
-            }
-    if (!largest_count) return;
-    int cap = faults < size_of(senders) ? faults : size_of(senders);
-    if (largest_count < cap) cap = largest_count;
-    if (space->stage == LITERAL) receivers = 0;
-    Channel *channel = &space->channel[space->channels++];
-    *channel = (Channel){.type = type, .cap = cap, .senders = senders};
-    channel->given = new_field(used, receivers, shared ? bits_for((uint32_t)cap) : 0);
-    channel->withheld = new_field(used, receivers, bits_for((uint32_t)cap));
+static Channel channel_of(const Space *space, int type, Nodes senders) {
+    Channel channel = {.senders = senders};
+    for (const Rule *rule = space->rule; rule < space->rule + space->rules; rule++)
+        for (const Test *test = rule->test; test < rule->test + rule->tests; test++) {
+            if (test->type != type || !(test->senders & senders)) continue;
+            if (test->count > channel.largest_count) channel.largest_count = test->count;
+            channel.shared |= rule->tests > 1 || test->senders != senders;
+        }
+    return channel;
 }
 
-static void add_type(Space *space, int type, int liars, int crashes, uint32_t *used) {
-    Nodes alike[MAX_NODES], relayers = 0, ringers = 0;
-    for (int node = 0; node < space->n; node++) alike[node] = space->everyone;
+static void find_likenesses(const Space *space, Type *type, int index) {
+    EACH (node, space->everyone) {
+        type->write_alike[node] = type->channel[node].senders;
+        type->hear_alike[node] = space->everyone;
+        type->read_alike[node] = space->everyone;
+    }
     for (const Rule *rule = space->rule; rule < space->rule + space->rules; rule++) {
-        for (int t = 0; t < rule->tests; t++)
-            if (rule->test[t].type == type) tell_apart(alike, space->n, rule->test[t].senders);
-        if (rule->writes != 1u << type) continue;
-        if (rule->action == RELAY && liars) relayers |= rule->at & space->has_lock[type];
+        if (has(rule->reads, index)) tell_apart(type->read_alike, space->n, rule->at);
+        if (!has(rule->writes, index)) continue;
+        tell_apart(type->write_alike, space->n, rule->at);
+        tell_apart(type->hear_alike, space->n, rule->to);
+    }
+}
+
+static void add_type(Space *space, int index, int liars, int crashes, uint32_t *used) {
+    Nodes alike[MAX_NODES];
+    Nodes readers = 0;
+    Nodes relayers = 0;
+    Nodes ringers = 0;
+    Type *type = &space->type[index];
+    for (int node = 0; node < space->n; node++)
+        alike[node] = space->everyone;
+    for (const Rule *rule = space->rule; rule < space->rule + space->rules; rule++) {
+        for (const Test *test = rule->test; test < rule->test + rule->tests; test++)
+            if (test->type == index) tell_apart(alike, space->n, test->senders);
+        if (has(rule->reads, index)) readers |= rule->at;
+        if (!has(rule->writes, index)) continue;
+        if (rule->action == RELAY && liars) relayers |= rule->at & type->has_lock;
         if (rule->next) ringers |= rule->at;
     }
     for (Rule *rule = space->rule; rule < space->rule + space->rules; rule++)
-        if (rule->reads >> type & 1) rule->ringers |= ringers;
-    space->lock[type] = new_field(used, space->stage == LITERAL ? space->everyone : relayers, 2);
-    EACH(node, space->everyone)
-        if (first_of(alike[node]) == only(node)) add_channel(space, type, alike[node], liars + crashes, used);
-    space->first_channel[type + 1] = space->channels;
+        if (has(rule->reads, index)) rule->ringers |= ringers;
+    bool shared = false;
+    EACH (node, space->everyone) {
+        type->channel[node] = channel_of(space, index, alike[node]);
+        shared |= type->channel[node].shared;
+    }
+    find_likenesses(space, type, index);
+    uint32_t faults = space->stage == LITERAL || !readers ? 0 : (uint32_t)(liars + crashes);
+    type->lock = new_field(used, space->stage == LITERAL ? space->everyone : relayers, 2);
+    type->rivalry = new_field(used, space->stage == FULL && liars && type->has_lock, 2);
+    type->given = new_field(used, readers, shared ? faults : 0);
+    type->withheld = new_field(used, readers, faults);
 }
 
-Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code, int rules,
-                 const Placement *placements, uint32_t placement_count, const uint64_t *weights) {
-    Space *space = calloc(1, sizeof *space);
+/* One block holds the space, its rules and their lists, so one `free` releases them. */
+static Space *allocate_space(int rules) {
+    size_t count = (size_t)rules;
+    Space *space = calloc(1, sizeof(Space) + count * sizeof(Rule) + 2 * count * count * sizeof(uint16_t));
     if (!space) return NULL;
-    space->n = n, space->types = types, space->uniform = uniform, space->stage = stage, space->rules = rules;
-    space->placements = placements, space->placement_count = placement_count, space->weights = weights;
+    uint16_t *lists = (uint16_t *)(space->rule + rules);
+    for (size_t index = 0; index < count; index++) {
+        space->rule[index].covers.index = lists + 2 * index * count;
+        space->rule[index].implies.index = lists + (2 * index + 1) * count;
+    }
+    space->rules = rules;
+    return space;
+}
+
+Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code,
+                 int rules, const Placement *placements, uint32_t placement_count, const uint64_t *weights) {
+    INVARIANT(n <= MAX_NODES && types <= MAX_TYPES && rules <= MAX_RULES && placement_count > 0);
+    Space *space = allocate_space(rules);
+    if (!space) return NULL;
+    space->n = n;
+    space->types = types;
+    space->uniform = uniform;
+    space->stage = stage;
+    space->placements = placements;
+    space->placement_count = placement_count;
+    space->weights = weights;
     space->everyone = (Nodes)((1ull << n) - 1);
-    for (int node = 0; node < n; node++) space->twins[node] = node ? space->everyone & ~only(0) : only(0);
-    for (int index = 0; index < rules; index++) code = read_rule(space, index, code);
+    for (int node = 0; node < n; node++)
+        space->deliver_alike[node] = space->everyone;
+    for (int index = 0; index < rules; index++)
+        code = read_rule(space, index, code);
 
     uint32_t used = 0;
     space->placement = new_field(&used, (placement_count - 1) | 1, 1);
     space->consistency = new_field(&used, stage != LITERAL, 1);
     for (int index = 0; index < rules; index++)
         if (space->rule[index].effect == index) add_effect(space, index, &used);
-    for (int index = 0; index < rules && stage == FULL; index++) add_implications(space, &space->rule[index]);
-    for (int type = 0; type < types; type++) add_type(space, type, liars, crashes, &used);
+    for (int index = 0; index < rules && stage >= FULL; index++)
+        add_implications(space, &space->rule[index]);
+    for (int type = 0; type < types; type++)
+        add_type(space, type, liars, crashes, &used);
     if (stage == LITERAL) {
         space->received = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
         space->sent = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
         space->delivered = new_field(&used, space->everyone, 2);
     }
     space->width = used <= 64 ? 8 : (used + 7) / 8;
+    INVARIANT(space->width + 8 <= MAX_WIDTH);
     return space;
 }
 
-size_t space_width(const Space *space) { return space->width; }
+size_t space_width(const Space *space) {
+    return space->width;
+}
 
 /* An initial state is a placement and nothing else. */
 static void emit_initial(const Space *space, Sink *sink) {
@@ -158,7 +225,8 @@ static void emit_initial(const Space *space, Sink *sink) {
 /* `state` is followed by 8 zero bytes. */
 static bool is_initial(const Space *space, const uint8_t *state) {
     uint64_t bits = word_at(state) >> space->placement.bits;
-    for (size_t at = 8; at < space->width && !bits; at += 8) bits = word_at(state + at);
+    for (size_t at = 8; at < space->width && !bits; at += 8)
+        bits = word_at(state + at);
     return !bits;
 }
 

@@ -1,11 +1,9 @@
 /* A protocol laid out for the search, and the small tools that both successor functions use. */
 #include <stdbool.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
 
 #include "api.h"
 
@@ -13,71 +11,141 @@
 #error "packed states are little-endian"
 #endif
 
+/* A broken invariant ends the process, and so can never end in a pass. Unlike `assert`, it is always on. */
+#define INVARIANT(condition) ((condition) ? (void)0 : broken(#condition, __FILE__, __LINE__))
+
+__attribute__((cold, noreturn)) static void broken(const char *condition, const char *file, int line) {
+    fprintf(stderr, "the checker broke an invariant at %s:%d: %s\n", file, line, condition);
+    abort();
+}
+
 #define MAX_WIDTH 8464 /* bytes in the widest state, and 8 more, so that a field can be read as one word */
 #define DELIVERY (1u << MAX_TYPES) /* in a set of types */
 #define BOTH 3u                    /* the set of 0 and 1 */
-#define EACH(member, set) \
-    for (uint32_t rest_ = (set), member; rest_ && (member = (uint32_t)__builtin_ctz(rest_), true); rest_ &= rest_ - 1)
+#define ORIGIN 1u
+#define ALL_NODES (~(Nodes)0)
+
+/* Loops over the members of a set, lowest first. */
+#define EACH(member, set)                                                                                    \
+    for (uint32_t rest_ = (set), member; rest_ && (member = rank_of(rest_), true); rest_ &= rest_ - 1)
 
 enum Action { SEND, RELAY, DELIVER };
 enum Fate { PROMISED, NEVER };
-
-/* One small number for each node, so that a threshold is tested at all nodes at once. */
-typedef int8_t Lanes __attribute__((vector_size(16)));
-typedef uint64_t Words __attribute__((vector_size(16)));
-typedef struct { Lanes low, high; } Counts;
+enum Rivalry { UNRIVALLED, RIVALLED }; /* whether value 1 takes none of a type's locks, or some */
 
 /* Planes of `bits` bits each in a packed state. Bit 0 of a plane belongs to rank `first`. */
-typedef struct { uint32_t offset, first, bits, planes; } Field;
+typedef struct {
+    uint32_t offset, first, bits, planes;
+} Field;
 
-/* The messages of one type from senders that no test tells apart. A node can use `cap` faulty ones at most. */
-typedef struct { int type, cap; Nodes senders; Field given, withheld; } Channel;
-
-typedef struct { int type, count; Nodes senders; uint32_t channels; /* a subset of its type's */ } Test;
-
-typedef struct { int count; uint16_t index[MAX_RULES]; } Rules;
+/* The messages of one type from senders that no test tells apart. */
+typedef struct {
+    Nodes senders;
+    int largest_count; /* of any test that counts them, so a node has no use for more */
+    bool shared;       /* whether some trigger could do without their help by leaning on another channel's */
+} Channel;
 
 typedef struct {
-    Nodes at, to, targets[MAX_NODES];
+    Channel channel[MAX_NODES];   /* by sender */
+    Nodes write_alike[MAX_NODES]; /* for each node, those on its channel with the same rules to send it */
+    Nodes hear_alike[MAX_NODES];  /* those that every rule sends it to if it sends it to this one */
+    Nodes read_alike[MAX_NODES];  /* those that have the same rules that test it */
+    Nodes has_lock;               /* the nodes that `send` it */
+    Field lock;                   /* a plane for each value */
+    Field rivalry;                /* one bit for each Rivalry */
+    Field given, withheld;        /* a plane for each faulty node, in order of rank */
+} Type;
+
+typedef struct {
+    int type, count;
+    Nodes senders;
+    int share; /* of its count that one message is, in sixtieths */
+} Test;
+
+typedef struct {
+    int count;
+    uint16_t *index;
+} Rules;
+
+typedef struct {
+    Nodes at, to;
     int action, type, next, tests;
-    int effect;     /* the first rule with the same action, type and targets */
-    Rules covers;   /* the effects, its own too, that add nothing once it has fired */
-    Rules implies;  /* the other rules whose triggers hold whenever its own does */
-    Nodes alone;    /* where its effect cannot fire unless its trigger holds */
-    Field fate;     /* of its effect: a plane for the nodes that are promised to fire it, and one for never */
-    uint32_t reads, writes; /* the types that it tests, and the one that it sends or DELIVERY */
-    Nodes ringers;  /* the nodes that use `next` to send a type that it tests */
+    int effect;      /* the first rule with the same action, type and targets */
+    uint32_t reads;  /* the types that it tests */
+    uint32_t writes; /* the type that it sends, or DELIVERY */
+    Nodes alone;     /* where its effect cannot fire unless its trigger holds */
+    Nodes ringers;   /* the nodes that use `next` to send a type that it tests */
+    Rules covers;    /* the effects, its own too, that add nothing once it has fired */
+    Rules implies;   /* the other rules whose triggers hold whenever its own does */
+    Field fate; /* of its effect: a plane for the nodes that are promised to fire it, and one for never */
     Test test[MAX_TESTS];
+    Nodes targets[MAX_NODES];
 } Rule;
 
 struct Space {
-    int n, types, stage, rules, channels;
+    int n, types, stage, rules;
+    int first_delivery; /* the rules that deliver come after all that send */
     bool uniform;
-    Nodes everyone, twins[MAX_NODES], has_lock[MAX_TYPES];
-    int first_channel[MAX_TYPES + 1];
+    int order[BRANCHES];
+    Nodes everyone;
+    Nodes deliver_alike[MAX_NODES]; /* for each node, those that have the same deliver rules */
     size_t width;
     const Placement *placements;
     uint32_t placement_count;
     const uint64_t *weights; /* of rank r as a crasher at 2r, and as a liar at 2r + 1 */
-    Field placement, consistency, lock[MAX_TYPES]; /* a lock has one plane for each value */
-    Field received, sent, delivered;               /* only in literal states */
-    Rule rule[MAX_RULES];
-    Channel channel[MAX_CHANNELS];
+    Field placement, consistency;
+    Field received, sent, delivered; /* only in literal states */
+    Type type[MAX_TYPES];
+    Rule rule[]; /* followed by the room for their lists */
 };
 
-/* What is decided about the run's last state. A node has between `given` and `allowed` faulty messages. */
+/* For each type and receiver, a set of senders. Only the number of faulty messages on a channel matters, so
+   k of them are always written as the channel's first k faulty senders, whoever really sent them. The
+   smaller of two such numbers is then the intersection of their sets. */
+typedef struct {
+    Nodes senders[MAX_TYPES][MAX_NODES];
+} Mail;
+
+/* What is decided about the run's last state. */
 typedef struct {
     Placement faulty;
-    Nodes correct, counted; /* whose deliveries count */
-    Nodes helped;           /* who takes every faulty message */
-    Nodes lock[2][MAX_TYPES], fate[2][MAX_RULES];
-    bool consistency;
-    Counts given[MAX_CHANNELS], allowed[MAX_CHANNELS];
+    Nodes correct;
+    Nodes counted;    /* whose deliveries count */
+    Nodes helped;     /* who takes every faulty message */
+    bool consistency; /* whether the search is for two values delivered, or for a node that is left out */
+    Nodes lock[2][MAX_TYPES];
+    uint32_t rivalry[2]; /* the types for which each answer is given */
+    Mail given, allowed; /* a node takes at least and at most these of the messages with value 0 */
+    Nodes fate[2][MAX_RULES];
 } Choices;
 
-static inline Nodes only(uint32_t node) { return (Nodes)1 << node; }
-static inline int size_of(Nodes nodes) { return __builtin_popcount(nodes); }
-static inline Nodes first_of(Nodes nodes) { return nodes & -nodes; }
+static inline Nodes only(uint32_t node) {
+    return (Nodes)1 << node;
+}
+static inline bool has(uint32_t set, uint32_t member) {
+    return set >> member & 1;
+}
+static inline int size_of(Nodes nodes) {
+    return __builtin_popcount(nodes);
+}
+static inline Nodes first_of(Nodes nodes) {
+    return nodes & -nodes;
+}
+static inline uint32_t rank_of(Nodes nodes) {
+    return (uint32_t)__builtin_ctz(nodes);
+}
+
+static inline Nodes first_few(Nodes nodes, int count) {
+    Nodes few = 0;
+    for (; count > 0; count--)
+        few |= first_of(nodes & ~few);
+    return few;
+}
+
+/* The faulty senders on the channel that `sender` uses for this type. */
+static inline Nodes faulty_on_channel(const Space *space, const Choices *choices, int type, uint32_t sender) {
+    return space->type[type].channel[sender].senders & ~choices->correct;
+}
 
 static inline uint64_t word_at(const uint8_t *bytes) {
     uint64_t word;
@@ -106,62 +174,34 @@ static inline uint8_t *extend(Buffer *buffer, size_t size) {
         size_t room = buffer->room + buffer->room / 4 + size + 1024;
         uint8_t *grown = realloc(buffer->bytes, room);
         if (!grown) return NULL;
-        buffer->bytes = grown, buffer->room = room;
+        buffer->bytes = grown;
+        buffer->room = room;
     }
-    return buffer->bytes + (buffer->used += size) - size;
+    uint8_t *added = buffer->bytes + buffer->used;
+    buffer->used += size;
+    return added;
 }
 
 /* A state is at least a word wide. Its last word overlaps the one before. */
 static inline void copy_state(uint8_t *to, const uint8_t *from, size_t width) {
-    for (size_t at = 0; at + 8 < width; at += 8) memcpy(to + at, from + at, 8);
+    for (size_t at = 0; at + 8 < width; at += 8)
+        memcpy(to + at, from + at, 8);
     memcpy(to + width - 8, from + width - 8, 8);
 }
 
 /* Returns the successor's own copy, or NULL. */
 static inline uint8_t *emit(const Space *space, Sink *sink, const uint8_t *state) {
     uint8_t *successor = sink ? extend(&sink->made, space->width) : NULL;
-    if (successor) copy_state(successor, state, space->width);
-    else if (sink) sink->status = NO_MEMORY;
+    if (successor)
+        copy_state(successor, state, space->width);
+    else if (sink)
+        sink->status = NO_MEMORY;
     return successor;
 }
 
 /* Emits the state that differs from this one in one plane, at these nodes. */
-static inline void emit_flipped(const Space *space, Sink *sink, const uint8_t *state, Field field, uint32_t plane,
-                                Nodes nodes) {
+static inline void emit_flipped(const Space *space, Sink *sink, const uint8_t *state, Field field,
+                                uint32_t plane, Nodes nodes) {
     uint8_t *successor = emit(space, sink, state);
     if (successor) copy_flipped(successor, state, field, plane, nodes);
-}
-
-static inline Lanes lanes_at(uint32_t nodes, int amount) {
-    const uint64_t each_byte = 0x0101010101010101, own_bit = 0x8040201008040201;
-    Words bits = (Words){(nodes & 255) * each_byte, (nodes >> 8 & 255) * each_byte} & own_bit;
-    return ((Lanes)bits != 0) & (int8_t)amount;
-}
-
-static inline uint32_t lanes_set(Lanes truths) {
-#ifdef __SSE2__
-    return (uint32_t)_mm_movemask_epi8((__m128i)truths);
-#else
-    Words gathered = ((Words)truths & 0x8040201008040201) * 0x0101010101010101 >> 56;
-    return (uint32_t)(gathered[0] | gathered[1] << 8);
-#endif
-}
-
-/* `amount` at these nodes, and 0 at the others. */
-static inline Counts counts_at(Nodes nodes, int amount) {
-    return (Counts){lanes_at(nodes, amount), lanes_at(nodes >> 16, amount)};
-}
-
-static inline Counts all_at(int amount) { return (Counts){(Lanes){0} + (int8_t)amount, (Lanes){0} + (int8_t)amount}; }
-static inline Counts plus(Counts a, Counts b) { return (Counts){a.low + b.low, a.high + b.high}; }
-static inline Counts minus(Counts a, Counts b) { return (Counts){a.low - b.low, a.high - b.high}; }
-static inline int count_at(const Counts *counts, uint32_t node) { return ((const int8_t *)counts)[node]; }
-
-static inline Counts least(Counts a, Counts b) {
-    return (Counts){a.low ^ ((a.low ^ b.low) & (a.low > b.low)), a.high ^ ((a.high ^ b.high) & (a.high > b.high))};
-}
-
-static inline Nodes at_least(Counts counts, int threshold) {
-    int8_t below = (int8_t)(threshold - 1);
-    return lanes_set(counts.low > below) | lanes_set(counts.high > below) << 16;
 }

@@ -2,15 +2,35 @@
 
 typedef struct {
     int value;
-    Nodes delivers;            /* where a deliver rule holds */
-    Nodes sent[MAX_TYPES];     /* who has sent each type */
-    Nodes wants[MAX_TYPES];    /* where a rule that sends it holds, whatever the lock says */
-    Nodes fired[MAX_RULES];    /* by effect */
-    struct { Counts heard, offered; } inbox[MAX_CHANNELS]; /* from correct nodes, and from faulty ones */
+    Nodes delivers;                      /* where a deliver rule holds */
+    Nodes sent[MAX_TYPES];               /* who has sent each type */
+    Nodes wants[MAX_TYPES];              /* where a rule that sends it holds, whatever the lock says */
+    Mail offered;                        /* all that has been sent, or that a liar could send */
+    Nodes reached[MAX_TYPES][MAX_NODES]; /* for crashers: the nodes that each has sent this type to */
+    Nodes fired[MAX_RULES];              /* by effect */
 } Spread;
 
-/* Limits on a spread. Without `help` a node takes every faulty message; without `may_relay` no relay waits. */
-typedef struct { const Counts *help; const Nodes *may_send, *may_relay, *assumed, *barred; Attack *log; } Limits;
+/* Limits on a spread. Only `may_send` is required. */
+typedef struct {
+    const Mail *help;       /* the messages that a node takes if they are offered; otherwise it takes all */
+    const Nodes *may_send;  /* by type: where the lock lets this value be sent */
+    const Nodes *may_relay; /* by type: where a relay need not wait */
+    const Nodes *assumed;   /* by rule: where it is taken to hold */
+    const Nodes *barred;    /* by rule: where it does not fire */
+    Attack *log;
+} Limits;
+
+/* The spreads take most of the time, and each use folds away the limits that it does not set. */
+#define INLINE __attribute__((always_inline)) static inline
+
+/* Gives each receiver the same set. It fills whole blocks, which the compiler turns into vector stores. */
+#define BLOCK 8
+
+static inline void fill_row(const Space *space, Nodes *row, Nodes senders) {
+    for (int block = 0; block < space->n; block += BLOCK)
+        for (int node = block; node < block + BLOCK; node++)
+            row[node] = senders;
+}
 
 static void start_spread(const Space *space, const Choices *choices, int value, Spread *spread) {
     spread->value = value;
@@ -18,91 +38,114 @@ static void start_spread(const Space *space, const Choices *choices, int value, 
     memset(spread->sent, 0, sizeof spread->sent);
     memset(spread->wants, 0, sizeof spread->wants);
     memset(spread->fired, 0, (size_t)space->rules * sizeof(Nodes));
-    for (int c = 0; c < space->channels; c++) {
-        spread->inbox[c].heard = all_at(0);
-        spread->inbox[c].offered = all_at(size_of(choices->faulty.liars & space->channel[c].senders));
+    for (int type = 0; type < space->types; type++) {
+        Nodes lies = 0;
+        EACH (liar, choices->faulty.liars)
+            lies |= first_of(faulty_on_channel(space, choices, type, liar) & ~lies);
+        fill_row(space, spread->offered.senders[type], lies);
+        EACH (crasher, choices->faulty.crashers)
+            spread->reached[type][crasher] = 0;
     }
 }
 
-static inline Counts count_for(const Space *space, const Spread *spread, const Test *test, const Counts *help) {
-    Counts total = all_at(0);
-    EACH(member, test->channels) {
-        int c = space->first_channel[test->type] + (int)member;
-        Counts offered = spread->inbox[c].offered;
-        total = plus(total, plus(spread->inbox[c].heard, help ? least(offered, help[c]) : offered));
+static inline bool holds_at(const Spread *spread, const Rule *rule, const Mail *help, uint32_t node) {
+    for (const Test *test = rule->test; test < rule->test + rule->tests; test++) {
+        Nodes heard = spread->offered.senders[test->type][node] & test->senders;
+        if (help) heard &= help->senders[test->type][node];
+        if (size_of(heard) < test->count) return false;
     }
-    return total;
+    return rule->tests || spread->value == 0;
 }
 
 /* Those of `nodes` at which the rule's trigger holds. */
-static inline Nodes holds(const Space *space, const Spread *spread, const Rule *rule, const Counts *help, Nodes nodes) {
-    if (!rule->tests) return spread->value == 0 ? nodes : 0;
-    for (const Test *test = rule->test; nodes && test < rule->test + rule->tests; test++)
-        nodes &= at_least(count_for(space, spread, test, help), test->count);
-    return nodes;
+static inline Nodes holds(const Spread *spread, const Rule *rule, const Mail *help, Nodes nodes) {
+    Nodes holding = 0;
+    EACH (node, nodes)
+        holding |= (Nodes)holds_at(spread, rule, help, node) << node;
+    return holding;
 }
 
-static inline void post(const Space *space, const Choices *choices, Spread *spread, int type, Nodes senders, Nodes to) {
-    for (int c = space->first_channel[type]; c < space->first_channel[type + 1]; c++) {
-        Nodes correct = senders & space->channel[c].senders & choices->correct;
-        Nodes crashers = senders & space->channel[c].senders & choices->faulty.crashers;
-        if (correct) spread->inbox[c].heard = plus(spread->inbox[c].heard, counts_at(to, size_of(correct)));
-        if (crashers) spread->inbox[c].offered = plus(spread->inbox[c].offered, counts_at(to, size_of(crashers)));
+static inline void send_from(const Space *space, const Choices *choices, Spread *spread, const Rule *rule,
+                             Nodes senders) {
+    Nodes *inbox = spread->offered.senders[rule->type];
+    Nodes correct = senders & choices->correct;
+    if (rule->next) {
+        EACH (sender, correct)
+            EACH (receiver, rule->targets[sender])
+                inbox[receiver] |= only(sender);
+    } else if (correct) {
+        EACH (receiver, rule->to)
+            inbox[receiver] |= correct;
     }
-}
-
-static void send_from(const Space *space, const Choices *choices, Spread *spread, const Rule *rule, Nodes senders) {
-    Nodes repeating = senders & spread->sent[rule->type];
-    Nodes together = rule->next ? 0 : senders & ~repeating;
-    if (together) post(space, choices, spread, rule->type, together, rule->to);
-    EACH(node, senders & ~together) {
-        Nodes to = rule->targets[node];
-        for (int r = 0; repeating >> node & 1 && r < space->rules; r++) { /* a sender counts once */
-            const Rule *other = &space->rule[r];
-            if (other->writes == rule->writes && spread->fired[other->effect] & other->at & only(node))
-                to &= ~other->targets[node];
-        }
-        post(space, choices, spread, rule->type, only(node), to);
+    EACH (crasher, senders & ~correct) {
+        Nodes faulty = faulty_on_channel(space, choices, rule->type, crasher);
+        Nodes *reached = &spread->reached[rule->type][crasher]; /* a sender counts once */
+        EACH (receiver, rule->targets[crasher] & ~*reached)
+            inbox[receiver] |= first_of(faulty & ~inbox[receiver]);
+        *reached |= rule->targets[crasher];
     }
     spread->sent[rule->type] |= senders;
 }
 
-/* Takes every step that the limits allow. Returns whether there was one. */
-static bool run_spread(const Space *space, const Choices *choices, Limits limits, Spread *spread) {
-    bool grew = false;
-    uint32_t news = ~0u; /* types sent since the last pass began */
-    for (bool first = true; news; first = false) {
-        uint32_t older = news;
-        news = 0;
-        for (const Rule *rule = space->rule; rule < space->rule + space->rules; rule++) {
-            if (!first && !(rule->reads & (older | news))) continue;
-            Nodes waiting = rule->at & ~choices->faulty.liars & ~spread->fired[rule->effect];
-            if (limits.barred) waiting &= ~limits.barred[rule - space->rule];
-            Nodes firing = holds(space, spread, rule, limits.help, waiting);
-            if (limits.assumed) firing |= waiting & limits.assumed[rule - space->rule];
-            if (rule->action != DELIVER) spread->wants[rule->type] |= firing;
-            if (rule->action == SEND) firing &= limits.may_send[rule->type];
-            if (rule->action == RELAY && limits.may_relay) firing &= limits.may_relay[rule->type];
-            if (!firing) continue;
-            if (rule->action == DELIVER) {
-                spread->delivers |= firing;
-            } else {
-                send_from(space, choices, spread, rule, firing);
-                news |= 1u << rule->type;
-            }
-            for (int index = 0; index < rule->covers.count; index++) spread->fired[rule->covers.index[index]] |= firing;
-            grew = true;
-            Firing entry = {(uint8_t)spread->value, (uint16_t)(rule - space->rule), firing};
-            if (limits.log) limits.log->firing[limits.log->firings++] = entry;
-        }
+static void log_firing(Attack *log, int value, int rule, Nodes nodes) {
+    INVARIANT(log->firings < MAX_FIRINGS);
+    log->firing[log->firings++] = (Firing){(uint8_t)value, (uint16_t)rule, nodes};
+}
+
+/* Takes the steps that one rule allows at these nodes. Returns the nodes that took one. */
+INLINE Nodes fire(const Space *space, const Choices *choices, Limits limits, Spread *spread, int index,
+                  Nodes nodes) {
+    const Rule *rule = &space->rule[index];
+    Nodes waiting = nodes & rule->at & ~spread->fired[rule->effect];
+    if (limits.barred) waiting &= ~limits.barred[index];
+    if (!waiting) return 0;
+    Nodes firing = holds(spread, rule, limits.help, waiting);
+    if (limits.assumed) firing |= waiting & limits.assumed[index];
+    if (!firing) return 0;
+    if (rule->action == DELIVER) {
+        spread->delivers |= firing;
+    } else {
+        spread->wants[rule->type] |= firing;
+        if (rule->action == SEND) firing &= limits.may_send[rule->type];
+        if (rule->action == RELAY && limits.may_relay) firing &= limits.may_relay[rule->type];
+        if (!firing) return 0;
+        send_from(space, choices, spread, rule, firing);
     }
+    for (int covered = 0; covered < rule->covers.count; covered++)
+        spread->fired[rule->covers.index[covered]] |= firing;
+    if (limits.log) log_firing(limits.log, spread->value, index, firing);
+    return firing;
+}
+
+/* Takes every send that the limits allow. Returns whether there was one. */
+INLINE bool spread_sends(const Space *space, const Choices *choices, Limits limits, Spread *spread) {
+    bool grew = false;
+    /* A rule is looked at again only at the nodes that have had mail since the pass before began. */
+    for (Nodes had_mail = ALL_NODES; had_mail;) {
+        Nodes has_mail = 0;
+        for (int index = 0; index < space->first_delivery; index++) {
+            Nodes nodes = (had_mail | has_mail) & ~choices->faulty.liars;
+            if (fire(space, choices, limits, spread, index, nodes)) has_mail |= space->rule[index].to;
+        }
+        grew |= has_mail != 0;
+        had_mail = has_mail;
+    }
+    return grew;
+}
+
+/* Takes every step that the limits allow. Deliveries enable nothing, so they come last. Returns whether
+ * anything was sent. */
+INLINE bool run_spread(const Space *space, const Choices *choices, Limits limits, Spread *spread) {
+    bool grew = spread_sends(space, choices, limits, spread);
+    for (int index = space->first_delivery; index < space->rules; index++)
+        fire(space, choices, limits, spread, index, ~choices->faulty.liars);
     return grew;
 }
 
 /* Runs both values together, with every lock's value in `choices` settled. A relay would take an empty lock,
    so it waits while the lock is meant for the other value. Returns false if one is left waiting for ever. */
 static bool run_in_order(const Space *space, const Choices *choices, Spread spreads[2], Attack *log) {
-    const Counts *help[2] = {choices->given, NULL};
+    const Mail *help[2] = {&choices->given, NULL};
     start_spread(space, choices, 0, &spreads[0]);
     start_spread(space, choices, 1, &spreads[1]);
     for (bool grew = true; grew;) {
@@ -110,16 +153,19 @@ static bool run_in_order(const Space *space, const Choices *choices, Spread spre
         for (int value = 1; value >= 0; value--) {
             Nodes may_relay[MAX_TYPES];
             for (int type = 0; type < space->types; type++)
-                may_relay[type] = ~space->has_lock[type] | choices->lock[value][type] | spreads[!value].sent[type];
-            Limits limits = {help[value], choices->lock[value], may_relay, .log = log};
+                may_relay[type] =
+                    ~space->type[type].has_lock | choices->lock[value][type] | spreads[!value].sent[type];
+            Limits limits = {
+                .help = help[value], .may_send = choices->lock[value], .may_relay = may_relay, .log = log};
             grew |= run_spread(space, choices, limits, &spreads[value]);
         }
     }
     for (int type = 0; log && type < space->types; type++) {
-        EACH(value, BOTH) log->locked_to[value][type] = choices->lock[value][type] & space->has_lock[type];
+        EACH (value, BOTH)
+            log->locked_to[value][type] = choices->lock[value][type] & space->type[type].has_lock;
         log->blocked[type] = spreads[0].wants[type] & log->locked_to[1][type];
     }
-    EACH(value, BOTH) {
+    EACH (value, BOTH) {
         Limits no_waiting = {.help = help[value], .may_send = choices->lock[value]};
         if (run_spread(space, choices, no_waiting, &spreads[value])) return false;
     }

@@ -1,0 +1,98 @@
+/* Estimates how many states a branch has under its present order, by following a sample of them down. It uses
+   integers and fixed dice, so every machine gets the same number. No verdict depends on it. */
+
+#define MAX_ESTIMATE (1ull << 32)
+
+/* A state of the sample stands for `weight` states at its depth. One with many open questions may lead to far
+   more states than the others, so it has the greater `appeal`, and is the likelier to be followed. */
+typedef struct {
+    uint64_t weight, appeal;
+} Share;
+
+typedef struct {
+    Sink sink;
+    Share share[2 * MAX_BEAM];
+    uint64_t count;
+} Sample;
+
+static void add_shares(const Space *space, Sample *sample, Share share) {
+    while (sample->count < sample->sink.made.used / space->width) {
+        INVARIANT(sample->count < 2 * MAX_BEAM);
+        sample->share[sample->count++] = share;
+    }
+}
+
+static void sample_roots(const Space *space, int branch, uint64_t beam, Sample *sample) {
+    uint8_t state[MAX_WIDTH];
+    memset(state, 0, space->width + 8);
+    flip(state, space->consistency, 0, branch == TWO_VALUES);
+    uint64_t roots = 0;
+    for (uint32_t index = 0; index < space->placement_count; index++)
+        roots += has(space->placements[index].liars, 0) != (branch == HONEST_ORIGIN);
+    uint64_t stride = 1 + roots / (2 * beam);
+    for (uint32_t index = 0, root = 0; index < space->placement_count; index++) {
+        if (has(space->placements[index].liars, 0) == (branch == HONEST_ORIGIN)) continue;
+        if (root++ % stride == 0) emit_flipped(space, &sample->sink, state, space->placement, 0, index);
+    }
+    add_shares(space, sample, (Share){stride, 1});
+}
+
+static uint64_t appeal_of(const Outlook *look) {
+    uint64_t open = 0;
+    for (int effect = 0; effect < look->space->rules; effect++)
+        open += (uint64_t)size_of(look->most.fired[effect] & ~look->least.fired[effect]);
+    if (open > 100) open = 100;
+    return 1 + open * open;
+}
+
+/* Adds the successors of about `beam` of one sample's states to the next. Returns false on meeting a
+ * violation. */
+static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t dice, Sample *next) {
+    uint8_t state[MAX_WIDTH];
+    Choices choices;
+    Outlook look = {.space = space, .state = state, .choices = &choices};
+    uint64_t total = 0;
+    for (const Share *share = sample->share; share < sample->share + sample->count; share++)
+        total += share->weight * share->appeal;
+    uint64_t step = sample->count <= beam ? 1 : total / beam + 1;
+    uint64_t passed = dice % step;
+    for (uint64_t index = 0; index < sample->count; index++) {
+        Share share = sample->share[index];
+        passed += share.weight * share.appeal;
+        uint64_t picks = passed / step;
+        passed %= step;
+        if (!picks || !open_state(space, sample->sink.made.bytes + index * space->width, state, &choices))
+            continue;
+        if (!find_bounds(&look, true)) continue;
+        if (!decide(&look, &next->sink) && settle_run(&look)) return false;
+        add_shares(space, next, (Share){(picks * step + share.appeal / 2) / share.appeal, appeal_of(&look)});
+    }
+    return true;
+}
+
+/* Returns 0 on meeting a violation, and -1 without memory. */
+int64_t space_estimate(const Space *space, int branch, uint32_t beam) {
+    INVARIANT(space->stage == FULL && beam > 0 && beam <= MAX_BEAM);
+    Sample samples[2];
+    EACH (side, BOTH) {
+        samples[side].sink = (Sink){.status = DONE};
+        samples[side].count = 0;
+    }
+    sample_roots(space, branch, beam, &samples[0]);
+    uint64_t states = 0;
+    uint64_t dice = beam;
+    for (int side = 0; samples[side].count && samples[side].sink.status == DONE; side = !side) {
+        for (uint64_t index = 0; index < samples[side].count; index++)
+            states += samples[side].share[index].weight;
+        if (states > MAX_ESTIMATE) break;
+        samples[!side].sink.made.used = 0;
+        samples[!side].count = 0;
+        dice = dice * 6364136223846793005 + 1442695040888963407;
+        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side])) continue;
+        states = 0;
+        break;
+    }
+    EACH (side, BOTH)
+        free(samples[side].sink.made.bytes);
+    return samples[0].sink.status == DONE && samples[1].sink.status == DONE ? (int64_t)states : -1;
+}
