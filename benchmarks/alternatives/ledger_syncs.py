@@ -1,6 +1,6 @@
 """Ways to sync the ledger's files that were measured and not chosen. Takes the options of ledger_load.py.
 
-    python -m benchmarks.alternatives.ledger_syncs reused-logs --seconds 10 --verdicts 200000 --rate 20000
+    python -m benchmarks.alternatives.ledger_syncs reused-logs --seconds 10 --verdicts 200000 --rate 10000
 
 whole-files  each of the table's files is synced once, when it is complete
 reused-logs  a new log file overwrites a dropped one, so that a sync changes no metadata
@@ -13,8 +13,8 @@ import sys
 from functools import partialmethod
 
 from benchmarks import ledger_load
-from benchmarks.alternatives.live_designs import inline_sync
 from rbfoundry.ledger.storage import segments, table
+from rbfoundry.system.syncer import Syncer
 from testbed.ledger.rig import Rig
 
 
@@ -39,6 +39,14 @@ def reused_logs():
         create(segment, path, base)
 
     segments.SegmentLog.trim, segments._Segment.__init__, os.fsync = trim, reuse, os.fdatasync
+
+
+def inline_sync():
+    def start(syncer, sync, done):
+        sync()
+        syncer._loop.call_soon(done, None)
+
+    Syncer.start = start
 
 
 DESIGNS = {"whole-files": whole_files, "reused-logs": reused_logs, "inline-sync": inline_sync}
