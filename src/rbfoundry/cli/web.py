@@ -3,6 +3,7 @@
 Only their parent loads it, beside the other roles' imports: it takes 0.2 s.
 """
 
+import os
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -10,6 +11,8 @@ if TYPE_CHECKING:
 
 
 def load_web() -> "Web":
+    # Importing aiohttp would read the system's authorities for 40 ms. A coordinator trusts only its own.
+    os.environ["SSL_CERT_FILE"] = os.devnull
     from rbfoundry.web.server import serving
 
     return serving

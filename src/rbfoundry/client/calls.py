@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from rbfoundry import api
-from rbfoundry.client.connections import Call
+from rbfoundry.client.attempts import Call
 from rbfoundry.client.session import Session
 
 # A frozen coordinator is noticed only after one of these and a grace have passed.

@@ -3,41 +3,17 @@
 import ssl
 from http.client import BadStatusLine
 from pathlib import Path
-from typing import NamedTuple
 
 import urllib3
 from urllib3.exceptions import HTTPError, NewConnectionError, SSLError
 
 from rbfoundry.access import Endpoint, why_untrusted
+from rbfoundry.client.attempts import Call, Failure, Reply
 from rbfoundry.core.errors import InputError
 
 MAX_REPLY_BYTES = 256 << 20
 MAX_IDLE_CONNECTIONS = 256
 """To each coordinator. Threads beyond this many get a connection for one call."""
-
-
-class Call(NamedTuple):
-    """`wait` is how long the coordinator was asked to hold its reply."""
-
-    method: str
-    target: str
-    body: bytes | None = None
-    wait: float = 0
-
-
-class Reply(NamedTuple):
-    """A proxy may end a reply by closing the connection. Then HTTP cannot tell whether it `is_whole`."""
-
-    status: int
-    body: bytes
-    is_whole: bool
-
-
-class Failure(NamedTuple):
-    """No reply came, and the call may or may not have run. If `nobody_listens`, no coordinator is there."""
-
-    cause: str
-    nobody_listens: bool = False
 
 
 def tls_context(ca_file: Path | str | None) -> ssl.SSLContext:

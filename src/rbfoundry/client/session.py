@@ -13,7 +13,7 @@ import msgspec
 
 from rbfoundry import api
 from rbfoundry.access import Endpoint, endpoints, is_loopback, recall
-from rbfoundry.client.connections import Call, Connections, Failure, Reply, tls_context
+from rbfoundry.client.attempts import Call, Failure, Reply
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import timeouts
 
@@ -44,6 +44,9 @@ class Session:
         *,
         patience: float = timeouts.PATIENCE,
     ) -> None:
+        # It takes 45 ms to load, which by now overlaps the start of a command's own cluster.
+        from rbfoundry.client.connections import Connections, tls_context
+
         places = endpoints(address)
         token = token or os.environ.get("RBFOUNDRY_TOKEN")
         ca_file = ca_file or os.environ.get("RBFOUNDRY_CA")
