@@ -1,0 +1,71 @@
+"""Run controllers against liars over many seeds. With --shrink, tell the shortest story of one failure."""
+
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from multiprocessing import Pool
+
+import click
+
+from testbed.controller.judge import Violation
+from testbed.controller.scenario import MOST_STEPS, simulate
+
+
+def attempt(seed: int, left_out: frozenset[int] = frozenset()) -> tuple[int, Counter[str] | Exception]:
+    try:
+        return seed, simulate(seed, left_out)
+    except Exception as error:
+        return seed, error
+
+
+def kind_of(result: Counter[str] | Exception) -> str:
+    return result.promise if isinstance(result, Violation) else type(result).__name__
+
+
+def shrink(seed: int) -> None:
+    """Leave out every step without which the same promise is still broken."""
+    _, failure = attempt(seed)
+    if not isinstance(failure, Exception):
+        print(f"seed {seed} passes")
+        return
+    left_out: frozenset[int] = frozenset()
+    for step in [*reversed(range(MOST_STEPS))] * 2:
+        if step not in left_out and kind_of(result := attempt(seed, left_out | {step})[1]) == kind_of(
+            failure
+        ):
+            failure, left_out = result, left_out | {step}
+    traceback.print_exception(failure, limit=-4, file=sys.stdout)
+    print(f"repeat: simulate({seed}, {sorted(left_out)})")
+
+
+@click.command(help=__doc__)
+@click.option("--seeds", default=100_000, show_default=True)
+@click.option("--first", default=0, show_default=True)
+@click.option("--jobs", default=os.cpu_count(), show_default=True)
+@click.option("--shrink", "failing", type=int, multiple=True, help="A seed that fails.")
+def main(seeds: int, first: int, jobs: int, failing: tuple[int, ...]) -> None:
+    for seed in failing:
+        shrink(seed)
+    if failing:
+        return
+    os.nice(10)
+    started = time.monotonic()
+    totals: Counter[str] = Counter()
+    failures: Counter[str] = Counter()
+    with Pool(jobs) as pool:
+        for seed, result in pool.imap_unordered(attempt, range(first, first + seeds), chunksize=10):
+            if isinstance(result, Exception):
+                failures[kind_of(result)] += 1
+                print(f"seed {seed}: {type(result).__name__}: {result}", flush=True)
+            else:
+                totals += result
+    print(", ".join(f"{name} {count:,}" for name, count in sorted(totals.items())))
+    print(f"{seeds - failures.total():,} of {seeds:,} seeds passed in {time.monotonic() - started:.0f} s")
+    if failures:
+        sys.exit(f"{dict(failures)}: see one with --shrink SEED")
+
+
+if __name__ == "__main__":
+    main()

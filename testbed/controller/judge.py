@@ -1,0 +1,283 @@
+"""Holds what the members' programs saw against the promises. Looks only at what a user can see.
+
+A member is *correct* unless it lies, has crashed for good or has been removed. One that loses its disk has crashed
+and come back: it owes nothing for what it did before, unless the model is uniform, and is correct from then on.
+"""
+
+from collections import Counter
+
+from rbfoundry.controller.events import Delivery, Missed
+
+ENTRY_BYTES = 256  # what the history charges for a broadcast besides its payload
+
+
+class Violation(AssertionError):
+    def __init__(self, promise, detail):
+        super().__init__(promise, detail)
+        self.promise = promise
+
+    def __str__(self):
+        return ": ".join(self.args)
+
+
+def settings_of(events):
+    """The manual's sample program: of all that it is handed, the highest version of each setting wins."""
+    settings = {}
+    for event in events:
+        key, _, value = event.payload.partition(b"=")
+        if key not in settings or event.version > settings[key][0]:
+            settings[key] = event.version, value
+    return {key: value for key, (_, value) in settings.items()}
+
+
+class Program:
+    """One member's program, over all of the member's lives."""
+
+    def __init__(self):
+        self.read = 0  # of the member's events
+        self.events = []  # the same, without Missed
+        self.first = {}  # by id: the first event, and when it came
+        self.missed = Counter()  # by origin, or None
+        self.binding = slice(0, None)  # the part of `events` that the other members must get too
+        self.old_news = set()  # ids that were confirmed before the member was added
+
+
+class Judge:
+    def __init__(self, world, models, liars):
+        self.world, self.liars = world, set(liars)
+        self.f, self.uniform = max(model.f for model in models), all(model.uniform for model in models)
+        self.gone = set()  # crashed for good, or removed
+        self.forgetful = set()  # have lost a disk
+        self.excused = set()  # ids whose origin failed too early
+        self.programs = {}
+        self._payloads = {}  # by id: origin and payload
+
+    @property
+    def honest(self):
+        return [node for node in self.world.nodes if node.name not in self.liars]
+
+    @property
+    def correct(self):
+        return [node for node in self.honest if node.name not in self.gone]
+
+    def program(self, node):
+        return self.programs.get(node.name) or self.programs.setdefault(node.name, Program())
+
+    # What the run tells the judge.
+
+    def on_added(self, node):
+        self.program(node).old_news = {key for each in self.honest for key in each.confirmed}
+
+    def on_disk_lost(self, node, harmless):
+        """`harmless` says that every correct member had everything at that moment."""
+        self.watch()
+        self.forgetful.add(node.name)
+        self._excuse(node, harmless)
+        if not (harmless or self.uniform):
+            self.program(node).binding = slice(len(self.program(node).events), None)
+
+    def on_gone(self, node, harmless=False):
+        self.watch()
+        self.gone.add(node.name)
+        self._excuse(node, harmless)
+        program = self.program(node)
+        stop = len(program.events) if harmless or self.uniform else 0
+        program.binding = slice(program.binding.start, stop)
+
+    def _excuse(self, node, harmless):
+        """A confirmed broadcast is on n - f disks, which is a promise only if that is more than f."""
+        lasting = harmless or len(self.world.epochs[-1][1].names) > 2 * self.f
+        self.excused |= node.submitted.keys() - (node.confirmed.keys() if lasting else set())
+
+    # What must hold at every moment.
+
+    def watch(self):
+        for node in self.honest:
+            program = self.program(node)
+            for index in range(program.read, len(node.events)):
+                self._on_event(node, program, node.events[index], node.event_times[index])
+            program.read = len(node.events)
+
+    def _on_event(self, node, program, event, when):
+        if isinstance(event, Missed):
+            program.missed[event.origin] += event.count
+            return
+        what = f"{node.name} got {type(event).__name__} {_short(event)}"
+        if self._payloads.setdefault(event.id, (event.origin, event.payload)) != (
+            event.origin,
+            event.payload,
+        ):
+            raise Violation("one id, one payload", what)
+        fresh = isinstance(event, Delivery)
+        if fresh and event.id in program.first:
+            raise Violation("no duplicate", what)
+        if event.origin not in self.liars:
+            origin = self.world.parties.get(event.origin)
+            if origin is None or origin.submitted.get(event.id, (None,))[0] != event.payload:
+                raise Violation("no forgery", what)
+            if fresh and event.id in program.old_news:
+                raise Violation("no old command as fresh", what)
+            if fresh and event.late and event.origin not in self.forgetful and not program.missed:
+                raise Violation("in order", f"{what} as late")
+            founder = node.lives == 1 and node.name in self.world.epochs[0][1].names
+            if founder and not fresh and event.id not in program.first and event.origin not in self.forgetful:
+                raise Violation("fresh without a restart", what)
+        program.events.append(event)
+        program.first.setdefault(event.id, (event, when))
+
+    def check_blame(self):
+        """Nothing that a liar does may make one correct member accuse another, or its own disk."""
+        for node in self.honest:
+            for alarm in node.alarms:
+                if " is a liar" in alarm and alarm.split()[0] not in self.liars:
+                    raise Violation("honest health", f"{node.name}: {alarm}")
+                if "disk is older" in alarm and node.name not in self.forgetful:
+                    raise Violation("honest health", f"{node.name}: {alarm}")
+
+    # What must hold in the end. These return the violation, since it may only be too early.
+
+    def outstanding(self):
+        self.watch()
+        return self._undelivered() or self._unconfirmed() or self._other_settings()
+
+    def _owed(self):
+        """By id: the origin, the promise, and what binds the group to it."""
+        owed = {}
+        for node in self.honest:
+            program = self.program(node)
+            for event in program.events[program.binding]:
+                owed[event.id] = event.origin, "same sets", f"{node.name} got {_short(event)}"
+        for node in self.honest:
+            for key in node.confirmed if node.name in self.gone else node.accepted:
+                if key not in self.excused and key in node.submitted:
+                    why = f"{node.name} accepted {node.submitted[key][0][:16]}"
+                    owed[key] = node.name, "accepted everywhere", why
+        return owed
+
+    def _undelivered(self):
+        owed = self._owed()
+        for node in self.correct:
+            program = self.program(node)
+            allowed = program.missed.copy()
+            for key in [key for key in owed if key not in program.first]:
+                origin, promise, why = owed[key]
+                told = origin if allowed[origin] else None
+                if not allowed[told]:
+                    return Violation(promise, f"{why}, and {node.name} lacks it")
+                if self._within_share(origin):
+                    return Violation("a share of the history", f"{why}, and {node.name} missed it")
+                allowed[told] -= 1
+        return None
+
+    def _within_share(self, origin):
+        """Each epoch and each restart of an origin may put a broadcast in the history once more."""
+        if origin in self.liars:
+            return False
+        node = self.world[origin]
+        cost = sum(len(payload) + ENTRY_BYTES for payload, _ in node.submitted.values())
+        share = min(each.limits.history_bytes for each in self.honest) / len(self.world.parties)
+        return cost * (len(self.world.epochs) + node.lives - 1) <= share * 0.8
+
+    def _unconfirmed(self):
+        for node in self.correct:
+            if count := node.machine.health().unconfirmed:
+                return Violation("confirmed", f"{node.name} still waits for {count}")
+            waiting = node.accepted.keys() - node.confirmed.keys()
+            if node.lives == 1 and waiting:
+                return Violation("confirmed", f"{node.name} was never told of {len(waiting)}")
+        return None
+
+    def _other_settings(self):
+        """What a member did before it crashed may have reached its own program alone."""
+        bound = {
+            (event.id, event.version)
+            for program in self.programs.values()
+            for event in program.events[program.binding]
+        }
+        results = {
+            node.name: settings_of(event for event in program.events if (event.id, event.version) in bound)
+            for node in self.correct
+            if not (program := self.program(node)).missed
+        }
+        for name, settings in results.items():
+            if settings != results[first := next(iter(results))]:
+                return Violation("same settings", f"{name} and {first} differ")
+        return None
+
+    def check_order(self):
+        """A correct origin's broadcasts come in the order of their lane, and their versions rise."""
+        for node in self.correct:
+            program = self.program(node)
+            versions = {}
+            for event in program.events:
+                versions[event.id] = max(versions.get(event.id, ""), event.version)
+            for origin in self.honest:
+                for urgent in False, True:
+                    sent = [
+                        key
+                        for key, (_, lane) in origin.submitted.items()
+                        if lane == urgent
+                        and key in versions
+                        and key in origin.accepted
+                        and key not in self.excused
+                    ]
+                    if sent != sorted(sent, key=versions.get):
+                        raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
+                    if not program.missed and sent != [key for key in program.first if key in sent]:
+                        raise Violation("in order", f"{node.name} got those of {origin.name} in another")
+
+    def check_speed(self, origin, keys, since, seconds):
+        """Whatever liars do, the other correct members have these in time."""
+        self.watch()
+        for node in self.correct:
+            first = self.program(node).first
+            late = [key for key in keys if key not in first or first[key][1] > since + seconds]
+            if late and node is not origin and not self.program(node).missed:
+                detail = (
+                    f"{node.name} lacked {len(late)} of {len(keys)} from {origin.name} after {seconds:.2f} s"
+                )
+                raise Violation("no throttling", detail)
+
+    # Health.
+
+    def unhealthy(self):
+        """With every link up, health counts the faulty members and nobody else."""
+        names = self.world.epochs[-1][1].names
+        dead, lying = len(self.gone.intersection(names)), len(self.liars.intersection(names))
+        for node in self.correct:
+            health = node.machine.health()
+            down = [each.name for each in self.correct if health.members.get(each.name) != "up"]
+            if down or not self.f - dead - lying <= health.faults_left <= self.f - dead:
+                return Violation("honest health", f"{node.name}: {health.faults_left} left, {health.members}")
+            if warnings := [text for text in health.warnings if "missed" not in text]:
+                return Violation("honest health", f"{node.name} warns: {warnings}")
+        return None
+
+    def check_warnings(self, since):
+        """After a long outage: whatever has been wrong from `since` on shows in some member's health."""
+        self.watch()
+        running = [node for node in self.correct if node.up and node.reading]
+        health = {node.name: node.machine.health() for node in running}
+        for node in running:
+            own = health[node.name]
+            overdue = [
+                key for key, when in node.accepted.items() if when <= since and key not in node.confirmed
+            ]
+            if overdue and node.lives == 1 and not own.warnings:
+                raise Violation("health warns", f"{node.name} is silent about an unconfirmed broadcast")
+            program = self.program(node)
+            if program.missed and node.lives == 1 and not own.warnings:
+                raise Violation("health warns", f"{node.name} is silent about what it missed")
+            old = [event for event in program.events[program.binding] if program.first[event.id][1] <= since]
+            for other in running:
+                theirs = self.program(other)
+                lacks = not theirs.missed and any(event.id not in theirs.first for event in old)
+                noticed = own.members.get(other.name) != "up" or own.warnings or health[other.name].warnings
+                if lacks and not noticed:
+                    raise Violation(
+                        "health warns", f"{other.name} lacks what {node.name} has, and both look well"
+                    )
+
+
+def _short(event):
+    return f"{event.payload[:16]} of {event.origin}"

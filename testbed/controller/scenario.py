@@ -1,0 +1,391 @@
+"""One seeded run: liars, traffic and mishaps in random order, then a repair, a test of speed, and the verdict.
+
+Restarts, partitions and slow links are free, since they are only delays. Liars, members that never come back,
+members that are being removed and members that have lost a disk share the model's f. The last two give their
+place back once health shows that they have finished. With no place left they still happen, but only while the
+group is whole, as a careful operator would arrange.
+"""
+
+import random
+from collections import Counter
+from dataclasses import replace
+
+from msgspec import structs
+
+from rbfoundry.controller.config import Limits, Timing
+from rbfoundry.core.model import Model
+from testbed.controller.groups import FAMILIES
+from testbed.controller.judge import Judge
+from testbed.controller.liar import Coalition, Liar
+from testbed.controller.tricks import Tricks
+from testbed.controller.world import World
+
+NAMES = "abcdefghijklmnopqrstuvwxyz"
+# Shorter waits and fewer ticks make a run cheaper. Some seeds use the defaults.
+BRISK = Timing(
+    tick=0.05,
+    idle_tick=0.5,
+    heartbeat=3,
+    redial=0.5,
+    ask_again=0.5,
+    recovery=1,
+    stall=1.5,
+    overdue=3,
+    drain=3,
+)
+PATIENCE = 120  # seconds in which a repaired group must have finished
+MOST_STEPS = 22
+BURST = 8  # alarms in the test of speed
+STEPS = {
+    "talk": 30,
+    "lie": 36,
+    "restart": 7,
+    "blackout": 1,
+    "partition": 6,
+    "slow_down": 4,
+    "heal": 3,
+    "stop_reading": 2,
+    "copy_disk": 3,
+    "lose_disk": 3,
+    "kill": 2,
+    "begin_epoch": 3,
+    "roll": 8,
+    "wait": 2,
+    "outage": 1,
+}
+
+
+def draw_limits(rng, timing):
+    history = rng.choice((1 << 30, 1 << 30, 40_000, 40_000, 3000))
+    limits = Limits(history_bytes=history, overlap_seconds=4, timing=timing)
+    kind = rng.random()
+    if kind < 0.4:
+        slots, room, window = rng.choice((1, 2, 4, 6)), rng.choice((1, 3000)), rng.choice((2, 64))
+        return replace(limits, slots=slots, vote_bytes=room, payload_bytes=room, window=window)
+    return replace(limits, slots=32, vote_bytes=16_000, payload_bytes=16_000) if kind < 0.85 else limits
+
+
+class _World(World):
+    def add_epoch(self, source, faults, names):
+        """A group may have several fault models."""
+        super().add_epoch(source, faults[0], names)
+        protocol, group, secrets = self.epochs[-1]
+        self.epochs[-1] = protocol, structs.replace(group, faults=faults), secrets
+
+
+class Run:
+    """Each step has a generator of its own, so that leaving one out changes the others little."""
+
+    def __init__(self, seed, family=None, limits=None, liars=None):
+        self.seed, self.rng = seed, (rng := random.Random(f"{seed} group"))
+        self.family = family or rng.choices(FAMILIES, [each.weight for each in FAMILIES])[0]
+        source, n = rng.choice(self.family.designs)
+        models = [Model.parse(n, fault) for fault in self.family.faults]
+        self.model = model = rng.choice(models)
+        self.timing = limits.timing if limits else BRISK if rng.random() < 0.95 else Timing()
+        count = rng.choice((model.liars,) * 4 + (max(model.liars - 1, 0),)) if liars is None else liars
+        liars, self.coalition = rng.sample(NAMES[:n], count), Coalition(seed)
+        makers = dict.fromkeys(liars, lambda world, name: Liar(world, name, self.coalition))
+        faults = self.family.faults
+        self.world = world = _World(
+            seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing), makers
+        )
+        if not limits and rng.random() < 0.15:
+            for node in world.nodes:
+                node.limits = draw_limits(rng, self.timing)
+        self.judge, self.tricks = Judge(world, models, liars), Tricks(world, self.coalition)
+        self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
+        world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
+        world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
+        self.copies = {}  # of disks, by name
+        self.unwell = set()  # have lost a disk, and hold one of the f places
+        self.leaving, self.left = [], set()  # are being removed, and the names of those that have been
+        self.story = [
+            f"{source.split('protocol ')[1].split()[0]} n={n} {model.fault} liars={liars} {world.limits}"
+        ]
+        self.counts = Counter()
+        world.start()
+        world.run(0.06)
+
+    def note(self, text):
+        self.story.append(f"{self.world.now - 1000:8.3f} {text}")
+
+    def play(self, left_out=()):
+        rng = self.rng
+        weights = [weight * rng.choice((0, 1, 1, 3)) + (name == "talk") for name, weight in STEPS.items()]
+        self.steps = rng.choices(list(STEPS), weights, k=rng.randint(6, MOST_STEPS))
+        for number, step in enumerate(self.steps):
+            if number not in left_out:
+                self.rng = random.Random(f"{self.seed} {number}")
+                getattr(self, step)()
+                self.world.run(self.rng.choice((0, 0.001, 0.003, 0.008, 0.02, 0.15)))
+        self.rng = random.Random(f"{self.seed} end")
+        self.finish()
+
+    def finish(self):
+        self.repair()
+        if self.rng.random() < 0.4:
+            self.race()
+        self.lie("finish")
+        self.world.run(self.rng.choice((0.3, 0.3, 2 * self.timing.stall)))
+        self.converge()
+        self.judge.check_order()
+        self.judge.check_blame()
+        self.judge.check_warnings(self.world.now - PATIENCE)
+        for program in self.judge.programs.values():
+            self.counts.update(type(event).__name__.lower() for event in program.events)
+            self.counts["from liars"] += sum(event.origin in self.judge.liars for event in program.events)
+            self.counts["missed"] += program.missed.total()
+
+    # The steps.
+
+    def talk(self):
+        rng = self.rng
+        for node in self._running(1):
+            for _ in range(rng.choice((1, 1, 2, 4))):
+                self.say(node, rng.choice((0,) * 8 + (600, 600, 3000, 20_000)), urgent=rng.random() < 0.15)
+
+    def say(self, node, size=0, urgent=False):
+        self.counts["broadcasts"] += 1
+        payload = b"k%d=%d" % (self.rng.randrange(3), self.counts["broadcasts"])
+        self.note(f"{node.name} broadcasts {payload}, {size} bytes{', urgent' * urgent}")
+        return node.broadcast(payload.ljust(size, b"."), urgent=urgent)
+
+    def lie(self, trick=None):
+        if self.coalition.liars:
+            trick = trick or self.rng.choice(Tricks.ALL)
+            self.note(f"liars: {trick}")
+            self.counts["tricks"] += 1
+            self.tricks.play(trick, self.rng)
+
+    def restart(self):
+        down = [node for node in self.judge.correct if not node.up]
+        if down and self.rng.random() < 0.7:
+            self._start(self.rng.choice(down))
+        for node in () if down else self._running(self.rng.choice((1, 1, 2))):
+            self._stop(node)
+            if self.rng.random() < 0.6:
+                self._start(node)
+
+    def blackout(self):
+        for node in self._running(len(NAMES)):
+            self._stop(node)
+        for node in self.judge.correct:
+            self._start(node)
+
+    def partition(self):
+        rng, names = self.rng, list(self.world.parties)
+        side = rng.sample(names, rng.randint(1, max(len(names) // 2, 1)))
+        pairs = [(one, other) for one in side for other in names if other not in side and rng.random() < 0.9]
+        if rng.random() < 0.4:
+            pairs = [rng.sample(names, 2) for _ in range(rng.randint(1, len(names)))]
+        self.note(f"cut {' '.join(map(''.join, pairs))}")
+        self.counts["partitions"] += 1
+        self.world.partition(pairs)
+
+    def slow_down(self):
+        rng, names = self.rng, list(self.world.parties)
+        links = [(one, other) for one in names for other in names if one != other]
+        victim, share = rng.choice(names), rng.choice((0.2, 0.6))
+        chosen = rng.choice(
+            (
+                [link for link in links if rng.random() < share],
+                [link for link in links if link[1] == victim],
+                [link for link in links if link[0] == victim],
+                [victim],
+            )
+        )
+        self.slow = dict.fromkeys(chosen, seconds := rng.choice((0.03, 0.3, 2.5)))
+        self.note(f"slow by {seconds} s: {' '.join(map(''.join, chosen))}")
+
+    def heal(self):
+        self.note("heal")
+        self.slow = {}
+        self.world.partition([])
+
+    def stop_reading(self):
+        for node in self._running(1):
+            self.note(f"{node.name}'s program stops reading")
+            node.reading = False
+
+    def copy_disk(self):
+        self.note("copy the disks")
+        self.copies = {node.name: node.copy_disk() for node in self.judge.correct}
+
+    def lose_disk(self):
+        node, careful = self.rng.choice(self.judge.correct), not self._has_place()
+        if careful:
+            self.repair()
+        if node.up:
+            node.crash()
+        copy = self.copies.get(node.name, ()) if self.rng.random() < 0.8 else ()
+        self.note(f"{node.name} gets an {'old' if copy else 'empty'} disk{', carefully' * careful}")
+        self.counts["lost disks"] += 1
+        self.judge.on_disk_lost(node, harmless=careful)
+        node.put_disk_back(copy)
+        node.clock_offset -= self.rng.choice((0, 0, 500))
+        self.unwell.add(node.name)
+        self._start(node)
+        if careful:
+            self._meanwhile(self.rng.randrange(4))
+            self.repair()
+
+    def kill(self):
+        if self._has_place() and len(self.judge.correct) > 1:
+            node = self.rng.choice(self.judge.correct)
+            self.note(f"{node.name} dies")
+            self.counts["deaths"] += 1
+            self.judge.on_gone(node)
+            if node.up:
+                node.crash()
+
+    def begin_epoch(self):
+        """A member that skips an epoch is missing from it, so the operator finishes one change before the next."""
+        world, rng = self.world, self.rng
+        if self.leaving or not all(
+            node.up and node.epoch == len(world.epochs) for node in self.judge.correct
+        ):
+            return self.roll()
+        world.run(0.01 + max(self.slow.values(), default=0) * 2 * (len(world.epochs) > 1))
+        names = list(world.epochs[-1][1].names)
+        source, n = rng.choice([each for each in self.family.designs if abs(each[1] - len(names)) <= 1])
+        removes = n < len(names) or (n == len(names) and rng.random() < 0.25)
+        removed = world[names.pop(rng.randrange(len(names)))] if removes else None
+        faulty = removed is None or removed.name in self.judge.liars | self.judge.gone
+        if careful := not faulty and not self._has_place():
+            self.repair()
+        added = NAMES[len(world.parties) :][: n - len(names)]
+        self.note(f"epoch {len(world.epochs) + 1}: {''.join(names)}{added}{', carefully' * careful}")
+        self.counts["epochs"] += 1
+        world.add_epoch(source, self.family.faults, [*names, *added])
+        if not faulty:
+            self.judge.on_gone(removed, harmless=careful)
+            self.leaving.append(removed)
+        for name in added:
+            self.judge.on_added(world[name])
+            world[name].start(first_start=True)
+        self.roll()
+        while careful and self.roll():
+            self._meanwhile(rng.randrange(3))
+        if careful:
+            self.repair()
+
+    def roll(self):
+        """Give one more member the newest epoch. Returns whether any was left."""
+        newest, names = len(self.world.epochs), self.world.epochs[-1][1].names
+        behind = [self.world[name] for name in names if self.world[name].epoch < newest]
+        behind = [node for node in behind if node.name not in self.judge.gone]
+        for node in self.rng.sample(behind, min(len(behind), self.rng.choice((1, 1, 2)))):
+            self.note(f"{node.name} moves to epoch {newest}")
+            node.move()
+        if behind and self.rng.random() < 0.5:
+            self.lie(self.rng.choice(("broadcast", "whisper", "finish")))
+        return bool(behind)
+
+    def wait(self):
+        self.note("wait")
+        self.world.run(self.rng.choice((0.5, 1.2 * self.timing.recovery, 1.2 * self.timing.stall)))
+
+    def outage(self):
+        """Links stay down for long, however many: health must then tell."""
+        self.partition()
+        self.talk()
+        self.talk()
+        self.world.run(0.1)
+        since = self.world.now
+        self.world.run(self.timing.overdue + 4 * self.timing.stall + 4 * max(self.slow.values(), default=0))
+        if len(self.world.epochs) == 1 and not self.slow:
+            self.judge.check_warnings(since)
+
+    # The end.
+
+    def repair(self):
+        """The liars stay as they are."""
+        self.heal()
+        for node in self.judge.correct:
+            if not node.up:
+                self._start(node)
+            if node.epoch < len(self.world.epochs):
+                node.move()
+            node.reading = True
+            node.wake()
+        self.converge()
+        if self.leaving:
+            self.world.run(self.world.limits.overlap_seconds + self.timing.recovery)
+            self.converge()
+        for node in self.leaving:
+            self.left.add(node.name)
+            if node.up:
+                node.crash()
+        self.unwell, self.leaving = set(), []
+        self.note("whole")
+
+    def converge(self):
+        """Every promise must come true, and still be true a moment later."""
+        deadline, pause, settled = self.world.now + PATIENCE, 0.1, False
+        while True:
+            self.world.run(pause)
+            violation = self.judge.outstanding() or self.judge.unhealthy()
+            if violation and self.world.now > deadline:
+                raise violation
+            if settled and not violation:
+                return
+            settled = not violation
+            pause = 0.25 if settled else min(pause * 1.5, 5)
+
+    def race(self):
+        """A burst of alarms on fast links, while the liars do their worst."""
+        if len(self.world.epochs) > 1:
+            self.world.run(self.world.limits.overlap_seconds + self.timing.recovery + 0.5)
+        self.world.run(2.5 if any("slow by 2.5" in line for line in self.story) else 0)
+        for _ in range(2):
+            self.lie(self.rng.choice((*Tricks.FLOODS, "change_mood")))
+            self.world.run(0.03)
+        origin, since = self.rng.choice(self.judge.correct), self.world.now
+        keys = [key for _ in range(BURST) if (key := self.say(origin))]
+        limits = [node.limits for node in self.judge.correct]
+        roomy = all(each.slots >= 2 * BURST and each.vote_bytes > 1500 * BURST for each in limits)
+        seconds = 0.2 if roomy else 0.5 * BURST
+        self.world.until(lambda: all(key in origin.confirmed for key in keys), seconds)
+        self.world.run(since + min(seconds, self.world.now - since + 1) - self.world.now)
+        self.counts["races"] += 1
+        self.judge.check_speed(origin, keys, since, seconds)
+
+    def _running(self, count):
+        running = [node for node in (*self.judge.correct, *self.leaving) if node.up]
+        return self.rng.sample(running, min(count, len(running)))
+
+    def _stop(self, node):
+        clean = self.rng.random() < 0.3
+        self.note(f"{node.name} {'stops' if clean else 'loses power'}")
+        node.stop() if clean else node.crash()
+
+    def _start(self, node):
+        if not node.up:
+            self.note(f"{node.name} starts")
+            self.counts["restarts"] += 1
+            node.start(resume=self.rng.random() < 0.6)
+
+    def _meanwhile(self, count):
+        for _ in range(count):
+            self.lie() if self.rng.random() < 0.6 else self.talk()
+            self.world.run(self.rng.choice((0.002, 0.02, 0.2)))
+
+    def _has_place(self):
+        judge = self.judge
+        for name in sorted(self.unwell - judge.gone):
+            health = self.world[name].machine.health() if self.world[name].up else None
+            if health and all(health.members.get(node.name) == "up" for node in judge.correct):
+                self.unwell.remove(name)
+        return len(judge.liars | judge.gone - self.left | self.unwell) < self.model.f
+
+
+def simulate(seed, left_out=()):
+    """Returns counts of what happened. An exception carries the run's story as a note."""
+    run = Run(seed)
+    try:
+        run.play(left_out)
+    except Exception as error:
+        error.add_note("\n".join(run.story))
+        raise
+    return run.counts

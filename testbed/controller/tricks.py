@@ -1,0 +1,251 @@
+"""What liars send of their own accord. Each method in `Tricks.ALL` is one move of the whole coalition."""
+
+from msgspec.structs import replace
+
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.wire import LAST_TIME, StreamName, encode
+from testbed.controller.liar import HONEST, HUGE, Liar, draw_mood
+
+
+class Tricks:
+    FLOODS = (
+        "spam",
+        "leave_a_hole",
+        "forge",
+        "open_streams",
+        "list_streams",
+        "pull",
+        "reconnect",
+        "vouch",
+        "replay",
+    )
+    ALL = (
+        *FLOODS,
+        *("broadcast", "equivocate", "whisper", "finish", "change_mood") * 3,
+        *("fork_order", "twins", "forge", "garble"),
+    )
+
+    def __init__(self, world, coalition):
+        self.world, self.coalition = world, coalition
+
+    def play(self, name, rng):
+        self.rng, self.liar = rng, rng.choice(self.coalition.liars)
+        self.victims = [node.name for node in self.world.nodes if node.up and not isinstance(node, Liar)]
+        if self.victims:
+            getattr(self, name)()
+
+    # As an origin.
+
+    def broadcast(self):
+        stream = self.liar.stream(self.rng)
+        self._vote(self.victims, stream, [(self._slot(stream), self._value())])
+
+    def equivocate(self):
+        """Each liar gives each member its own choice of values, for each type of message."""
+        stream, rng = self.liar.stream(self.rng), self.rng
+        slot, values = self._slot(stream), [self._value() for _ in range(rng.choice((2, 2, 3)))]
+        for victim in self.victims:
+            favourite = rng.choice(values)
+            for liar in self.coalition.liars:
+                chosen = [
+                    (kind, value)
+                    for kind in range(self._types(stream))
+                    for value in ([favourite] if rng.random() < 0.7 else rng.sample(values, rng.randrange(3)))
+                ]
+                liar.tell(
+                    victim, wire.Votes(stream, [(slot, kind, encode(value), b"") for kind, value in chosen])
+                )
+        self.coalition.unfinished += [(stream, slot, value) for value in values]
+
+    def whisper(self):
+        """Bring a broadcast close to a quorum, so that `finish` can tip one member over later."""
+        stream, rng = self.liar.stream(self.rng), self.rng
+        slot, value = self._slot(stream), self._value()
+        told = rng.sample(self.victims, rng.randint(len(self.victims) // 2, len(self.victims)))
+        self._vote(told, stream, [(slot, value)], kinds=rng.choice((1, 1, 2)))
+        self.coalition.unfinished.append((stream, slot, value))
+        if rng.random() < 0.5:
+            self._vote(self._some(), stream, [(slot, value)])
+
+    def finish(self):
+        for stream, slot, value in self.coalition.unfinished[-4:]:
+            self._vote(self._some(), stream, [(slot, value)])
+
+    def fork_order(self):
+        """Two settings with one tag in two streams, which half of the group hears in the other order."""
+        rng, first = self.rng, self._value(b"k0=OPEN")
+        second = self.coalition.value(b"k0=CLOSED", first.time, first.tag)
+        name = StreamName.read(self.liar.stream(rng))
+        streams = [name._replace(generation=number).id for number in rng.sample(range(wire.GENERATIONS), 2)]
+        forks = [
+            (stream, [(self._slot(stream), value)])
+            for stream, value in zip(streams, (first, second), strict=True)
+        ]
+        for victim in self.victims:
+            for stream, values in rng.sample(forks, 2):
+                self._vote([victim], stream, values)
+
+    def twins(self):
+        """Values in one slot that share a payload, and differ in their tag, time or stated size."""
+        stream, rng = self.liar.stream(self.rng), self.rng
+        slot, value = self._slot(stream), self._value(self._payload(700))
+        twin = replace(value, **rng.choice(({"time": 5}, {"size": value.size + 1}, {"tag": bytes(24)})))
+        odd = rng.choice(self.victims)
+        self._vote([odd], stream, [(slot, twin)], kinds=1)
+        self._vote([name for name in self.victims if name != odd], stream, [(slot, value)])
+        self.coalition.unfinished.append((stream, slot, value))
+
+    def spam(self):
+        """Valid broadcasts, to fill the history."""
+        stream, size = self.liar.stream(self.rng), self.rng.choice((500, 7000, 7000))
+        time = int(self.world.now * 1e9)
+        for _ in range(3):
+            values = [
+                (self._slot(stream, 0), self.coalition.value(self._payload(size), time)) for _ in range(3)
+            ]
+            self._vote(self.victims, stream, values)
+
+    def leave_a_hole(self):
+        """Decided values that must wait for an earlier slot, which comes later or never."""
+        stream, size = self.liar.stream(self.rng), self.rng.choice((8, 500, 2000))
+        self.coalition.unfinished.append((stream, self._slot(stream), self._value()))
+        for _ in range(3):
+            values = [(self._slot(stream, 0), self._value(self._payload(size))) for _ in range(3)]
+            self._vote(self.victims if self.rng.random() < 0.7 else self._some(), stream, values)
+
+    def open_streams(self):
+        """A broadcast in each of many streams, also ones that it may not have."""
+        for _ in range(4):
+            stream = self.liar.stream(self.rng, self.rng.choice((None, 8 + self.coalition.number())))
+            self._vote(self.victims, stream, [(self._slot(stream), self._value())])
+
+    # About the others' streams.
+
+    def forge(self):
+        """Votes for what a correct origin never sent: in its next slots, far ahead, or in streams that it does not use."""
+        rng, epoch = self.rng, self.rng.randint(max(len(self.world.epochs) - 1, 1), len(self.world.epochs))
+        size, generation = rng.choice((8, 500, 3000)), rng.choice((0, 0, rng.randrange(wire.GENERATIONS)))
+        lane, skip = rng.choice((0, 0, 1)), rng.choice((0, 0, 3, 12, 500, 1 << 50))
+        for origin in self.victims if rng.random() < 0.3 else [rng.choice(self.victims)]:
+            stream = StreamName(epoch, generation, lane, origin).id
+            first = self.coalition.taken.get(stream, 0) + skip
+            for start in range(first, first + rng.choice((4, 16)), 4):
+                values = [self.coalition.value(self._payload(size), 1) for _ in range(4)]
+                self._vote(self.victims, stream, list(enumerate(values, start)))
+
+    def vouch(self):
+        """Claim to have taken and pruned what nobody sent, and bear witness to it unasked."""
+        for stream, taken in self._streams(4):
+            count, lie = taken + self.rng.choice((1, 2, 1000)), self.coalition.forgery(taken)
+            report = wire.Report([(stream, self.rng.choice((0, count)), count)])
+            self._all_tell(self._some(), report, wire.Witness(stream, taken, [lie]))
+
+    def list_streams(self):
+        names = [StreamName(1, self.coalition.number(), 0, self.victims[0]).id for _ in range(wire.PAGE)]
+        self._all_tell(
+            self._some(),
+            wire.Report([(name, 0, 1) for name in names]),
+            wire.Sent([(name, 1) for name in names]),
+        )
+
+    def pull(self):
+        """Ask for everything, again and again."""
+        sections = [wire.Hello(self.rng.randbytes(8), True), wire.Ping(b"")]
+        for stream, _ in self._streams(4):
+            sections += [wire.Ask(stream, 0, HUGE), wire.Again(stream, 0, HUGE)]
+        for heard in self.coalition.heard:
+            for slot, _, raw, _ in heard.items if isinstance(heard, wire.Votes) else ():
+                if (value := wire.read_value(raw)).size and len(sections) < 20:
+                    sections.append(
+                        wire.Want(self.coalition.number() + (1 << 40), heard.stream, slot, value.body)
+                    )
+        self._all_tell(self._some(), *sections)
+
+    def replay(self):
+        """Repeat what correct members have said, as its own."""
+        heard = list(self.coalition.heard)
+        for section in self.rng.sample(heard, min(len(heard), 8)):
+            self._all_tell(self._some(), section)
+            if isinstance(section, wire.Votes):
+                self._all_tell(self.victims, wire.Recall(section.stream, section.items))
+
+    # Connections.
+
+    def reconnect(self):
+        for victim in self._some():
+            self.world.reset(self.liar.name, victim)
+
+    def change_mood(self):
+        rng = self.rng
+        moods = rng.choice((HONEST, draw_mood(rng))), draw_mood(rng)
+        chosen = {name: rng.choice(moods) for name in self.world.parties}
+        for liar in self.coalition.liars if rng.random() < 0.7 else [self.liar]:
+            liar.moods = dict(chosen)
+
+    def garble(self):
+        """Bytes that are no frame, or nearly one."""
+        rng, stream = self.rng, self.liar.stream(self.rng)
+        frame = bytearray(encode([rng.choice([wire.Ping(b""), *self.coalition.heard])]))
+        for _ in range(rng.randint(1, 3)):
+            frame[rng.randrange(len(frame))] = rng.randrange(256)
+        digest_of_nothing = encode(replace(self._value(), size=rng.choice((1, 600)), body=b"short"))
+        frames = (
+            *[bytes(frame)] * 6,
+            bytes(frame[:-1]),
+            rng.randbytes(rng.choice((0, 5, 20_000))),
+            b"\x91" * 5000,
+            encode([wire.Votes(stream, [(0, 99, encode(self._value()), b"")])]),
+            encode([wire.Votes(stream, [(self._slot(stream), 0, digest_of_nothing, b"")])]),
+            encode([wire.Report([(stream[:-1] + b"\0", 0, 1)])]),
+        )
+        self.world.send(self.liar.name, rng.choice(self.victims), rng.choice(frames))
+
+    def _value(self, payload=None):
+        """Often with an odd time, an id that it has used, or a claim about what comes before it."""
+        rng, coalition = self.rng, self.coalition
+        time = rng.choice((int(self.world.now * 1e9),) * 4 + (0, rng.randrange(1 << 42), LAST_TIME))
+        value = coalition.value(payload or self._payload(rng.choice((0, 0, 0, 600, 20_000))), time)
+        what = rng.random()
+        if what < 0.2 and coalition.said and payload is None:
+            value = replace(rng.choice(coalition.said), time=time, repeat=rng.random() < 0.5)
+        elif what < 0.3:
+            after = [(stream, taken + rng.choice((0, 0, 1, 1 << 40))) for stream, taken in self._streams(2)]
+            value = replace(value, after=tuple(after))
+        elif what < 0.5:
+            lives = tuple(rng.choice(lives) for lives in coalition.lives.values())
+            value = replace(value, greets=lives, repeat=rng.random() < 0.3)
+        coalition.said.append(value)
+        return value
+
+    def _payload(self, size):
+        return (b"k%d=lie %d" % (self.rng.randrange(3), self.coalition.number())).ljust(size, b".")
+
+    def _slot(self, stream, retry=0.3):
+        """The stream's next slot, or now and then the one at which it is stuck."""
+        coalition, taken = self.coalition, self.coalition.taken.get(stream, 0)
+        slot = taken if self.rng.random() < retry else max(coalition.next_slot.get(stream, 0), taken)
+        coalition.next_slot[stream] = slot + 1
+        return slot
+
+    def _streams(self, most):
+        known = list(self.coalition.taken.items())
+        return self.rng.sample(known, min(len(known), most))
+
+    def _some(self):
+        return self.rng.sample(self.victims, self.rng.choice((1, self.rng.randint(1, len(self.victims)))))
+
+    def _types(self, stream):
+        return len(self.world.epochs[StreamName.read(stream).epoch - 1][0].types)
+
+    def _vote(self, victims, stream, values, kinds=wire.PAGE):
+        """Every liar sends the first `kinds` types of message for each (slot, value)."""
+        for kind in range(min(kinds, self._types(stream))):
+            self._all_tell(
+                victims, wire.Votes(stream, [(slot, kind, encode(value), b"") for slot, value in values])
+            )
+
+    def _all_tell(self, victims, *sections):
+        frame = encode(sections)
+        for liar in self.coalition.liars:
+            for victim in victims:
+                self.world.send(liar.name, victim, frame)
