@@ -99,7 +99,7 @@ def learn(layout: Layout, position: int, until: float) -> int:
 async def urgent_calls(layout: Layout, winners: Iterator[Evidence], span: range) -> dict[str, list[float]]:
     coordinator, worker = connect(layout, Role.COORDINATOR), connect(layout, Role.WORKER)
     stamp = await worker.submit(commands.Join("winner", "life"))
-    version = (await coordinator.query(commands.GetChanges(None))).version
+    version = (await coordinator.query(commands.GetChanges(None))).cursor
     waits = defaultdict(list)
 
     async def timed(name: str, call: Awaitable[Any]) -> Any:
@@ -121,7 +121,7 @@ async def urgent_calls(layout: Layout, winners: Iterator[Evidence], span: range)
         if [r.id for r in changes.requests] != [name] or not receipt.proven or report.standing != "verified":
             raise RuntimeError(f"wrong answers: {changes}, {receipt}, {report}")
         await coordinator.submit(commands.Cancel(name, api.Engineer("engineer")))
-        version = (await coordinator.query(commands.GetChanges(version))).version
+        version = (await coordinator.query(commands.GetChanges(version))).cursor
     coordinator.ledger.close()
     worker.ledger.close()
     return waits

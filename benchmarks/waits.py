@@ -34,7 +34,7 @@ from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.theorems import impossible
+from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.tokens import Tokens
 from rbfoundry.proof.prove import prove
 
@@ -137,7 +137,7 @@ class Bench:
             question = api.Question(
                 n, (fault,), int(tight * draw.uniform(0.55, 0.7)), first=True, seconds=3600
             )
-            if not impossible(question.models()[0], question.budget, None):
+            if not impossible_together(question.models(), question.budget, None):
                 questions.append(question)
         return questions
 

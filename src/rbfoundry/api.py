@@ -8,12 +8,15 @@ import math
 import os
 import re
 from functools import lru_cache
+from operator import add, sub
 from typing import Any, Literal
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Verdict
 
 MAX_MODELS = 4
 MAX_BUDGET = 1_000_000
@@ -21,10 +24,7 @@ MAX_SECONDS = 7 * 24 * 3600
 MAX_OPEN_REQUESTS = 10_000
 MAX_OPEN_REQUESTS_EACH = 2_000
 MAX_LABEL = 200
-FRONT_SECONDS = 10.0
-"""How long a request without a time searches for a better front, if it has found a protocol by then."""
-PATIENCE_SECONDS = 120.0
-"""How long a request without a time searches while it has found nothing."""
+MAX_FAULT = 64
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
@@ -87,8 +87,16 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
         return _models(self.n, tuple(self.faults))
 
+    def admits(self, messages: int, steps: int) -> bool:
+        return messages <= self.budget and self.in_time(steps)
+
+    def in_time(self, steps: int) -> bool:
+        return self.max_steps is None or steps <= self.max_steps
+
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""
+        for fault in self.faults:
+            require_within("the fault model's length", len(fault), 0, MAX_FAULT)
         uniform = [model for model in self.models() if model.uniform]
         for model in uniform if not any(model.crashes for model in uniform) else ():
             if model.liars:
@@ -100,19 +108,25 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
                 )
 
 
-@lru_cache(maxsize=256, typed=True)
+@lru_cache(maxsize=4096, typed=True)
 def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
     return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
 
 
 class Effort(Struct, frozen=True):
-    """What has been searched for a request. `checked` counts exhaustive checks."""
+    """A search's wall time, its workers' CPU time, its candidates and its exhaustive checks."""
 
     seconds: float = 0.0
     cpu_seconds: float = 0.0
     proposed: int = 0
     checked: int = 0
     verified: int = 0
+
+    def __add__(self, other: "Effort") -> "Effort":
+        return Effort(*map(add, astuple(self), astuple(other)))
+
+    def __sub__(self, other: "Effort") -> "Effort":
+        return Effort(*map(sub, astuple(self), astuple(other)))
 
 
 class LiveRun(Struct, frozen=True):
@@ -157,6 +171,7 @@ class Answer(Struct, frozen=True):
     `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
     `simplest` is the proven protocol within the request's limits that has the fewest lines.
+    `searched` is all that had been spent on its group size and models, for anyone.
     """
 
     outcome: Outcome
@@ -166,6 +181,7 @@ class Answer(Struct, frozen=True):
     retracted: tuple[str, ...] = ()
     lower_bound: int | None = None
     simplest: Found | None = None
+    searched: Effort = Effort()
 
 
 class Request(Struct, frozen=True):
@@ -249,6 +265,9 @@ class Check(Struct, frozen=True):
     verdict: dict[str, Any] | None = None
     progress: dict[str, Any] = {}
 
+    def result(self) -> Verdict | None:
+        return None if self.verdict is None else Verdict.from_json(self.verdict)
+
 
 class SavedRecheck(Struct, frozen=True):
     """The independent re-checker's result for the text with this SHA-256."""
@@ -266,6 +285,9 @@ class SavedVerdict(Struct, frozen=True):
     worker: str
     verdict: dict[str, Any]
     withdrawn: bool = False
+
+    def result(self) -> Verdict:
+        return Verdict.from_json(self.verdict)
 
 
 class Alarm(Struct, frozen=True):

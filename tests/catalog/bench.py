@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import Leader, decode, encode, pack_body, unpack_body
+from rbfoundry.catalog.records import CellRecord, Leader, decode, encode, pack_body, unpack_body
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -24,6 +24,19 @@ CRASH = Model(7, crashes=1)
 def evidence(name, model=LIAR, note=b""):
     text = source(name)
     return evidence_of(text, check(parse(text, model), model), note)
+
+
+def proved(text, model):
+    return evidence_of(text, check(parse(text, model), model), b"")
+
+
+def committee(n, core=3):
+    """Against one liar: optimal with a core of 3, and dearer with a larger one."""
+    return (
+        f"protocol committee-{n}\nrole core = {core}\nrole rest = remaining\n"
+        "on broadcast: send INIT to core, deliver\nat core on INIT from origin: send ECHO to others\n"
+        f"at others on ECHO from {core // 2 + 1} of core: deliver\n"
+    )
 
 
 def altered(record, **fields):
@@ -58,14 +71,25 @@ class Bench:
     def save(self, *records):
         return self.do(c.SaveVerdicts(self.stamp, records))
 
-    def offer(self, *pieces, job=None):
-        return self.do(c.Offer(self.stamp, pieces, job))
+    def offer(self, *pieces, job=None, grown=False):
+        return self.do(c.Offer(self.stamp, pieces, job, grown))
 
-    def submit(self, request_id, engineer="ada", faults=("byzantine:1",), budget=200, **options):
-        return self.do(c.Submit(request_id, engineer, api.Question(7, faults, budget, **options), None))
+    def submit(self, request_id, engineer="ada", faults=("byzantine:1",), budget=200, n=7, **options):
+        return self.do(c.Submit(request_id, engineer, api.Question(n, faults, budget, **options), None))
 
     def time_up(self, *ids):
-        self.do(c.Supervise(self.epoch, {}, ids, ()))
+        self.do(c.Report(self.epoch, decided=ids))
+
+    def record(self, scope="byzantine:1/07", **fields):
+        """Save what a coordinator has done for a cell."""
+        generation = self.ask(c.GetChanges(None)).generation
+        self.do(c.Report(self.epoch, cells={scope: CellRecord(generation=generation, **fields)}))
+
+    def pages(self, cursor=None):
+        """The changes after a cursor, or all open work, to the end."""
+        while (page := self.ask(c.GetChanges(cursor))).cursor != cursor:
+            cursor = page.cursor
+            yield page
 
     def live(self, key, outcome, attempt=1):
         self.do(c.SaveLive(self.stamp, key, attempt, api.LiveRun(outcome, "worker", "folder", 1.0, {})))
@@ -85,7 +109,7 @@ class Bench:
 
     @property
     def jobs(self):
-        return list(self.ask(c.GetChanges(None)).jobs.values())
+        return [job for page in self.pages() for job in page.jobs.values()]
 
     @property
     def alarms(self):

@@ -7,9 +7,6 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import pack_body, unpack_body
-from rbfoundry.catalog.traces import trace_in
-from rbfoundry.core.errors import InputError
-from rbfoundry.core.trace import Trace
 from tests.catalog.bench import altered, evidence
 
 PASS = evidence("bracha").verdict
@@ -76,9 +73,8 @@ def test_it_agrees_with_a_naive_ledger(bench, seed):
             naive.withdrawn.add(build)
         for keep in ("trusted", "feed"):
             start, limit = draw.randint(0, len(naive.saved)), draw.randint(0, 200)
-            page = bench.ask(c.ReadPacked(start, limit, keep))
             expected = [pair for pair in naive.read(keep) if start <= pair[0] < start + limit]
-            assert [(at, sealed.opened()) for at, sealed in page.verdicts()] == expected
+            assert bench.ask(c.ReadVerdicts(start, limit, keep)).verdicts == expected
             assert bench.ask(c.ReadVerdicts(0, 2048, keep)).verdicts == naive.read(keep)
     counts, outcomes = bench.counts, [record.outcome for record in naive.saved]
     assert (counts.verdicts, counts.disputes) == (len(outcomes), len(naive.disputed))
@@ -95,27 +91,3 @@ def test_a_large_body_is_compressed_alone():
     body = unpack_body(FAILURE.body) | {"detail": "long " * 10_000}
     assert len(pack_body(body)) < 5000
     assert unpack_body(pack_body(body)) == body
-    assert trace_in(pack_body(body)) == trace_in(FAILURE.body)
-
-
-def test_the_quick_reading_of_a_trace_agrees_with_the_plain_one():
-    def outcome(read, data):
-        try:
-            return read(data)
-        except InputError:
-            return None
-
-    draw, readable = random.Random(1), 0
-    for _ in range(2000):
-        trace = (body := unpack_body(FAILURE.body))["trace"]
-        part = draw.choice([body, trace, *trace["steps"]])
-        name = draw.choice([*part, "other"])
-        part[name] = draw.choice(
-            [None, True, 1, -1, 1.0, 2**70, "send", "deliver", "receive", [], [1], [True], {}]
-        )
-        if draw.random() < 0.2:
-            del part[name]
-        expected = outcome(Trace.from_json, body.get("trace"))
-        assert outcome(trace_in, pack_body(body)) == expected
-        readable += expected is not None
-    assert 200 < readable < 1800

@@ -1,26 +1,23 @@
 """From a request to its answer, and what takes an answer back."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog import cells
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob
-from rbfoundry.catalog.tables import CHANGES_KEPT
-from rbfoundry.check import check
+from rbfoundry.catalog.records import MOST_STEPS, Aim, CheckJob, LiveJob, ReproveJob
+from rbfoundry.catalog.views import completed
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Rejected
-from rbfoundry.worker.proving import evidence_of
-from tests.catalog.bench import CRASH, LIAR, altered, evidence, rebuilt
+from tests.catalog.bench import CRASH, LIAR, altered, committee, evidence, proved, rebuilt
 
 BRACHA, TWO_STEP = evidence("bracha"), evidence("imbs-raynal")
 KEY = BRACHA.verdict.key
-
-
-def proved(text, model):
-    return evidence_of(text, check(parse(text, model), model), b"")
 
 
 def keys(request):
@@ -35,14 +32,13 @@ def test_submitting_is_idempotent(bench):
             bench.submit("r", **different)
 
 
-def test_the_offer_itself_closes_the_requests_it_answers(bench):
+def test_a_first_answer_does_not_wait_for_its_live_run_but_queues_it(bench):
     bench.submit("loose", first=True)
     bench.submit("tight", first=True, budget=89)
-    bench.submit("quick", first=True, max_steps=2)
-    bench.submit("other", first=True, faults=("crash:1",))
     bench.offer(BRACHA)
-    assert keys(bench.request("loose")) == [KEY]
-    assert [r.id for r in bench.ask(c.ListRequests(None, True, 10, None))] == ["other", "quick", "tight"]
+    bench.time_up("loose")
+    assert keys(bench.request("loose")) == keys(bench.submit("later", first=True)) == [KEY]
+    assert [r.id for r in bench.ask(c.ListRequests(None, True, 10, None)).requests] == ["tight"]
     assert bench.jobs == [LiveJob(f"live/{KEY}", KEY, BRACHA.verdict.source, LIAR)]
 
 
@@ -54,27 +50,196 @@ def test_the_ledger_answers_at_once_with_what_nothing_beats(bench):
     assert (answer.outcome, answer.cheapest_over_budget.key) == ("none-found", TWO_STEP.verdict.key)
 
 
-def test_without_first_the_answer_waits_for_the_live_run(bench):
+def test_without_first_the_answer_waits_for_the_live_run_of_the_cheapest_that_the_ledger_holds(bench):
     bench.submit("r")
     bench.offer(BRACHA)
-    assert bench.request("r").state == "searching"
-    bench.time_up("r")
     bench.live(KEY, "inconclusive")
-    assert bench.request("r").state == "confirming"
+    bench.time_up("r")
+    assert not bench.request("r").closed
     bench.live(KEY, "confirmed", attempt=2)
-    assert bench.request("r").answer.protocols[0].proofs[0].live.outcome == "confirmed"
+    bench.offer(TWO_STEP)
+    bench.time_up("r")
+    assert not bench.request("r").closed
+    bench.live(TWO_STEP.verdict.key, "confirmed")
+    bench.time_up("r")
+    (winner,) = bench.request("r").answer.protocols
+    assert (winner.key, winner.proofs[0].live.outcome) == (TWO_STEP.verdict.key, "confirmed")
     assert (bench.jobs, bench.counts.open_requests) == ([], 0)
-    assert bench.submit("same-again").closed
-    assert not bench.submit("with-more-time", seconds=5).closed
+
+
+def test_a_cell_that_has_had_its_search_answers_any_budget_at_once(bench):
+    bench.offer(BRACHA)
+    bench.live(KEY, "confirmed")
+    assert not bench.submit("young").closed
+    effort = api.Effort(3, 90, 1000)
+    bench.record(aims={MOST_STEPS: Aim(ripe=True)}, effort=effort)
+    assert keys(bench.submit("loose", budget=91)) == [KEY]
+    assert not any(
+        bench.submit(f"r{i}", **o).closed
+        for i, o in enumerate([{"budget": 20}, {"seconds": 5}, {"max_steps": 4}])
+    )
+    bench.record(aims={MOST_STEPS: Aim(ripe=True, spent=True)}, effort=effort)
+    answer = bench.submit("open-band", budget=21).answer
+    assert (answer.outcome, answer.lower_bound, answer.cheapest_over_budget.key) == ("none-found", 18, KEY)
+    assert answer.searched == effort
+    assert all(words in answer.reason for words in ("90 CPU-seconds", "18 messages", "takes 90"))
+
+
+@pytest.mark.parametrize("size", [5, 9])
+def test_no_answer_is_given_while_another_size_might_do_better(bench, size):
+    bench.offer(BRACHA)
+    bench.offer(proved(committee(size), Model(size, liars=1)))
+    assert not bench.submit("r", first=True).closed
+    bench.time_up("r")
+    assert not bench.request("r").closed
+    bench.offer(best := proved(committee(7), LIAR), grown=size < 7)
+    bench.time_up("r")
+    assert keys(bench.request("r")) == [best.verdict.key]
+
+
+def test_an_answer_names_its_bound_its_optimal_entries_and_the_shortest_text(bench):
+    bench.offer(best := proved(committee(7), LIAR))
+    bench.offer(BRACHA)
+    bench.offer(TWO_STEP)
+    answer = bench.submit("r", seconds=0).answer
+    assert [(p.key, p.optimal) for p in answer.protocols] == [(best.verdict.key, True)]
+    assert (answer.lower_bound, answer.simplest.key, answer.simplest.optimal) == (
+        18,
+        TWO_STEP.verdict.key,
+        False,
+    )
+    assert bench.submit("tight", seconds=0, budget=18).answer.simplest == answer.protocols[0]
+
+
+@pytest.mark.parametrize("budget", [200, 50])
+@pytest.mark.parametrize("ending", ["done", "cancelled"])
+def test_a_closed_request_keeps_its_answer_and_effort_and_hears_of_a_cheaper_protocol(bench, ending, budget):
+    bench.record(effort=api.Effort(1, 10))
+    bench.submit("r", first=True, budget=budget)
+    bench.offer(BRACHA)
+    bench.save(failure := evidence("wrong-init-from-anyone").verdict)
+    bench.record(effort=api.Effort(3, 15), failures=(failure.key, "0" * 64))
+    bench.time_up("r") if ending == "done" else bench.do(c.Cancel("r", api.Engineer("ada")))
+    before = bench.request("r")
+    named = before.answer.protocols[0] if budget == 200 else before.answer.cheapest_over_budget
+    assert (before.state, named.key, before.cheaper) == (ending, KEY, None)
+    assert (before.effort, before.failures) == (api.Effort(2, 5), (failure.key,))
+    bench.offer(TWO_STEP)
+    bench.record(effort=api.Effort(9, 99))
+    after = bench.request("r")
+    assert after.cheaper.key == TWO_STEP.verdict.key
+    assert replace(after, cheaper=None) == before
+
+
+def test_an_answer_says_that_its_protocol_over_the_budget_was_withdrawn(bench):
+    bench.offer(rebuilt(BRACHA, checker="buggy"))
+    bench.submit("r", seconds=0, budget=50)
+    bench.do(c.Withdraw("buggy", "root"))
+    answer = bench.request("r").answer
+    assert (answer.cheapest_over_budget, answer.retracted) == (None, (KEY,))
 
 
 def test_a_live_run_that_never_finishes_is_reported_as_such(bench):
     bench.offer(BRACHA)
     bench.submit("r")
-    bench.time_up("r")
-    for attempt in (1, 2, 3):
+    for attempt in (1, 1, 2, 3):
+        bench.time_up("r")
+        assert not bench.request("r").closed
         bench.live(KEY, "inconclusive", attempt)
+    bench.time_up("r")
     assert bench.request("r").answer.protocols[0].proofs[0].live.outcome == "inconclusive"
+
+
+def test_a_restored_ledger_serves_nothing_until_it_is_proved_and_run_again(bench):
+    own = evidence("imbs-raynal", note=None)
+    job = CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1"))
+    bench.do(c.SubmitCheck(job))
+    bench.do(c.SaveCheck(bench.stamp, "k", own.verdict.body, own))
+    bench.offer(BRACHA)
+    bench.live(KEY, "confirmed")
+    bench.record(aims={MOST_STEPS: Aim(ripe=True, spent=True)})
+    assert keys(bench.submit("before")) == [KEY]
+
+    bench.do(c.Restored(), "operator")
+    bench.do(c.SaveAudit(bench.stamp, "background", 1, 2, (c.Finding(1, BRACHA.recheck),)))
+    assert (keys(bench.request("before")), bench.request("before").answer.retracted) == ([], (KEY,))
+    assert (keys(bench.submit("hit", seconds=0)), bench.standing(KEY)) == ([], "unconfirmed")
+    assert bench.ask(c.GetAtlas(None)).cells[0].front == ()
+    assert (bench.ask(c.GetCheck("k")).state, bench.ask(c.GetCheck("k")).verdict) == ("queued", None)
+
+    check_again, prove_again = bench.jobs
+    assert (check_again.id, prove_again.source) == ("k", BRACHA.verdict.source)
+    bench.offer(BRACHA, job=prove_again.id)
+    assert (keys(bench.request("before")), bench.standing(KEY)) == ([KEY], "verified")
+    bench.submit("after")
+    bench.time_up("after")
+    assert not bench.request("after").closed
+    bench.live(KEY, "confirmed")
+    bench.time_up("after")
+    assert keys(bench.request("after")) == [KEY]
+
+
+def test_a_batch_is_served_as_its_requests_would_be_one_by_one(bench):
+    bench.offer(BRACHA)
+    bench.submit("taken", budget=199)
+    asked = [
+        (f"r{budget}", api.Question(7, ("byzantine:1",), budget, seconds=0)) for budget in (20, 21, 90, 91)
+    ]
+    asked += [("taken", asked[0][1]), ("open", api.Question(8, ("crash:1",), 99))]
+    saved = bench.do(c.SubmitAll(tuple(c.Submit(name, "ada", question, None) for name, question in asked)))
+    assert saved.results.pop(4).startswith("Conflict")
+    assert (len(saved.views), bench.counts.requests) == (3, 6)
+    for record, number in saved.results:
+        assert completed(record, saved.views[number]) == bench.request(record.id)
+
+
+def test_requests_are_found_by_label_id_size_and_outcome(bench):
+    bench.offer(BRACHA)
+    bench.submit("abc", seconds=0, label="North Substation")
+    bench.submit("abd", seconds=0, budget=20)
+    bench.submit("xyz", n=8, label="north")
+    bench.do(c.Cancel("xyz", api.Engineer("ada")))
+    for wanted, ids in [
+        ({"text": "NORTH"}, ["xyz", "abc"]),
+        ({"text": "ab"}, ["abd", "abc"]),
+        ({"n": 8}, ["xyz"]),
+        ({"outcome": "none-found"}, ["abd"]),
+        ({"outcome": "cancelled", "text": "north"}, ["xyz"]),
+    ]:
+        assert [r.id for r in bench.ask(c.ListRequests(None, False, 9, None, **wanted)).requests] == ids
+
+
+def test_the_atlas_has_each_cell_that_is_proven_or_asked_for(bench, monkeypatch):
+    monkeypatch.setattr(cells, "ATLAS_PAGE", 2)
+    bench.offer(BRACHA)
+    bench.offer(proved(committee(9), Model(9, liars=1)))
+    bench.submit("r", n=8)
+    bench.record(effort=api.Effort(2, 64))
+    first = bench.ask(c.GetAtlas(None))
+    last = bench.ask(c.GetAtlas(first.next))
+    assert last.next is None
+    assert [(x.n, x.lower_bound, x.gap, x.requests, x.state) for x in (*first.cells, *last.cells)] == [
+        (7, 18, 72, 0, "open"),
+        (8, 21, None, 1, "open"),
+        (9, 24, 0, 0, "optimal"),
+    ]
+    assert (first.cells[0].front, first.cells[0].effort.cpu_seconds) == ((api.Point(KEY, 90, 3, 18),), 64)
+
+
+@pytest.mark.parametrize(
+    ("faults", "refused"),
+    [
+        (("byzantine:2,uniform",), True),
+        (("byzantine:2,uniform", "crash:3"), True),
+        (("byzantine:2,uniform", "crash:3,uniform"), False),
+        (("byzantine:1,crash:1,uniform",), False),
+    ],
+)
+def test_uniform_without_a_crash_is_refused_with_the_model_to_ask_for(faults, refused):
+    question = api.Question(12, faults, 500)
+    assert question.models()
+    with pytest.raises(InputError, match="crash:2,uniform") if refused else nullcontext():
+        question.require_askable()
 
 
 def test_a_live_violation_takes_the_protocol_out_of_every_answer(bench):
@@ -100,7 +265,7 @@ def test_a_disagreement_saves_both_results_and_answers_nobody(bench, change):
     (alarm,) = bench.alarms
     assert (alarm.kind, alarm.evidence["checker"]["verdict"]) == ("disagreement", "verified")
     assert change.items() <= alarm.evidence["rechecker"].items()
-    assert not bench.request("r").closed
+    assert not bench.request("r").front
 
 
 @pytest.mark.parametrize("recheck", [None, replace(BRACHA.recheck, outcome="inconclusive")])
@@ -133,8 +298,10 @@ def test_a_floodable_protocol_is_never_an_answer(bench):
 def test_several_models_need_one_text_proven_under_each(bench):
     bench.submit("both", first=True, faults=("crash:1", "byzantine:1"))
     bench.offer(BRACHA)
-    assert not bench.request("both").closed
+    bench.offer(evidence("bracha", CRASH))
+    assert not bench.request("both").front
     bench.offer(BRACHA, evidence("bracha", CRASH))
+    bench.time_up("both")
     (protocol,) = bench.request("both").answer.protocols
     assert [proof.fault for proof in protocol.proofs] == ["crash:1", "byzantine:1"]
     assert bench.submit("one", first=True, faults=("crash:1",)).closed
@@ -146,7 +313,7 @@ def test_several_models_need_one_text_proven_under_each(bench):
 def test_withdrawing_a_build_retracts_lists_and_requeues(bench, side):
     bench.offer(rebuilt(BRACHA, **{side: "buggy"}))
     bench.submit("r", first=True)
-    preview = bench.ask(c.PreviewWithdrawal("buggy"))
+    preview = bench.ask(c.PreviewWithdrawal("buggy")).withdrawal
     assert (preview.dry_run, preview.requests, preview.keys) == (True, ("r",), (KEY,))
     assert (keys(bench.request("r")), bench.alarms) == ([KEY], [])
 
@@ -186,7 +353,7 @@ def test_the_limit_on_open_requests_is_each_engineers_own(bench, monkeypatch):
         bench.submit("c")
     assert bench.submit("c", engineer="bob").state == "searching"
     assert bench.submit("d", seconds=0).closed
-    assert [r.id for r in bench.ask(c.ListRequests("ada", False, 2, "d"))] == ["b", "a"]
+    assert [r.id for r in bench.ask(c.ListRequests("ada", False, 2, "d")).requests] == ["b", "a"]
 
 
 def test_an_engineers_check_is_saved_but_answers_no_search(bench):
@@ -200,7 +367,7 @@ def test_an_engineers_check_is_saved_but_answers_no_search(bench):
     assert bench.submit("r", seconds=0).answer.outcome == "none-found"
 
     assert bench.do(c.Withdraw(own.recheck.build, "root")).requests == ("k",)
-    assert (bench.ask(c.GetCheck("k")).verdict, bench.jobs) == (None, [job])
+    assert (bench.ask(c.GetCheck("k")).verdict, [queued.id for queued in bench.jobs]) == (None, ["k"])
 
 
 def test_a_check_needs_a_proof_under_its_own_model(bench):
@@ -218,14 +385,3 @@ def test_a_check_of_a_disputed_key_reads_as_inconclusive(bench):
     verdict = Verdict.from_json(bench.ask(c.GetCheck("k")).verdict)
     assert (verdict.outcome, verdict.rechecked) == ("inconclusive", False)
     assert "disputed" in verdict.detail
-
-
-def test_a_coordinator_that_is_far_behind_gets_everything_again(bench):
-    bench.submit("r")
-    version = bench.ask(c.GetChanges(None)).version
-    bench.submit("s")
-    assert [request.id for request in bench.ask(c.GetChanges(version)).requests] == ["s"]
-    for _ in range(CHANGES_KEPT):
-        bench.do(c.Revoke("0" * 12))
-    changes = bench.ask(c.GetChanges(version))
-    assert (changes.whole, [request.id for request in changes.requests]) == (True, ["r", "s"])

@@ -88,14 +88,14 @@ def test_the_learner_never_sees_an_engineers_file(bench):
 def test_stale_writers_change_nothing_and_are_counted_by_kind(bench):
     bench.submit("r", first=True)
     old = bench.stamp
-    bench.do(c.Supervise(bench.epoch, {}, (), (old,)))
+    bench.do(c.Report(bench.epoch, (old,)))
     assert bench.save(PASS, FAILURE).stale
     bench.stamp = bench.do(c.Join("worker", "second-life"))
     assert bench.do(c.Offer(old, (evidence("bracha"),))).stale
     counts = bench.counts
     assert (counts.verdicts, counts.expired_lease, counts.earlier_life) == (0, 2, 1)
     assert not bench.request("r").closed
-    bench.do(c.Supervise(bench.epoch, {}, (), (old,)))  # Late news of the old lease must not end the new.
+    bench.do(c.Report(bench.epoch, (old,)))  # Late news of the old lease must not end the new.
     assert not bench.save(PASS).stale
 
 
@@ -159,7 +159,7 @@ def test_followers_wait_only_while_there_is_nothing_new(bench):
     def waits(query):
         return isinstance(bench.ledger.query(encode(query), "learner"), Wait)
 
-    changes = c.GetChanges(bench.ask(c.GetChanges(None)).version)
+    changes = c.GetChanges(bench.ask(c.GetChanges(None)).cursor)
     feed = c.ReadVerdicts(0, 9, "feed", bench.ask(c.ReadVerdicts(0, 9, "feed")).lineage)
     assert (waits(changes), waits(feed)) == (True, True)
     bench.save(PASS)

@@ -3,13 +3,13 @@
 import pytest
 
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator import succession
-from rbfoundry.coordinator.succession import LOOK_SECONDS, Succession
+from rbfoundry.coordinator import timing
+from rbfoundry.coordinator.succession import Succession
 
 OTHER = Leader(1, 1, 7)
 
 
-def seconds_to_lead(standby, start, leader=lambda now: OTHER, read_seconds=LOOK_SECONDS):
+def seconds_to_lead(standby, start, leader=lambda now: OTHER, read_seconds=timing.LOOK):
     for step in range(1, 1000):
         now = start + step * read_seconds
         standby.saw(leader(now), now - read_seconds, now)
@@ -19,7 +19,7 @@ def seconds_to_lead(standby, start, leader=lambda now: OTHER, read_seconds=LOOK_
 
 
 def test_a_silent_leader_is_replaced_and_one_that_writes_is_not():
-    assert seconds_to_lead(Succession(2, 0), 0) == pytest.approx(succession.TAKEOVER_SECONDS, abs=0.25)
+    assert seconds_to_lead(Succession(2, 0), 0) == pytest.approx(timing.TAKEOVER, abs=0.25)
     assert seconds_to_lead(Succession(2, 0), 0, lambda now: Leader(1, 1, int(now / 0.3))) is None
 
 
@@ -33,7 +33,7 @@ def test_a_leader_whose_beacon_stops_is_replaced_sooner_unless_it_still_writes()
     def missed():
         standby = Succession(2, 0)
         standby.saw(OTHER, 0, 0)
-        standby.missed(succession.MISSED_SECONDS)
+        standby.missed(timing.MISSED)
         return standby
 
     assert seconds_to_lead(missed(), 0) == pytest.approx(0.3)
@@ -49,7 +49,7 @@ def test_a_beacon_is_not_held_to_have_stopped_because_the_standby_stood_still():
     assert not standby.is_due(0.49)
     standby.saw(Leader(1, 1, 8), 0.5, 0.6)
     standby.missed(0.7)
-    assert seconds_to_lead(standby, 0.6, lambda now: Leader(1, 1, 8)) >= succession.TAKEOVER_SECONDS - 0.01
+    assert seconds_to_lead(standby, 0.6, lambda now: Leader(1, 1, 8)) >= timing.TAKEOVER - 0.01
 
 
 def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
@@ -59,8 +59,8 @@ def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
         standby.saw(Leader(1, 2, 1), 0, 0)
         return standby
 
-    assert seconds_to_lead(deposed(), 0) > succession.WARY_TAKEOVER_SECONDS
-    assert seconds_to_lead(deposed(), succession.WARY_SECONDS) < succession.WARY_TAKEOVER_SECONDS
+    assert seconds_to_lead(deposed(), 0) > timing.WARY_TAKEOVER
+    assert seconds_to_lead(deposed(), timing.WARY) < timing.WARY_TAKEOVER
 
 
 @pytest.mark.parametrize("active_has_workers", [False, True])
@@ -72,5 +72,5 @@ def test_a_leader_that_no_worker_can_reach_is_replaced(active_has_workers):
         standby.observed(active_has_workers, now)
         return Leader(1, 1, round(now * 10))
 
-    expected = None if active_has_workers else pytest.approx(succession.STRANDED_SECONDS, abs=0.5)
+    expected = None if active_has_workers else pytest.approx(timing.STRANDED, abs=0.5)
     assert seconds_to_lead(standby, 0, pulsing) == expected

@@ -53,7 +53,7 @@ def test_duplicates_late_arrivals_and_restarts_give_the_clean_weights(tmp_path, 
         bench.save(record, *draw.choices(wanted[: index + 1], k=2))
         if draw.random() < 0.2:
             old_stamps.append(bench.stamp)
-            bench.do(c.Supervise(bench.epoch, {}, (), (bench.stamp,)))
+            bench.do(c.Report(bench.epoch, (bench.stamp,)))
             bench.stamp = bench.do(c.Join("worker", draw.choice([bench.stamp.life, f"life-{index}"])))
         if old_stamps:
             bench.do(c.SaveVerdicts(draw.choice(old_stamps), (draw.choice(never),)))

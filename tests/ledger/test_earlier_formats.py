@@ -1,8 +1,8 @@
 """Ledgers and backups that earlier releases wrote open whole, and take more.
 
-Format 1 is from 0.1.0 (429ed82), and format 2 from 0.2.0 (c3cf6a9). Each archive holds a backup, and the five
-folders as they were when their replicas were killed a little later, with the log ahead of the table.
-`answers.msgpack` has that release's answers to some queries on each.
+Format 1 is from 0.1.0 (429ed82), format 2 from 0.2.0 (c3cf6a9) and format 3 from 0.3.0 (7a4463d). Each
+archive holds a backup, and the five folders as they were when their replicas were killed a little later, with
+the log ahead of the table. `answers.msgpack` has that release's answers to some queries on each.
 """
 
 import tarfile
@@ -11,10 +11,12 @@ from pathlib import Path
 import msgspec
 import pytest
 import uvloop
+from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import Stamp, decode
+from rbfoundry.catalog.records import ReproveJob, Stamp, decode
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.net import ledger_wire
@@ -22,14 +24,37 @@ from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Refused
+from rbfoundry.replica import admin
 from testbed.ledger.rig import ALL, Rig
-from tests.catalog.bench import altered
+from tests.catalog.bench import altered, proved
 
 DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
 
 
-@pytest.mark.parametrize("version", [1, 2])
+def as_then(request: api.Request) -> object:
+    """Without what answers have gained since. A cancelled request used to have none."""
+    answer = request.answer if request.state == "done" else None
+    protocols = [replace(found, optimal=False) for found in answer.protocols] if answer else None
+    over = answer and answer.cheapest_over_budget and answer.cheapest_over_budget.key
+    said = answer and (answer.outcome, answer.reason, answer.retracted, protocols, over)
+    times = request.submitted, request.finished
+    return request.id, request.engineer, request.question, request.state, times, request.effort, said
+
+
+async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) -> None:
+    now = await catalog.query(query, timeout=120)
+    if isinstance(query, c.ListRequests):
+        assert list(map(as_then, now.requests)) == list(map(as_then, decode(answer, list[api.Request])))
+    elif isinstance(query, c.GetChanges):
+        *_, requests, _, jobs, _, leases = decode(answer, list)
+        assert (list(now.requests), list(now.jobs)) == ([request["id"] for request in requests], list(jobs))
+        assert now.leases == [Stamp(*stamp) for stamp in leases]
+    else:
+        assert now == decode(answer, c.result_type(query))
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
 @pytest.mark.parametrize("source", ["replicas", "backup"])
 def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
@@ -46,19 +71,16 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
             CatalogClient(layout, Credentials(rig.credentials, role)) for role in (Role.WORKER, Role.OPERATOR)
         )
         for asked, answer in answers:
-            query = decode(asked, c.AnyQuery)
-            assert await operator.query(query, timeout=120) == decode(answer, c.result_type(query))
+            await same_as_then(operator, decode(asked, c.AnyQuery), answer)
+        writer = WRITER if version < 3 else await worker.submit(c.Join("new", "life"))
 
         before = await operator.query(c.ReadVerdicts(0, 1000, "trusted"))
         old = [record for _, record in before.verdicts]
         new = [altered(old[0], key=f"{number:064x}") for number in range(100)]
-        receipt = await worker.submit(c.SaveVerdicts(WRITER, (*old, *new)))
+        receipt = await worker.submit(c.SaveVerdicts(writer, (*old, *new)))
         assert receipt == c.Receipt(repeated=tuple(record.key for record in old))
         after = await operator.query(c.ReadVerdicts(0, 1000, "trusted"))
         assert after.verdicts == [*before.verdicts, *enumerate(new, before.end)]
-        feed = await operator.query(c.ReadVerdicts(0, 1000, "feed"))
-        packed = await operator.query(c.ReadPacked(0, 1000, "feed"))
-        assert [(at, sealed.opened()) for at, sealed in packed.verdicts()] == feed.verdicts
 
         assert await operator.ledger.settle(120)
         with pytest.raises(Refused, match="upgrade"):
@@ -71,3 +93,25 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
         uvloop.run(main(rig))
     assert {read_label(folder).format for folder in rig.folders} == {FORMAT_VERSION}
     assert not list(data.rglob("set-aside-*"))
+
+
+def test_an_old_backup_serves_its_protocols_once_they_are_proved_again(tmp_path):
+    with tarfile.open(DATA / "ledger-format-3.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    admin.restore(tmp_path / "backup", tmp_path / "restored")
+
+    async def main(rig: Rig) -> None:
+        layout = Layout(rig.credentials, tuple(rig.addresses), ())
+        worker = CatalogClient(layout, Credentials(rig.credentials, Role.WORKER))
+        assert (await worker.query(c.GetRequest("timed"), timeout=120)).answer.outcome == "none-found"
+        stamp = await worker.submit(c.Join("new", "life"))
+        for job in (await worker.query(c.GetChanges(None))).jobs.values():
+            if isinstance(job, ReproveJob):
+                await worker.submit(c.Offer(stamp, (proved(job.source, *job.models),), job.id))
+        answer = (await worker.query(c.GetRequest("timed"))).answer
+        assert (answer.outcome, answer.retracted) == ("found", ())
+        worker.ledger.close()
+
+    with Rig(tmp_path / "restored", Catalog()) as rig:
+        rig.start(*ALL)
+        uvloop.run(main(rig))

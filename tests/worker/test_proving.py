@@ -7,9 +7,8 @@ import pytest
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
-from rbfoundry.language.parse import parse
 from rbfoundry.worker import proving
-from rbfoundry.worker.apart import Apart
+from rbfoundry.worker.offload import Offload
 from testbed.known import source
 
 
@@ -28,7 +27,7 @@ class Shards:
 
 
 def outcome(cluster, **options):
-    prover = proving.Prover("worker", cluster, cluster, Apart())
+    prover = proving.Prover("worker", cluster, cluster, Offload())
     return asyncio.run(prover.evidence(source("bracha"), Model(4, liars=1), None, **options)).verdict.outcome
 
 
@@ -43,15 +42,6 @@ def outcome(cluster, **options):
 def test_a_displaced_director_never_ends_a_check(monkeypatch, endings, expected):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     assert outcome(Shards(*endings), shards=2) == expected
-
-
-def test_a_witnessed_pass_stands_only_for_the_same_protocol_and_model():
-    witness, model, text = proving.Witness(), Model(4, liars=1), source("bracha")
-    verdict = witness.check(parse(text, model), model, max_states=10**6, seconds=60, key="0" * 64)
-    assert witness.pass_of(text.replace("protocol bracha", "protocol renamed"), model) is verdict
-    assert witness.pass_of(text.replace("ECHO", "OTHER"), model) is None
-    assert witness.pass_of(text + "on broadcast: deliver\n", model) is None
-    assert witness.pass_of(text, Model(4, crashes=1)) is None
 
 
 def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monkeypatch):

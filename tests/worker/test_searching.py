@@ -1,4 +1,4 @@
-"""A real search on one worker, with the ledger replaced by a list."""
+"""A real search on one worker, and its jobs, with the ledger replaced by a list."""
 
 import asyncio
 from collections import Counter
@@ -6,15 +6,16 @@ from collections import Counter
 import pytest
 
 from rbfoundry.catalog.admission import problem_in_depth, require_fit_to_offer
-from rbfoundry.catalog.commands import Known, Offer, Receipt
-from rbfoundry.catalog.records import Stamp
+from rbfoundry.catalog.commands import Offer, Receipt
+from rbfoundry.catalog.records import ProveJob, ResizeJob, Stamp
 from rbfoundry.core.model import Model
-from rbfoundry.net.messages import Policy, SearchOrder, Shape
-from rbfoundry.worker import proving, searching, session
-from rbfoundry.worker.apart import Apart
-from tests.catalog.bench import evidence
-
-ORDER = SearchOrder(1, Shape((Model(5, liars=1),), 40, None, 1), 0, Known())
+from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
+from rbfoundry.worker import jobs, session
+from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.proving import Prover
+from rbfoundry.worker.searching import CellSearch
+from testbed.known import source
+from tests.catalog.bench import committee, evidence
 
 
 class Ledger:
@@ -24,64 +25,95 @@ class Ledger:
     async def submit(self, command):
         if isinstance(command, Offer):
             self.offers.append(command.evidence)
-            self.saved += [piece.verdict for piece in command.evidence]
         else:
             self.saved += command.verdicts
-        return Receipt(proven=True)
+        return Receipt(version=7)
 
 
 def session_on(ledger):
     return session.Session(Stamp("worker", "life", 1), ledger, Counter())
 
 
-@pytest.mark.parametrize("quick_seconds", [60, 0])
-@pytest.mark.parametrize("ends_at_the_find", [False, True])
-def test_a_winner_is_checked_once_and_its_verdict_saved_once(monkeypatch, quick_seconds, ends_at_the_find):
-    monkeypatch.setattr(proving, "QUICK_SECONDS", quick_seconds)
-    monkeypatch.setattr(searching, "NEAREST_SECONDS", 1e9)
+def do(ledger, job, final=()):
+    async def run():
+        prover = Prover("worker", None, None, Offload())
+        return await jobs.do(JobOrder(job, 1, final, awaited=True), session_on(ledger), prover, None)
+
+    return asyncio.run(run())
+
+
+def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
     ledger = Ledger()
 
     async def run():
-        own, prover = session_on(ledger), proving.Prover("worker", None, None, Apart())
-        search = searching.Search(
-            ORDER, own, prover, Policy(), lambda: ends_at_the_find and search.has_winner and search.end()
-        )
-        search.resume(Known(), Policy(), b"")
+        own, news = session_on(ledger), asyncio.Event()
+        search = CellSearch(SearchOrder(1, "byzantine:1/05", 1, 0, Advice()), own, Offload(), news.set)
+        search.resume(Advice(targets=((40, None),)), Policy())
         saving, running = asyncio.create_task(own.save_batches()), asyncio.create_task(search.run())
-        while not (ledger.offers or running.done()):
-            await asyncio.sleep(0.001)
+        while await news.wait() and not (first := search.take_work()).finds:
+            news.clear()
         search.end()
         await running
-        async with asyncio.timeout(60):
-            while len(ledger.saved) < own.tally["checked"]:
-                await asyncio.sleep(0.001)
+        again = search.take_work()
+        assert first.effort.cpu_seconds > 0
+        assert again.finds[: len(first.finds)] == first.finds
+        search.heard(again)
+        assert search.take_work() is None
+        search.repeat_finds()
+        assert search.take_work().finds == again.finds
+        while own._unsaved:
+            await asyncio.sleep(0.01)
         saving.cancel()
-        return own.tally["checked"]
+        return first.finds[0]
 
-    assert asyncio.run(run()) == len({record.key for record in ledger.saved}) == len(ledger.saved)
+    find = asyncio.run(run())
     assert [problem_in_depth(record) for record in ledger.saved] == [None] * len(ledger.saved)
-    assert bool(ledger.offers) != ends_at_the_find
-    for offer in ledger.offers:
-        require_fit_to_offer(offer)
-        assert offer[0].recheck.outcome == "verified"
-        assert offer[0].verdict.note
+    assert do(ledger, ProveJob("p", find.source, (Model(5, liars=1),), False, None)).version == 7
+    require_fit_to_offer(ledger.offers[0])
+    assert (ledger.offers[0][0].recheck.outcome, ledger.offers[0][0].recheck.messages) == (
+        "verified",
+        find.messages,
+    )
 
 
-def test_a_worker_checks_less_while_its_saves_are_slow(monkeypatch):
-    async def save(own, batches, slow_seconds):
-        monkeypatch.setattr(session, "SLOW_SAVE_SECONDS", slow_seconds)
-        for _ in range(batches):
-            before = own.tally["saved"]
-            own.add([evidence("bracha").verdict], hurry=True)
-            while own.tally["saved"] == before:
-                await asyncio.sleep(0)
-        return own.audits
+def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
+    ledger, models = Ledger(), (Model(9, liars=1),)
+    best = do(ledger, ResizeJob("r", ((committee(5), 5),), models)).finds[0]
+    assert (best.messages, best.grown, best.checked) == (24, True, False)
+    do(ledger, ProveJob("p", best.source, models, True, 60))
+    assert [(piece.verdict.model, piece.recheck.outcome) for piece in ledger.offers[0]] == [
+        (*models, "verified")
+    ]
 
-    async def run():
-        own = session_on(Ledger())
-        saving = asyncio.create_task(own.save_batches())
-        shares = await save(own, 30, -1), await save(own, 30, 60)
-        saving.cancel()
-        return shares
 
-    assert asyncio.run(run()) == (session.LEAST_AUDITS, 1.0)
+def test_a_wrong_candidate_is_saved_as_a_failure():
+    ledger = Ledger()
+    do(ledger, ProveJob("p", source("wrong-single-value"), (Model(4, liars=1),), False, None))
+    assert [(piece.verdict.outcome, piece.recheck) for piece in ledger.offers[0]] == [("failed", None)]
+
+
+@pytest.mark.parametrize(("final", "setback"), [((), "crashed"), (("crashed",), None)])
+def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(final, setback):
+    report = do(ledger := Ledger(), ProveJob("p", "nonsense", (Model(4),), False, None), final)
+    assert (report.done, report.setback, ledger.offers) == (True, setback, [])
+
+
+@pytest.mark.parametrize("workers", [6, 500])
+def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers):
+    now, record = 0.0, evidence("wrong-init-from-anyone").verdict
+    monkeypatch.setattr(session.time, "monotonic", lambda: now)
+    own, size = session_on(Ledger()), 0
+    own.writers = workers
+    for _ in range(24 * 60):
+        now += 60
+        size += sum(len(one.source) + len(one.body) + session.RECORD_BYTES for one in own.add([record] * 100))
+        own._unsaved, own._unsaved_bytes = [], 0
+    assert 1e8 < workers * size < 5e9
+
+
+def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_back(monkeypatch):
+    monkeypatch.setattr(session, "CLUSTER_BYTES_A_SECOND", 1e18)
+    own, record = session_on(Ledger()), evidence("bracha").verdict
+    kept = sum(len(own.add([record] * 100)) for _ in range(100))
+    assert kept * len(record.body) < session.BURST_BYTES
+    assert not own.is_stalled

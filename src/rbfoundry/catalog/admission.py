@@ -8,12 +8,11 @@ import re
 from collections.abc import Sequence
 
 from rbfoundry.api import MAX_MODELS
-from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex, unpack_body
+from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import floodable
-from rbfoundry.language.outline import classes_in
 from rbfoundry.language.parse import parse
 
 MAX_NOTE_BYTES = 4096
@@ -29,7 +28,7 @@ def problem_with(record: VerdictRecord) -> str | None:
         return f"expected a body, and a note of at most {MAX_NOTE_BYTES} bytes"
     try:
         if record.outcome == "verified":
-            return _verdict_in(record).gap(classes_in(record.source, record.model))
+            return _verdict_in(record).gap(parse(record.source, record.model).classes())
     except InputError as error:
         return str(error)
     return None
@@ -47,7 +46,7 @@ def problem_in_depth(record: VerdictRecord) -> str | None:
 
 
 def _verdict_in(record: VerdictRecord) -> Verdict:
-    verdict = Verdict.from_json(unpack_body(record.body))
+    verdict = record.result()
     said = verdict.key, verdict.model, verdict.outcome, verdict.build
     if said != (record.key, record.model, record.outcome, record.build):
         raise InputError("the verdict's body is of another key, model, outcome or build than its record")

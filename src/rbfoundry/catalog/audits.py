@@ -22,20 +22,16 @@ def load(tables: Tables, audit_id: str) -> api.Audit:
     return audit
 
 
-def unfinished(tables: Tables) -> list[api.Audit]:
-    """The audits that engineers asked for and that are not done."""
-    return [audit for audit in tables.audits.values() if not audit.done and audit.id != BACKGROUND_AUDIT]
-
-
 def start(tables: Tables, audit_id: str) -> api.Audit:
     api.require_name("the audit's id", audit_id)
     if audit_id == BACKGROUND_AUDIT:
         raise api.Conflict(f"the id {audit_id} names the audit that idle workers do")
     if tables.audits.get(audit_id) is None:
-        if len(unfinished(tables)) >= MAX_OPEN:
+        if len(tables.meta.auditing) >= MAX_OPEN:
             raise api.Overloaded(f"{MAX_OPEN} audits are running, the limit: wait for one to finish")
         total = tables.counts.verdicts
         tables.audits.put(audit_id, api.Audit(audit_id, total, done=total == 0))
+        tables.meta.auditing += [audit_id] if total else []
         tables.touch("audit", audit_id)
     return load(tables, audit_id)
 
@@ -51,7 +47,9 @@ def save(tables: Tables, command: SaveAudit) -> None:
             evidence = {"position": finding.position, "build": verdict.build}
             dispute(tables, verdict.key, "audit", finding.problem, evidence)
         elif finding.recheck is not None:
-            verdicts.save_recheck(tables, verdict, finding.recheck, "audit")
+            # A pass from before a restore does not count again on the re-checker's word alone.
+            era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0
+            verdicts.save_recheck(tables, verdict, finding.recheck, "audit", era)
             undecided += finding.recheck.outcome == "inconclusive"
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None
@@ -59,6 +57,8 @@ def save(tables: Tables, command: SaveAudit) -> None:
     if audit.id == BACKGROUND_AUDIT:
         tables.counts.audited = audited
     done = audited == audit.total and audit.id != BACKGROUND_AUDIT
+    if done and audit.id in tables.meta.auditing:
+        tables.meta.auditing.remove(audit.id)
     listed = tuple(disputed)[:MAX_LISTED]
     tables.audits.put(
         audit.id, api.Audit(audit.id, audit.total, audited, audit.undecided + undecided, listed, done)

@@ -4,6 +4,7 @@ Every verdict passes through here on five replicas' loops. So a batch's keys are
 together, and a verdict whose key is new costs no object but its bytes in the index.
 """
 
+from binascii import hexlify
 from collections.abc import Sequence
 from itertools import chain, compress
 from typing import cast
@@ -12,15 +13,14 @@ from rbfoundry import api
 from rbfoundry.catalog import sequence
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.disputes import dispute
-from rbfoundry.catalog.parcels import Label, Parcel, Sighting
+from rbfoundry.catalog.parcels import Label, Parcel
 from rbfoundry.catalog.records import KeyEntry, decode, encode
-from rbfoundry.catalog.sightings import Recent, names_of
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.ledger.application import Store
 
 
-def save(tables: Tables, worker: str, parcels: Sequence[Parcel], sighting: Sighting | None = None) -> Receipt:
-    batch = _Batch(tables, parcels, sighting)
+def save(tables: Tables, worker: str, parcels: Sequence[Parcel]) -> Receipt:
+    batch = _Batch(tables, parcels)
     for parcel, names in zip(parcels, batch.names, strict=True):
         batch.add(parcel, names, worker)
     return batch.finish()
@@ -40,11 +40,10 @@ def _first_entry(label: Label) -> list[bytes]:
 class _Batch:
     """`names` are each parcel's keys as the store knows them."""
 
-    def __init__(self, tables: Tables, parcels: Sequence[Parcel], sighting: Sighting | None) -> None:
+    def __init__(self, tables: Tables, parcels: Sequence[Parcel]) -> None:
         self._tables, self._store = tables, cast(Store, tables.reader)
-        self._recent: Recent = tables.memory.get(Recent) or tables.memory.setdefault(Recent, Recent())
-        self.names = [names_of(tables, parcel) for parcel in parcels]
-        names = self._recent.doubtful(list(chain(*self.names)), sighting, tables.counts.verdicts)
+        self.names = [[tables.keys.prefix + hexlify(key) for key in parcel.keys] for parcel in parcels]
+        names = list(chain(*self.names))
         stored = cast(list[bytes], self._store.get_many(names) if names else [])
         self._index = dict(compress(zip(names, stored, strict=True), stored))
         self._stored = dict(self._index)
@@ -74,10 +73,9 @@ class _Batch:
             index[name] = position.to_bytes(8).join(molds[number])
             position += 1
         counts.verdicts = position
-        if kept := self._count(parcel, unsaved):
-            ordinary = not later and all(one.discovered and one.outcome != "inconclusive" for one in kept)
-            builds = sorted({label.build for label in kept}) if ordinary else None
-            row = sequence.Row(first, position, worker, parcel.content, unsaved, later, builds)
+        if position > first:
+            self._count(parcel, unsaved)
+            row = sequence.Row(first, position, worker, parcel.content, unsaved, later)
             sequence.append(self._tables, row)
 
     def finish(self) -> Receipt:
@@ -85,7 +83,6 @@ class _Batch:
             if self._index[name] is value:
                 del self._index[name]
         self._store.put_many(self._index)
-        self._recent.note(self._index, self._tables.counts.verdicts)
         for build, count in self._by_build.items():
             credit(self._tables, build, verdicts=count)
         return Receipt(tuple(self._repeated), tuple(self._refusals))
@@ -109,20 +106,17 @@ class _Batch:
         for entry in entries:
             contradicts = {entry.outcome, new.outcome} == {"verified", "failed"}
             if contradicts and entry.build not in self._tables.meta.withdrawn:
-                self._store.put(name, self._index[name])  # The dispute marks their positions.
                 message = (
                     f"build {entry.build} said {entry.outcome}, and build {new.build} says {new.outcome}"
                 )
                 dispute(self._tables, key, "conflict", message, {"positions": [entry.position, position]})
 
-    def _count(self, parcel: Parcel, unsaved: list[int]) -> list[Label]:
-        """Count a parcel's saved verdicts by outcome and by build. Returns their labels."""
-        counts, numbers, kept = self._tables.counts, bytearray(parcel.numbers), []
+    def _count(self, parcel: Parcel, unsaved: list[int]) -> None:
+        """Count a parcel's saved verdicts by outcome and by build."""
+        counts, numbers = self._tables.counts, bytearray(parcel.numbers)
         for at in reversed(unsaved):
             del numbers[at]
         for number, label in enumerate(parcel.labels):
             if count := numbers.count(number):
                 setattr(counts, label.outcome, getattr(counts, label.outcome) + count)
                 self._by_build[label.build] = self._by_build.get(label.build, 0) + count
-                kept.append(label)
-        return kept

@@ -4,20 +4,21 @@ Each names the type of its result. Applying a command twice does no harm, so a c
 has restarted, simply sends it again.
 """
 
-from collections.abc import Iterator
 from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct
 
 from rbfoundry import api
-from rbfoundry.catalog.parcels import Sealed, unwrap
 from rbfoundry.catalog.records import (
     AnyJob,
+    CellRecord,
     CheckJob,
     Evidence,
+    Indexed,
     Leader,
     RecheckRecord,
     Record,
+    RequestRecord,
     Stamp,
     VerdictRecord,
 )
@@ -30,11 +31,16 @@ class Fenced(InputError):
     """Another coordinator leads now, and nothing that the sender sent was kept."""
 
 
-ERRORS: dict[str, type[InputError]] = {
+_ERRORS: dict[str, type[InputError]] = {
     kind.__name__: kind
     for kind in (InputError, Fenced, api.NotFound, api.Forbidden, api.Conflict, api.Overloaded)
 }
-"""A rejection's message starts with one of these names and a colon."""
+
+
+def error_of(rejection: str) -> InputError:
+    """A rejection's message starts with the name of its error and a colon."""
+    name, _, text = rejection.partition(": ")
+    return _ERRORS[name](text) if name in _ERRORS else InputError(rejection)
 
 
 class Command(Struct, Generic[R], array_like=True, frozen=True, tag=True):
@@ -62,13 +68,15 @@ class Join(Command[Stamp], frozen=True):
 class Receipt(Record, frozen=True):
     """The keys of a batch that the ledger already had, and why it refused any verdict.
 
-    If `stale`, the writer's lease is over, and nothing was kept. `proven` is for an offer's text.
+    If `stale`, the writer's lease is over, and nothing was kept. `proven` is for an offer's text. A
+    coordinator that has read the changes up to `version` knows of an offer or a live run.
     """
 
     repeated: tuple[str, ...] = ()
     refusals: tuple[str, ...] = ()
     stale: bool = False
     proven: bool = False
+    version: int = 0
 
 
 class Write(Command[Receipt], frozen=True):
@@ -86,6 +94,7 @@ class Offer(Write, frozen=True):
 
     evidence: tuple[Evidence, ...]
     job: str | None = None
+    grown: bool = False
 
 
 class SaveLive(Write, frozen=True):
@@ -127,17 +136,16 @@ class TakeLead(Command[Leader], frozen=True):
     seen: Leader
 
 
-class Supervise(Command[None], frozen=True):
-    """The active coordinator's news: effort so far, requests whose time is up, and silent workers.
+class Report(Command[int], frozen=True):
+    """The active coordinator's news: silent workers, its searches' progress, and requests that can close.
 
-    The requests `near_end` are nearly up, so the live runs of their winners can begin.
+    Returns the version of the catalog that holds it.
     """
 
     epoch: int
-    efforts: dict[str, api.Effort]
-    time_up: tuple[str, ...]
-    expired: tuple[Stamp, ...]
-    near_end: tuple[str, ...] = ()
+    expired: tuple[Stamp, ...] = ()
+    cells: dict[str, CellRecord] = {}
+    decided: tuple[str, ...] = ()
 
 
 class Submit(Command[api.Request], frozen=True):
@@ -147,6 +155,20 @@ class Submit(Command[api.Request], frozen=True):
     engineer: str
     question: api.Question
     impossible: str | None
+
+
+class Submitted(Record, frozen=True):
+    """For each request of a batch, why it was refused, or its record and the number of a view that fits it.
+
+    Most requests of a batch get the same few protocols, which are thus sent once.
+    """
+
+    results: list[tuple[RequestRecord, int] | str]
+    views: list[api.Request]
+
+
+class SubmitAll(Command[Submitted], frozen=True):
+    requests: tuple[Submit, ...]
 
 
 class Cancel(Command[api.Request], frozen=True):
@@ -168,6 +190,8 @@ class StartAudit(Command[api.Audit], frozen=True):
 
 
 class Withdraw(Command[api.Withdrawal], frozen=True):
+    """Its result lists what the first page of `PreviewWithdrawal` does."""
+
     build: str
     by: str
 
@@ -186,8 +210,9 @@ AnyWrite = SaveVerdicts | Offer | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
 CoordinatorCommand = (
     TakeLead
-    | Supervise
+    | Report
     | Submit
+    | SubmitAll
     | Cancel
     | SubmitCheck
     | CancelCheck
@@ -198,18 +223,32 @@ CoordinatorCommand = (
 )
 
 
-# Queries
+# Queries. Neither the work for one nor its reply grows with the ledger: what might, comes in pages.
 
 
 class GetRequest(Query[api.Request], frozen=True):
     id: str
 
 
-class ListRequests(Query[list[api.Request]], frozen=True):
+class Listing(Record, frozen=True):
+    """If there may be more, `next` is the `before` that asks for them."""
+
+    requests: list[api.Request]
+    next: str | None
+
+
+class ListRequests(Query[Listing], frozen=True):
     engineer: str | None
     open_only: bool
     limit: int
     before: str | None
+    text: str | None = None
+    n: int | None = None
+    outcome: api.Ending | None = None
+
+
+class GetAtlas(Query[api.Atlas], frozen=True):
+    after: str | None
 
 
 class GetCheck(Query[api.Check], frozen=True):
@@ -228,8 +267,16 @@ class ListAlarms(Query[list[api.Alarm]], frozen=True):
     limit: int
 
 
-class PreviewWithdrawal(Query[api.Withdrawal], frozen=True):
+class Reliance(Record, frozen=True):
+    """Some of what rests on a build. If there may be more, `next` is the `start` that asks for it."""
+
+    withdrawal: api.Withdrawal
+    next: tuple[str, str, str] | None
+
+
+class PreviewWithdrawal(Query[Reliance], frozen=True):
     build: str
+    start: tuple[str, str, str] | None = None
 
 
 class Totals(Record, frozen=True):
@@ -266,74 +313,71 @@ class ReadVerdicts(Query[Page], frozen=True):
     lineage: str | None = None
 
 
-class PackedRow(Record, frozen=True, gc=False):
-    """A stored row, from position `first` on. The reader may not have those at the `withheld` positions."""
+class Proven(Record, frozen=True):
+    """A protocol on a cell's front, with its key under each of the models, in the order of their names."""
 
-    first: int
-    content: bytes
-    unsaved: list[int]
-    withheld: list[int]
-
-
-class PackedPage(Record, frozen=True):
-    """A Page whose verdicts are still in their rows, which may reach past both its ends."""
-
-    rows: list[PackedRow]
-    start: int
-    next: int
-    end: int
-    lineage: str
-
-    def verdicts(self) -> Iterator[tuple[int, Sealed]]:
-        for row in self.rows:
-            for position, verdict in enumerate(unwrap(row.content, row.unsaved), row.first):
-                if self.start <= position < self.next and position not in row.withheld:
-                    yield position, verdict
+    entry: Indexed
+    source: str
+    keys: tuple[str, ...]
 
 
-class ReadPacked(Query[PackedPage], frozen=True):
-    """ReadVerdicts for a reader of many, who takes on the work of opening them."""
-
-    start: int
-    limit: int
-    keep: Literal["feed", "trusted"]
-    lineage: str | None = None
+class CellState(Record, frozen=True):
+    record: CellRecord
+    front: tuple[Proven, ...]
 
 
-class Known(Record, frozen=True):
-    """What is proven for a scope: its front as (messages, steps), and texts of any size as (source, n)."""
+class Cursor(Record, frozen=True):
+    """How far a coordinator has read: the changes up to `version`, and `done` items of the next.
 
-    front: tuple[tuple[int, int], ...] = ()
-    seeds: tuple[tuple[str, int], ...] = ()
-
-
-class Changes(Record, frozen=True):
-    """The present state of whatever changed after some version, or of all open work if `whole`."""
+    While it is still being told of the work that was open then, `listing` is the next table and key.
+    """
 
     version: int
-    whole: bool
+    done: int = 0
+    listing: tuple[int, str] | None = None
+
+
+class Changes(Struct):
+    """The present state of some of what changed after a cursor. The next page starts at `cursor`.
+
+    If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
+    `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
+    key, the number of the next live run, or 0 if none is needed. A check comes without its text.
+    """
+
+    cursor: Cursor
+    fresh: bool
     leader: Leader
     counts: api.Counts
     generation: int
-    withdrawn: tuple[str, ...]
-    revoked: tuple[str, ...]
-    requests: list[api.Request]
-    known: dict[str, Known]
-    jobs: dict[str, AnyJob | None]
-    audits: list[api.Audit]
-    leases: list[Stamp]
-    restored_at: float = 0.0
+    withdrawn: list[str]
+    revoked: list[str]
+    restored_at: float
+    requests: dict[str, RequestRecord] = {}
+    jobs: dict[str, AnyJob | None] = {}
+    audits: dict[str, api.Audit] = {}
+    leases: list[Stamp] = []
+    cells: dict[str, CellState] = {}
+    attempts: dict[str, int] = {}
+    families: list[str] = []
+    recent: list[str] = []
 
 
 class GetChanges(Query[Changes], frozen=True):
-    """Waits while nothing has changed. `after` None asks for the whole."""
+    """Waits while nothing has changed. Without a cursor, it starts afresh. It also asks for whole `families`.
 
-    after: int | None
+    A standby is not `leading`. It gets no listing and no cells.
+    """
+
+    cursor: Cursor | None
+    families: tuple[str, ...] = ()
+    leading: bool = True
 
 
 AnyQuery = (
     GetRequest
     | ListRequests
+    | GetAtlas
     | GetCheck
     | GetAudit
     | ShowKey
@@ -341,7 +385,6 @@ AnyQuery = (
     | PreviewWithdrawal
     | GetTotals
     | ReadVerdicts
-    | ReadPacked
     | GetChanges
 )
 

@@ -1,5 +1,6 @@
 """Alarms, and disputes: the appended records that take a key out of answers and out of the learner."""
 
+from itertools import islice
 from typing import Any
 
 from rbfoundry import api
@@ -35,8 +36,6 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
     numbers = tables.disputes.get(key) or []
     if any(tables.alarms[place(number)].kind == kind for number in numbers):
         return
-    handed = tuple(tables.handed.values(f"{key}/"))
+    handed = tuple(islice(tables.handed.values(f"{key}/"), MAX_LISTED))
     tables.counts.disputes += not numbers
-    for entry in tables.keys.get(key) or ():
-        tables.disputed.put(place(entry.position), entry.position)
     tables.disputes.put(key, [*numbers, raise_alarm(tables, kind, message, key, handed, evidence)])

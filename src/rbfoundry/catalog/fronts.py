@@ -1,77 +1,82 @@
 """Proven protocols, and the index that answers a request at once.
 
 A text enters only with the checker's pass and the re-checker's agreement on those exact characters. Whether
-its proofs still stand is asked again at every read, so a dispute or a withdrawal rewrites nothing.
+its proofs still stand is asked again at every read, so a dispute, a withdrawal or a restore rewrites nothing.
 """
 
 from collections.abc import Iterator, Sequence
+from functools import cache
 from itertools import combinations
 
 from rbfoundry import api
 from rbfoundry.catalog import batches, verdicts
-from rbfoundry.catalog.commands import Known
+from rbfoundry.catalog.carrying import Carry, carries, is_beaten
 from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.parcels import wrap
 from rbfoundry.catalog.records import (
     Evidence,
+    Indexed,
+    Models,
     ProofRecord,
     Text,
     family_of,
+    models_of,
     scope_of,
     text_digest,
-    unpack_body,
 )
 from rbfoundry.catalog.tables import Tables, place
-from rbfoundry.core.model import Model
 
-MAX_SEEDS = 24
-
-Models = tuple[Model, ...]
+MOST_REMEMBERED = 4096
+_MOST_MODELS = 2 * api.MAX_MODELS
 
 
 def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecord | None:
     """Save an admitted verdict with its re-check. Returns the proof that they make, if they make one."""
-    verdict, recheck = evidence.verdict, evidence.recheck
-    batches.save(tables, worker, wrap([verdict], [None], compress=False))
-    if recheck is None or verdict.outcome != "verified" or verdict.build in tables.meta.withdrawn:
+    record, recheck, era = evidence.verdict, evidence.recheck, tables.meta.restored_at
+    batches.save(tables, worker, wrap([record], [None], compress=False))
+    if recheck is None or record.outcome != "verified" or record.build in tables.meta.withdrawn:
         return None
-    if not verdicts.save_recheck(tables, verdict, recheck, "disagreement"):
+    if not verdicts.save_recheck(tables, record, recheck, "disagreement", era):
         return None
-    body = unpack_body(verdict.body)
-    costs = body["messages"], body["steps"], body["states"]
-    return ProofRecord(verdict.key, verdict.model, *costs, verdict.build, recheck.build, verdict.body)
+    verdict = record.result()
+    costs = verdict.messages, verdict.steps or 0, verdict.states
+    return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era)
 
 
-def offer(tables: Tables, worker: str, evidence: Sequence[Evidence]) -> list[str]:
-    """Save admitted evidence on a discovered text. Returns the scopes whose fronts it changed."""
+def offer(tables: Tables, worker: str, evidence: Sequence[Evidence], grown: bool) -> None:
+    """Save admitted evidence on a discovered text."""
     source = evidence[0].verdict.source
     proofs = [proof for piece in evidence if (proof := save_evidence(tables, worker, piece))]
     if not proofs:
-        return []
+        return
     digest = text_digest(source)
     earlier = tables.texts.get(digest)
     tables.counts.proven += earlier is None
     kept = earlier.proofs if earlier else ()
     tables.texts.put(digest, Text(source, (*kept, *(proof for proof in proofs if proof not in kept))))
-    models = [proof.model for proof in proofs]
-    subsets = [subset for size in range(len(models)) for subset in combinations(models, size + 1)]
-    return [scope_of(subset) for subset in subsets if _index(tables, digest, subset)]
-
-
-def _index(tables: Tables, digest: str, models: Models) -> bool:
-    new = found(tables, digest, models)
-    if new is None:
-        return False
-    for other, old in front(tables, models):
-        if old.messages <= new.messages and old.steps <= new.steps:
-            return other == digest
-    tables.fronts.put(f"{scope_of(models)}/{place(new.messages)}/{place(new.steps)}/{digest}", digest)
-    return True
+    # Proofs under other models may have come by themselves, as they do when a text is proved again.
+    size = proofs[0].model.n
+    models = list(dict.fromkeys(proof.model for proof in (*proofs, *kept) if proof.model.n == size))
+    offered = {proof.model for proof in proofs}
+    for subset in (
+        one for count in range(api.MAX_MODELS) for one in combinations(models[:_MOST_MODELS], count + 1)
+    ):
+        if (protocol := found(tables, digest, subset)) is None:
+            continue
+        name = f"{scope_of(subset)}/{place(protocol.messages)}/{place(protocol.steps)}/{digest}"
+        if tables.fronts.get(name) is None:
+            if not offered.issuperset(subset):
+                continue  # Nothing has shown that the text is the same protocol under each of these.
+            lines = len(source.splitlines())
+            tables.fronts.put(
+                name, Indexed(digest, protocol.messages, protocol.steps, lines, grown, tables.meta.revision)
+            )
+        tables.touch("cell", scope_of(subset))
 
 
 def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
-    builds = {proof.checker_build, proof.rechecker_build}
-    return builds.isdisjoint(tables.meta.withdrawn) and not is_disputed(tables, proof.key)
+    trusted = {proof.checker_build, proof.rechecker_build}.isdisjoint(tables.meta.withdrawn)
+    return trusted and proof.era == tables.meta.restored_at and not is_disputed(tables, proof.key)
 
 
 def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
@@ -91,38 +96,77 @@ def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
 
 
 def _shown(tables: Tables, proof: ProofRecord) -> api.Proof:
-    runs = tables.live.get(proof.key)
+    runs = tables.live.get(verdicts.live_name(tables, proof.key))
     builds = proof.checker_build, proof.rechecker_build
     return api.Proof(
         proof.model.fault, proof.key, proof.steps, proof.states, *builds, runs[-1] if runs else None
     )
 
 
-def front(tables: Tables, models: Models) -> list[tuple[str, api.Found]]:
-    """The texts, with their digests, that no other beats on both messages and steps, cheapest first."""
-    best: list[tuple[str, api.Found]] = []
-    for key, digest in tables.fronts.items(f"{scope_of(models)}/"):
-        steps = int(key.split("/")[-2], 16)
-        if (not best or steps < best[-1][1].steps) and (protocol := found(tables, digest, models)):
-            best.append((digest, protocol))
-    return best
+def scopes_after(tables: Tables, prefix: str, after: str = "") -> Iterator[str]:
+    """The cells that have an index, in order. "0" is the character after "/", so it skips a cell's texts."""
+    while entry := next(tables.fronts.items(prefix, start=f"{after}0"), None):
+        after = "/".join(entry[0].split("/")[:2])
+        yield after
 
 
-def known(tables: Tables, models: Models) -> Known:
-    """What a search can start from: its own front, then the fronts of the nearest group sizes."""
-    own = [protocol for _, protocol in front(tables, models)]
-    seeds = [(protocol.source, models[0].n) for protocol in own]
-    for size in sorted(_other_sizes(tables, models), key=lambda size: abs(size - models[0].n)):
-        resized = tuple(Model(size, model.liars, model.crashes, model.uniform) for model in models)
-        seeds += [(protocol.source, size) for _, protocol in front(tables, resized)]
-        if len(seeds) >= MAX_SEEDS:
-            break
-    return Known(tuple((protocol.messages, protocol.steps) for protocol in own), tuple(seeds[:MAX_SEEDS]))
+class Fronts:
+    """What is proven, as of one revision of the catalog. Each thing is worked out once."""
 
+    def __init__(self, tables: Tables) -> None:
+        self._tables, self._revision = tables, tables.meta.revision
+        self.found = cache(self._found)
+        self.indexed = cache(self._indexed)
+        self.front = cache(self._front)
+        self.family = cache(self._family)
+        self.carries = cache(self._carries)
 
-def _other_sizes(tables: Tables, models: Models) -> Iterator[int]:
-    family, size = f"{family_of(models)}/", 0
-    while entry := next(tables.fronts.items(family, start=f"{family}{size + 1:02}"), None):
-        size = int(entry[0].split("/")[1])
-        if size != models[0].n:
-            yield size
+    @classmethod
+    def remembered(cls, tables: Tables) -> "Fronts":
+        """Those that the last command left. Call it before the revision changes, which could be undone."""
+        kept: Fronts | None = tables.memory.get(cls)
+        if kept is None or kept._revision != tables.meta.revision or kept._size > MOST_REMEMBERED:
+            kept = tables.memory[cls] = cls(tables)
+        kept._tables = tables
+        return kept
+
+    @property
+    def _size(self) -> int:
+        return self.found.cache_info().currsize + self.front.cache_info().currsize
+
+    def _found(self, digest: str, models: Models) -> api.Found | None:
+        return found(self._tables, digest, models)
+
+    def _indexed(self, scope: str) -> list[Indexed]:
+        """All texts that were proven for a cell, cheapest first, whether or not their proofs stand."""
+        entries = []
+        for name, entry in self._tables.fronts.items(f"{scope}/"):
+            if isinstance(entry, str):
+                messages, steps = (int(part, 16) for part in name.split("/")[2:4])
+                entry = Indexed(entry, messages, steps, len(self._tables.texts[entry].source.splitlines()))
+            entries.append(entry)
+        return sorted(entries, key=lambda entry: (entry.messages, entry.steps, entry.number))
+
+    def _front(self, scope: str) -> list[Indexed]:
+        """Those that stand, and that no other beats on both messages and steps, cheapest first."""
+        best: list[Indexed] = []
+        for entry in self.indexed(scope):
+            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, scope):
+                best.append(entry)
+        return best
+
+    def _stands(self, entry: Indexed, scope: str) -> bool:
+        """Until something has been doubted, all do. What is handed out goes through `found` in any case."""
+        return not self._tables.meta.generation or self.found(entry.digest, models_of(scope)) is not None
+
+    def _family(self, family: str) -> dict[int, list[Indexed]]:
+        return {int(scope[-2:]): self.front(scope) for scope in scopes_after(self._tables, f"{family}/")}
+
+    def _carries(self, models: Models) -> list[Carry]:
+        return carries(models, self.family(family_of(models)))
+
+    def simplest(self, question: api.Question) -> Indexed | None:
+        scope = scope_of(question.models())
+        admitted = [entry for entry in self.indexed(scope) if question.admits(entry.messages, entry.steps)]
+        admitted.sort(key=lambda entry: entry.lines)
+        return next((entry for entry in admitted if self._stands(entry, scope)), None)

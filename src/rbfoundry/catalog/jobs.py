@@ -3,19 +3,18 @@
 A job stays in the queue until the command that saves its result takes it out, so none can be lost.
 """
 
-from typing import Any
-
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck, SaveLive
 from rbfoundry.catalog.disputes import dispute, is_disputed
-from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, LiveJob, unpack_body
+from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, LiveJob, Models, unpack_verdict
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts import live_name
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.core.verdict import Outcome, Reason
 
 LIVE_ATTEMPTS = 3
 
@@ -56,37 +55,45 @@ def live_job_id(key: str) -> str:
     return f"live/{key}"
 
 
-def order_live_runs(tables: Tables, winner: api.Found, models: fronts.Models) -> bool:
-    """Queue a run under each model that has had none. True while a result is still to come."""
-    running = False
+def next_attempt(tables: Tables, key: str) -> int:
+    """The number of the live run that a key needs next, or 0 once it has its result."""
+    runs = tables.live.get(live_name(tables, key)) or []
+    settled = len(runs) >= LIVE_ATTEMPTS or any(run.outcome != "inconclusive" for run in runs)
+    return 0 if settled else len(runs) + 1
+
+
+def order_live_runs(tables: Tables, winner: api.Found, models: Models) -> None:
+    """Queue a run under each model that has had none."""
     for proof, model in zip(winner.proofs, models, strict=True):
-        if tables.jobs.get(live_job_id(proof.key)) is not None:
-            running = True
-        elif proof.live is None:
-            enqueue(tables, LiveJob(live_job_id(proof.key), proof.key, winner.source, model))
-            running = True
-    return running
+        if proof.live is None or proof.live.outcome == "inconclusive":
+            job = LiveJob(
+                live_job_id(proof.key), proof.key, winner.source, model, next_attempt(tables, proof.key)
+            )
+            if job.attempt and tables.jobs.get(job.id) is None:
+                enqueue(tables, job)
 
 
 def save_live(tables: Tables, command: SaveLive) -> None:
-    """A violation counts even if another worker has finished the job meanwhile."""
-    job, run = tables.jobs.get(live_job_id(command.key)), command.run
-    if tables.keys.get(command.key) is None:
-        raise InputError(f"a live run of {command.key[:64]} has no verdict to stand beside")
-    current = isinstance(job, LiveJob) and job.attempt == command.attempt
-    if not current and run.outcome != "violated":
-        return
-    tables.live.put(command.key, [*(tables.live.get(command.key) or ()), run])
-    tables.counts.live_runs += 1
+    """Of two runs with one number, the first counts, unless it did not finish. A violation always does."""
+    key, run = command.key, command.run
+    if tables.keys.get(key) is None:
+        raise InputError(f"a live run of {key[:64]} has no verdict to stand beside")
+    wanted = next_attempt(tables, key)
+    if run.outcome == "violated" or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
+        name = live_name(tables, key)
+        tables.live.put(name, [*(tables.live.get(name) or ()), run])
+        tables.counts.live_runs += 1
+        tables.touch("live", key)
     if run.outcome == "violated":
         message = (
             f"a live run of a verified protocol broke a promise; its logs are in {run.folder} on {run.worker}"
         )
-        dispute(tables, command.key, "live-violation", message, run.report)
-    if isinstance(job, LiveJob) and run.outcome == "inconclusive" and job.attempt < LIVE_ATTEMPTS:
-        enqueue(tables, replace(job, attempt=job.attempt + 1))
-    else:
-        dequeue(tables, live_job_id(command.key))
+        dispute(tables, key, "live-violation", message, run.report)
+    if isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
+        if attempt := next_attempt(tables, key):
+            enqueue(tables, replace(job, attempt=attempt))
+        else:
+            dequeue(tables, job.id)
 
 
 def submit_check(tables: Tables, job: CheckJob) -> api.Check:
@@ -120,17 +127,17 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
         builds = (evidence.verdict.build, *([evidence.recheck.build] if evidence.recheck else []))
     if record.state != "queued" or not set(builds).isdisjoint(tables.meta.withdrawn):
         return
-    said, question = unpack_body(command.body), record.job.question
-    if said.get("verdict") == "verified" and not (
+    said, question = unpack_verdict(command.body), record.job.question
+    if said.outcome is Outcome.VERIFIED and not (
         proof
         and evidence
-        and (evidence.verdict.source, proof.key) == (question.source, said.get("key"))
+        and (evidence.verdict.source, proof.key) == (question.source, said.key)
         and proof.model == Model.parse(question.n, question.fault)
     ):
         raise InputError(f"check {command.job} is called verified without a proof of its text and model")
     if key:
         tables.handed.put(f"{key}/{command.job}", command.job)
-    _close_check(tables, CheckRecord(record.job, "done", key, command.body, builds))
+    _close_check(tables, CheckRecord(record.job, "done", key, command.body, builds, tables.meta.restored_at))
 
 
 def _close_check(tables: Tables, record: CheckRecord) -> None:
@@ -147,13 +154,24 @@ def reopen_check(tables: Tables, record: CheckRecord) -> None:
     enqueue(tables, record.job)
 
 
+def is_doubted(tables: Tables, record: CheckRecord) -> bool:
+    """Whether a finished check rests on a withdrawn build, or is a pass from before a restore."""
+    old = record.state == "done" and record.era != tables.meta.restored_at
+    if old and unpack_verdict(record.body).outcome is Outcome.VERIFIED:
+        return True
+    return not set(record.builds).isdisjoint(tables.meta.withdrawn)
+
+
 def view_check(tables: Tables, check_id: str) -> api.Check:
     record = _load_check(tables, check_id)
-    verdict: dict[str, Any] | None = unpack_body(record.body) if record.body else None
-    if verdict is not None and verdict["verdict"] != "inconclusive" and is_disputed(tables, record.key):
+    check = api.Check(check_id, record.job.engineer, record.job.question, record.state)
+    if not record.body or is_doubted(tables, record):
+        return replace(check, state="queued") if record.body else check
+    verdict = unpack_verdict(record.body)
+    if verdict.outcome is not Outcome.INCONCLUSIVE and is_disputed(tables, record.key):
         why = f"its key is disputed: see `rbfoundry show {record.key[:16]}`"
-        verdict |= Verdict.from_json(verdict).doubted(Reason.DISAGREEMENT, why).to_json()
-    return api.Check(check_id, record.job.engineer, record.job.question, record.state, verdict)
+        verdict = verdict.doubted(Reason.DISAGREEMENT, why)
+    return replace(check, verdict=verdict.to_json())
 
 
 def _load_check(tables: Tables, check_id: str) -> CheckRecord:

@@ -1,4 +1,4 @@
-"""A few verdicts in the form in which the log, the disk and the learner's feed all carry them.
+"""A few verdicts in the form in which the log and the disk both carry them.
 
 They are compressed together once, where they are vetted. What a rule needs to know of each is written on the
 outside, so a replica opens a parcel only for a reader. Owns that form, and no rule about what may be saved.
@@ -13,22 +13,6 @@ from rbfoundry.catalog.records import Record, Stamp, VerdictRecord, decode, enco
 
 PARCEL_VERDICTS = 48
 """More would hardly compress better, and a look-up opens a whole parcel."""
-
-
-class Sealed(Record, frozen=True, gc=False):
-    """The same bytes as a vetted VerdictRecord, with the fields that few readers need left alone."""
-
-    key: str
-    model: msgspec.Raw
-    source: msgspec.Raw
-    outcome: str
-    build: str
-    body: bytes
-    note: bytes | None = None
-
-    def opened(self) -> VerdictRecord:
-        record: VerdictRecord = decode(encode(self), VerdictRecord)
-        return record
 
 
 class Label(Record, frozen=True, gc=False):
@@ -50,19 +34,11 @@ class Parcel(Record, frozen=True, gc=False):
     content: bytes
 
 
-class Sighting(Record, frozen=True, gc=False):
-    """When the ledger had `end` verdicts, only the keys at these places of a batch had any."""
-
-    end: int
-    known: list[int]
-
-
 class Vetted(msgspec.Struct, frozen=True):
     """The findings on a batch of verdicts, which take its place in the log."""
 
     stamp: Stamp
     parcels: list[Parcel]
-    sighting: Sighting | None = None
 
 
 def wrap(
@@ -70,7 +46,7 @@ def wrap(
 ) -> list[Parcel]:
     """`problems` holds what `admission.problem_with` said of each verdict."""
     parcels = []
-    for cut in cuts(len(verdicts), -(-len(verdicts) // PARCEL_VERDICTS)):
+    for cut in _cuts(len(verdicts), -(-len(verdicts) // PARCEL_VERDICTS)):
         own = verdicts[cut]
         refused = {
             at: f"{own[at].key[:64]}: {problem}" for at, problem in enumerate(problems[cut]) if problem
@@ -86,23 +62,15 @@ def wrap(
     return parcels
 
 
-def cuts(length: int, count: int) -> list[slice]:
+def _cuts(length: int, count: int) -> list[slice]:
     """`count` nearly equal slices."""
     return [slice(length * part // count, length * (part + 1) // count) for part in range(count)]
 
 
-def unwrap(content: bytes, unsaved: Sequence[int]) -> list[Sealed]:
+def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:
     """A parcel's verdicts, less those at the `unsaved` places, which must include every gap."""
-    plain = zstandard.decompress(content) if _is_compressed(content) else content
-    verdicts: list[Sealed] = decode(plain, list[Sealed | None])
+    plain = zstandard.decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
+    verdicts: list[VerdictRecord] = decode(plain, list[VerdictRecord | None])
     for at in reversed(unsaved):
         del verdicts[at]
     return verdicts
-
-
-def unwrapped_size(content: bytes) -> int:
-    return zstandard.frame_content_size(content) if _is_compressed(content) else len(content)
-
-
-def _is_compressed(content: bytes) -> bool:
-    return content.startswith(zstandard.FRAME_HEADER)

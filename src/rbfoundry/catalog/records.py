@@ -3,9 +3,9 @@
 import hashlib
 import re
 import zlib
-from collections.abc import Callable, Iterable
-from functools import cache
-from typing import Any, Literal, TypeVar
+from collections.abc import Iterable
+from functools import cache, lru_cache
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -13,14 +13,17 @@ from msgspec import Struct
 from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Verdict
 
 FORMAT = 1
 BACKGROUND_AUDIT = "background"
 _HEX = re.compile(r"[0-9a-f]{1,64}")
 _MAX_BODY = 16 << 20
 _LARGE_BODY = 16 << 10
+MOST_STEPS = 12
+"""A looser limit on steps is searched for as if there were none."""
 
-T = TypeVar("T")
+Models = tuple[Model, ...]
 
 
 class Record(Struct, array_like=True, frozen=True):
@@ -63,6 +66,9 @@ class VerdictRecord(Record, frozen=True):
     body: bytes
     note: bytes | None = None
 
+    def result(self) -> Verdict:
+        return unpack_verdict(self.body)
+
 
 class KeyEntry(Record, frozen=True, gc=False):
     """Where one of a key's verdicts is, with what is needed to judge a new one without loading it."""
@@ -84,13 +90,7 @@ class RecheckRecord(Record, frozen=True):
     steps: int | None = None
     detail: str | None = None
     checker: str = ""
-
-    def agrees_with(self, verdict: dict[str, Any]) -> bool:
-        return (self.outcome, self.messages, self.steps) == (
-            verdict["verdict"],
-            verdict["messages"],
-            verdict["steps"],
-        )
+    era: float = 0.0
 
 
 class Evidence(Record, frozen=True):
@@ -101,7 +101,7 @@ class Evidence(Record, frozen=True):
 
 
 class ProofRecord(Record, frozen=True):
-    """Both agreed on a text. The verdict's `body` is kept for its accounts."""
+    """Both agreed on a text. Up to format 3, `body` held a copy of the verdict."""
 
     key: str
     model: Model
@@ -111,6 +111,7 @@ class ProofRecord(Record, frozen=True):
     checker_build: str
     rechecker_build: str
     body: bytes
+    era: float = 0.0
 
 
 class Text(Record, frozen=True):
@@ -120,8 +121,55 @@ class Text(Record, frozen=True):
     proofs: tuple[ProofRecord, ...]
 
 
+class Indexed(Record, frozen=True):
+    """A proven text in a cell's index. It was `grown` if it was made from one for a smaller group.
+
+    Of two with the same cost, the one with the lower `number` came first, and keeps its place on the front.
+    """
+
+    digest: str
+    messages: int
+    steps: int
+    lines: int
+    grown: bool = False
+    number: int = 0
+
+
+class Aim(Record, frozen=True):
+    """How far a cell's search has got under one limit on steps.
+
+    `gained_at` is its CPU time at the last gain, and `found_at` its `seconds` when it first had a protocol.
+    Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does.
+    """
+
+    seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    gained_at: float = 0.0
+    found_at: float | None = None
+    ripe: bool = False
+    spent: bool = False
+
+
+class CellRecord(Record, frozen=True):
+    """What the active coordinator has done for one group size and set of models.
+
+    `aims` are by `aim_of`, and `carried` names the protocols of other sizes that have been tried here. Both
+    hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
+    """
+
+    effort: Effort = Effort()
+    gained_at: float = 0.0
+    failures: tuple[str, ...] = ()
+    generation: int = 0
+    aims: dict[int, Aim] = {}
+    carried: tuple[str, ...] = ()
+
+
 class RequestRecord(Record, frozen=True):
-    """`texts` are the digests of the answer's protocols, and `nearest` that of the cheapest over budget."""
+    """`texts`, `nearest` and `simplest` are the digests of the answer's protocols.
+
+    `searched` is its cell's effort: when it was submitted for as long as it is open, and then when it closed.
+    """
 
     id: str
     number: int
@@ -135,10 +183,17 @@ class RequestRecord(Record, frozen=True):
     reason: str | None = None
     texts: tuple[str, ...] = ()
     nearest: str | None = None
+    simplest: str | None = None
+    searched: Effort = Effort()
+    failures: tuple[str, ...] = ()
+
+    @property
+    def closed(self) -> bool:
+        return self.state in ("done", "cancelled")
 
 
 class Job(Record, frozen=True, tag=True):
-    """Work for one worker that is no search. It stays open until its result is saved."""
+    """Work for one worker that is no search. One that is stored stays open until its result is saved."""
 
     id: str
 
@@ -160,7 +215,7 @@ class CheckJob(Job, frozen=True):
 
 
 class ReproveJob(Job, frozen=True):
-    """Prove a text again, because a build that vouched for it was withdrawn."""
+    """Prove a text again, because a build that vouched for it was withdrawn, or the ledger was restored."""
 
     source: str
     models: tuple[Model, ...]
@@ -174,7 +229,23 @@ class AuditJob(Job, frozen=True):
     end: int
 
 
-AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob
+class ProveJob(Job, frozen=True):
+    """Prove a candidate for a cell's front, giving up after `seconds` if they are set. None is stored."""
+
+    source: str
+    models: Models
+    grown: bool
+    seconds: float | None
+
+
+class ResizeJob(Job, frozen=True):
+    """Make candidates for a cell out of proven texts for other sizes, each with its n. None is stored."""
+
+    sources: tuple[tuple[str, int], ...]
+    models: Models
+
+
+AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProveJob | ResizeJob
 
 
 class CheckRecord(Record, frozen=True):
@@ -185,10 +256,16 @@ class CheckRecord(Record, frozen=True):
     key: str = ""
     body: bytes = b""
     builds: tuple[str, ...] = ()
+    era: float = 0.0
 
 
 class Meta(Struct):
-    """The catalog's counters. `generation` grows whenever something saved stops being trusted."""
+    """The catalog's counters. `generation` grows whenever something saved stops being trusted.
+
+    `revision` grows with every change to what is proven or run. `restored_at` names the era in which a proof
+    must have been made to count, which began at position `restored_verdicts`. `reviewing` is how far the scan
+    for doubted proofs has got. `upgraded` is set by the first command of format 4.
+    """
 
     counts: Counts = msgspec.field(default_factory=Counts)
     leader: Leader = Leader()
@@ -199,6 +276,11 @@ class Meta(Struct):
     revoked: list[str] = []
     born: float = 0.0
     restored_at: float = 0.0
+    restored_verdicts: int = 0
+    revision: int = 0
+    reviewing: tuple[str, str] | None = None
+    auditing: list[str] = []
+    upgraded: bool = False
 
     @property
     def lineage(self) -> str:
@@ -238,16 +320,16 @@ def pack_body(verdict: dict[str, Any]) -> bytes:
 
 
 def unpack_body(body: bytes) -> dict[str, Any]:
-    return read_body(body, _decode_body)
-
-
-def read_body(body: bytes, decode_json: Callable[[bytes], T]) -> T:
     try:
-        return decode_json(
+        return _decode_body(
             body if body.startswith(b"{") else zlib.decompressobj().decompress(body, _MAX_BODY)
         )
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"a verdict's body is malformed: {error}") from None
+
+
+def unpack_verdict(body: bytes) -> Verdict:
+    return Verdict.from_json(unpack_body(body))
 
 
 def is_hex(text: str, least: int) -> bool:
@@ -263,6 +345,16 @@ def family_of(models: Iterable[Model]) -> str:
     return "+".join(sorted(model.fault for model in models))
 
 
-def scope_of(models: tuple[Model, ...]) -> str:
-    """Names a group size with a set of fault models. All requests of one scope share one front."""
+@lru_cache(maxsize=4096)
+def scope_of(models: Models) -> str:
+    """Names a cell: a group size with a set of fault models. All requests of one cell share one front."""
     return f"{family_of(models)}/{models[0].n:02}"
+
+
+def models_of(scope: str) -> Models:
+    family, n = scope.split("/")
+    return tuple(Model.parse(int(n), fault) for fault in family.split("+"))
+
+
+def aim_of(question: Question) -> int:
+    return MOST_STEPS if question.max_steps is None else min(question.max_steps, MOST_STEPS)

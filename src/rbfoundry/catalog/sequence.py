@@ -1,4 +1,4 @@
-"""The saved verdicts in order. Owns how they are kept in rows, and no rule about what may be saved.
+"""The saved verdicts in order: how they are kept in rows, and which of them a reader gets.
 
 A row holds one parcel's content as it came, under the position of its last saved verdict.
 """
@@ -8,11 +8,16 @@ from typing import cast
 
 import msgspec
 
-from rbfoundry.catalog.parcels import Sealed, unwrap
+from rbfoundry.catalog.commands import Page, ReadVerdicts
+from rbfoundry.catalog.disputes import is_disputed
+from rbfoundry.catalog.parcels import unwrap
 from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Store
 
+MAX_PAGE = 2048
+MAX_PAGE_BYTES = 4 << 20
 _PREFIX = b"v/"
 _FORMAT = b"\x03"
 
@@ -20,8 +25,7 @@ _FORMAT = b"\x03"
 class Row(Record, frozen=True, gc=False):
     """The verdicts at positions from `first` up to `end`. `unsaved` are the parcel's places that got none.
 
-    `later` holds the positions of the verdicts whose key already had one. If the row has none of those, and
-    only conclusive verdicts of the search's own, `builds` names who made them.
+    `later` holds the positions of the verdicts whose key already had one.
     """
 
     first: int
@@ -30,9 +34,8 @@ class Row(Record, frozen=True, gc=False):
     content: bytes
     unsaved: list[int]
     later: list[int]
-    builds: list[str] | None = None
 
-    def verdicts(self) -> list[Sealed]:
+    def verdicts(self) -> list[VerdictRecord]:
         return unwrap(self.content, self.unsaved)
 
 
@@ -70,4 +73,42 @@ def saved_at(tables: Tables, position: int) -> tuple[VerdictRecord, str]:
     row = next(rows(tables, position), None)
     if row is None or position < row.first:
         raise KeyError(position)
-    return row.verdicts()[position - row.first].opened(), row.worker
+    return row.verdicts()[position - row.first], row.worker
+
+
+def read(tables: Tables, query: ReadVerdicts) -> Page:
+    if query.start < 0 or query.limit < 0:
+        raise InputError(f"{query.limit} verdicts from position {query.start}: expected neither below 0")
+    stop, size = query.start + min(query.limit, MAX_PAGE), 0
+    kept, following = [], query.start
+    for row in rows(tables, query.start):
+        for position, verdict in enumerate(row.verdicts(), row.first):
+            size += len(verdict.source) + len(verdict.body)
+            wanted = query.start <= position < stop and _stands(tables, verdict)
+            if wanted and (query.keep == "trusted" or _teaches(tables, verdict, position, row)):
+                kept.append((position, verdict))
+        following = min(row.end, stop)
+        if following == stop or size > MAX_PAGE_BYTES:
+            break
+    return Page(kept, query.start, following, tables.counts.verdicts, tables.meta.lineage)
+
+
+def _stands(tables: Tables, verdict: VerdictRecord) -> bool:
+    return (
+        verdict.outcome != "inconclusive"
+        and verdict.build not in tables.meta.withdrawn
+        and not is_disputed(tables, verdict.key)
+    )
+
+
+def _teaches(tables: Tables, verdict: VerdictRecord, position: int, row: Row) -> bool:
+    """Of the search's own verdicts for a key, the learner gets the first that stands."""
+    if verdict.note is None or position not in row.later:
+        return verdict.note is not None
+    return not any(
+        entry.position < position
+        and entry.discovered
+        and entry.outcome != "inconclusive"
+        and entry.build not in tables.meta.withdrawn
+        for entry in tables.keys[verdict.key]
+    )

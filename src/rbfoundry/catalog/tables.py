@@ -9,7 +9,9 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
+    CellRecord,
     CheckRecord,
+    Indexed,
     KeyEntry,
     Lease,
     Meta,
@@ -27,7 +29,7 @@ VERSION_KEY = b"version"
 CHANGES_KEPT = 4096
 
 T = TypeVar("T")
-Subject = Literal["request", "job", "audit", "cluster"]
+Subject = Literal["request", "job", "audit", "cell", "live", "cluster"]
 
 
 def place(number: int) -> str:
@@ -93,16 +95,18 @@ class Tables:
     # Only ever added to, like the verdicts themselves, which `sequence` keeps under "v".
     keys = _Declared[list[KeyEntry]]("k")
     rechecks = _Declared[list[RecheckRecord]]("recheck")  # by key
-    live = _Declared[list[api.LiveRun]]("live")  # by key
+    live = _Declared[list[api.LiveRun]]("live")  # by key, and after a restore by key/era
     disputes = _Declared[list[int]]("dispute")  # key: its alarms' numbers
-    disputed = _Declared[int]("disputed")  # by position: itself, if its key was disputed after it was saved
     alarms = _Declared[api.Alarm]("alarm")  # by number
     texts = _Declared[Text]("text")  # by digest
-    fronts = _Declared[str]("front")  # scope/messages/steps/digest: digest
+    fronts = _Declared[Indexed | str]("front")  # scope/messages/steps/digest; up to format 3, the digest
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
-    searched = _Declared[bool]("searched")  # shapes that had the default effort
+    searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort
 
+    cells = _Declared[CellRecord]("cell")  # by scope
+    asked = _Declared[int]("asked")  # scope: its requests
+    recent = _Declared[list[str]]("recent")  # "": the families that requests have waited for, latest first
     requests = _Declared[RequestRecord]("request")
     open = _Declared[str]("open")  # scope/id: an open request
     load = _Declared[int]("load")  # engineer: their open requests and checks
@@ -126,6 +130,16 @@ class Tables:
     def touch(self, subject: Subject, name: str = "") -> None:
         """Tell the coordinators that something changed."""
         self._touched[subject, name] = None
+        if subject in ("cell", "live", "cluster"):
+            self.meta.revision += 1
+
+    def touched(self, subject: Subject) -> list[str]:
+        return [name for about, name in self._touched if about == subject]
+
+    @property
+    def next_version(self) -> int:
+        """What `finish` will leave, if nothing more is touched."""
+        return self.meta.version + bool(self._touched)
 
     def finish(self) -> None:
         """End a command."""

@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-import msgspec
+from msgspec.structs import asdict, replace
 
 from rbfoundry import api
 from rbfoundry.catalog import sequence
@@ -11,33 +11,42 @@ from rbfoundry.catalog.disputes import dispute, is_disputed
 from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, is_hex, text_digest, unpack_body
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.core.errors import InputError
+from rbfoundry.proof.agreement import agree, conflict
 
 SHORTEST_PREFIX = 8
+RECHECKED_TEXT_KEPT = 256 << 10
 
 
-def save_recheck(tables: Tables, verdict: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind) -> bool:
+def save_recheck(
+    tables: Tables, record: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind, era: float
+) -> bool:
     """Keep the re-check of a pass, and dispute the key if the two differ. True if they agree."""
-    if recheck.key != verdict.key or recheck.source != verdict.source:
+    if recheck.key != record.key or recheck.source != record.source:
         raise InputError(f"the re-check of {recheck.key[:64]} is for another text than its verdict")
     if recheck.build in tables.meta.withdrawn:
         return False
-    recheck = msgspec.structs.replace(recheck, checker=verdict.build)
+    recheck = replace(recheck, checker=record.build, era=era)
     earlier = tables.rechecks.get(recheck.key) or []
-    if recheck not in earlier:
+    if _is_news(recheck, earlier):
         tables.rechecks.put(recheck.key, [*earlier, recheck])
         credit(tables, recheck.build, rechecks=1)
-    if recheck.outcome == "inconclusive":
-        return False
-    body = unpack_body(verdict.body)
-    if not recheck.agrees_with(body):
-        said = "{} at {} messages and {} steps".format
-        checker = said(verdict.outcome, body["messages"], body["steps"])
-        rechecker = said(recheck.outcome, recheck.messages, recheck.steps)
-        evidence = {"checker": body, "rechecker": msgspec.structs.asdict(recheck)}
-        dispute(
-            tables, verdict.key, kind, f"the checker says {checker}, and the re-checker {rechecker}", evidence
-        )
-    return recheck.agrees_with(body)
+    verdict = record.result()
+    if message := conflict(verdict, recheck):
+        evidence = {"checker": verdict.to_json(), "rechecker": asdict(recheck)}
+        dispute(tables, record.key, kind, message, evidence)
+    return agree(verdict, recheck)
+
+
+def _is_news(recheck: RecheckRecord, earlier: list[RecheckRecord]) -> bool:
+    """Endless texts share one key. Past a size, only a result that says something else is worth keeping."""
+    if sum(len(one.source) for one in earlier) < RECHECKED_TEXT_KEPT:
+        return recheck not in earlier
+    return all(replace(one, source=recheck.source, detail=recheck.detail) != recheck for one in earlier)
+
+
+def live_name(tables: Tables, key: str) -> str:
+    """Where the runs of a key are that count. Those from before a restore do not."""
+    return f"{key}/{tables.meta.restored_at!r}" if tables.meta.restored_at else key
 
 
 def report(tables: Tables, prefix: str) -> api.KeyReport:
@@ -63,7 +72,7 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
             api.SavedRecheck(r.outcome, text_digest(r.source), r.build, r.build in withdrawn)
             for r in rechecks
         ),
-        live=tuple(tables.live.get(key) or ()),
+        live=tuple(run for runs in tables.live.values(key) for run in runs),
         disputes=tuple(tables.alarms[place(number)] for number in tables.disputes.get(key) or ()),
     )
 
@@ -79,9 +88,8 @@ def _standing(
     if verdict.outcome != "verified":
         return verdict.source, verdict.outcome
     for recheck in rechecks:
-        if recheck.outcome == "verified" and {recheck.build, recheck.checker}.isdisjoint(
-            tables.meta.withdrawn
-        ):
+        trusted = {recheck.build, recheck.checker}.isdisjoint(tables.meta.withdrawn)
+        if recheck.outcome == "verified" and trusted and recheck.era == tables.meta.restored_at:
             return recheck.source, "verified"
     return verdict.source, "unconfirmed"
 

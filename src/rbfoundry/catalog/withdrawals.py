@@ -1,52 +1,113 @@
-"""Withdrawing a checker or re-checker build: who relied on it, and what must be proved again."""
+"""Ending the trust in many proofs at once, by withdrawing a build or by restoring a backup.
+
+One flag takes them all out of answers. Listing who relied on them, and queueing them to be proved again, each
+need a scan of the whole ledger, which is done a page at a time.
+"""
+
+from collections.abc import Iterator
 
 from rbfoundry import api
 from rbfoundry.catalog import jobs
-from rbfoundry.catalog.commands import Withdraw
-from rbfoundry.catalog.disputes import raise_alarm
-from rbfoundry.catalog.records import CheckRecord, ReproveJob
+from rbfoundry.catalog.commands import Reliance, Withdraw
+from rbfoundry.catalog.disputes import is_disputed, raise_alarm
+from rbfoundry.catalog.fronts import proof_stands
+from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
 from rbfoundry.catalog.tables import Tables
 
-
-def preview(tables: Tables, build_id: str) -> api.Withdrawal:
-    return _consequences(tables, build_id, dry_run=True)[0]
+PAGE_KIB = 2048
+"""A record counts for its text's size, and at least 1."""
+_START = "text", ""
 
 
 def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
-    withdrawal, reproofs, checks = _consequences(tables, command.build, dry_run=False)
+    reliance = preview(tables, command.build, None, dry_run=False)
     if command.build not in tables.meta.withdrawn:
         tables.meta.withdrawn.append(command.build)
-        message = (
-            f"{command.by} withdrew build {command.build}; {len(withdrawal.requests)} answers relied on it"
-        )
-        raise_alarm(tables, "withdrawal", message, None, withdrawal.requests, {"build": command.build})
-        for job in reproofs:
-            jobs.enqueue(tables, job)
-        for check in checks:
-            jobs.reopen_check(tables, check)
-    return withdrawal
+        answers = reliance.withdrawal.requests
+        count = f"{'at least ' if reliance.next else ''}{len(answers)}"
+        message = f"{command.by} withdrew build {command.build}; {count} answers relied on it"
+        raise_alarm(tables, "withdrawal", message, None, answers, {"build": command.build})
+        tables.meta.reviewing = _START
+        review(tables)
+    return reliance.withdrawal
 
 
-def _consequences(
-    tables: Tables, build_id: str, dry_run: bool
-) -> tuple[api.Withdrawal, list[ReproveJob], list[CheckRecord]]:
+def restored(tables: Tables) -> None:
+    """The backup knows of no dispute or withdrawal that came after it, so none of its proofs counts."""
+    meta = tables.meta
+    meta.restored_at, meta.restored_verdicts = max(tables.now, meta.restored_at + 1), meta.counts.verdicts
+    meta.generation += 1
+    meta.reviewing = _START
+    tables.touch("cluster")
+    review(tables)
+
+
+def review(tables: Tables) -> None:
+    """Queue the next page of what must be proved again, if a review is under way."""
+    start, tables.meta.reviewing, size = tables.meta.reviewing, None, 0
+    for table, name, record in _records(tables, *start) if start else ():
+        if size >= PAGE_KIB // 4:
+            tables.meta.reviewing = table, name
+            return
+        size += _size(record)
+        if isinstance(record, CheckRecord):
+            if jobs.is_doubted(tables, record):
+                jobs.reopen_check(tables, record)
+            continue
+        standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
+        doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}
+        for model in sorted(doubted - standing):
+            jobs.enqueue(
+                tables, ReproveJob(f"reprove/{name}/{model.n}/{model.fault}", record.source, (model,))
+            )
+
+
+def preview(
+    tables: Tables, build_id: str, start: tuple[str, str, str] | None, dry_run: bool = True
+) -> Reliance:
     build = tables.builds.get(build_id)
     if build is None:
         known = ", ".join(build.id for build in tables.builds.values()) or "none"
         raise api.NotFound(f"no record names the build {build_id[:80]!r}; the ledger's builds are: {known}")
     keys: dict[str, None] = {}
-    reproofs = []
-    for digest, text in tables.texts.items():
-        tainted = [proof for proof in text.proofs if build_id in (proof.checker_build, proof.rechecker_build)]
-        keys |= dict.fromkeys(proof.key for proof in tainted)
-        for size in sorted({proof.model.n for proof in tainted}):
-            models = tuple(sorted({proof.model for proof in tainted if proof.model.n == size}))
-            reproofs.append(ReproveJob(f"reprove/{digest}/{size}", text.source, models))
-    checks = [check for check in tables.checks.values() if build_id in check.builds]
-    answers = dict.fromkeys(answer for key in keys for answer in tables.handed.values(f"{key}/"))
-    answers |= dict.fromkeys(check.job.id for check in checks)
-    keys |= dict.fromkeys(check.key for check in checks)
-    withdrawal = api.Withdrawal(
-        build_id, dry_run, build.verdicts, build.rechecks, tuple(answers), tuple(keys)
-    )
-    return withdrawal, reproofs, checks
+    answers: dict[str, None] = {}
+    size, rest = 0, None
+    for position, weight, key, answer in _relying(tables, build_id, start or (*_START, "")):
+        if size >= PAGE_KIB:
+            rest = position
+            break
+        size += weight
+        keys[key] = answers[answer] = None
+    listed = tuple(filter(None, answers)), tuple(filter(None, keys))
+    return Reliance(api.Withdrawal(build_id, dry_run, build.verdicts, build.rechecks, *listed), rest)
+
+
+def _relying(
+    tables: Tables, build: str, start: tuple[str, str, str]
+) -> Iterator[tuple[tuple[str, str, str], int, str, str]]:
+    """For each thing read: where to start at it, its size, and the key and answer that rely on the build."""
+    for table, name, record in _records(tables, *start[:2]):
+        first = start[2] if (table, name) == start[:2] else ""
+        if isinstance(record, CheckRecord):
+            yield (
+                (table, name, ""),
+                _size(record),
+                *((record.key, name) if build in record.builds else ("", "")),
+            )
+            continue
+        yield (table, name, first), _size(record), "", ""
+        for key in sorted({p.key for p in record.proofs if build in (p.checker_build, p.rechecker_build)}):
+            yield (table, name, max(first, key)), 0, key, ""
+            for handed, answer in tables.handed.items(f"{key}/", start=first):
+                yield (table, name, handed), 1, key, answer
+
+
+def _records(tables: Tables, table: str, start: str) -> Iterator[tuple[str, str, Text | CheckRecord]]:
+    if table == "text":
+        yield from (("text", digest, text) for digest, text in tables.texts.items(start=start))
+        start = ""
+    yield from (("check", check_id, check) for check_id, check in tables.checks.items(start=start))
+
+
+def _size(record: Text | CheckRecord) -> int:
+    return 1 + len(record.source if isinstance(record, Text) else record.job.question.source) // 1024

@@ -105,11 +105,12 @@ async def send_again(catalog: CatalogClient, ledger: str, records: Sequence[Verd
 
 async def read_requests(catalog: CatalogClient) -> list[api.Request]:
     requests: list[api.Request] = []
-    while more := await catalog.query(
-        ListRequests(None, False, _PAGE, requests[-1].id if requests else None)
-    ):
-        requests += more
-    return requests
+    before = None
+    while True:
+        page = await catalog.query(ListRequests(None, False, _PAGE, before))
+        requests += page.requests
+        if (before := page.next) is None:
+            return requests
 
 
 class _Recording:

@@ -3,18 +3,18 @@
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import click
 
+from rbfoundry.api import Found, Question, Request
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import faults_option, n_option
 from rbfoundry.cli.terminal import bullets, heading, listing, paragraph, print_json, printable, status_line
+from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.api import Found, Question, Request
-    from rbfoundry.client import Client
+from rbfoundry.explain import answers
+from rbfoundry.explain.words import counted
 
 EXIT_CODES = {"found": 0, "impossible": 10, "none-found": 20, None: 30}
 
@@ -28,7 +28,8 @@ seconds_option = click.option(
     metavar="SECONDS",
     type=float,
     help=(
-        "How long to search; 0 answers from the ledger alone.  [default: 10, or up to 120 until one is found]"
+        "Search this long, unless the answer is optimal sooner; 0 answers from the ledger alone.  "
+        "[default: 2 s past the first protocol, or up to 24 s, once for each size and set of models]"
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")
@@ -57,36 +58,29 @@ def question_options(command: Command) -> Command:
     return command
 
 
-def read_question(fields: dict[str, Any]) -> "Question":
-    from rbfoundry.api import Question
-
+def read_question(fields: dict[str, Any]) -> Question:
     fields["label"] = printable(fields["label"])
     question = Question(**fields)
     question.require_askable()
     return question
 
 
-def wait_for(client: "Client", first_call: Callable[[], "Request"]) -> "Request":
+def wait_for(client: Client, first_call: Callable[[], Request]) -> Request:
     """Wait for the request that `first_call` returns to close, showing progress on a terminal."""
     wait = _WATCHED_WAIT_SECONDS if sys.stderr.isatty() else _UNWATCHED_WAIT_SECONDS
     with status_line() as show:
         show("waiting for the cluster")
         request = first_call()
 
-        # Loaded only now, while the workers are already searching.
-        from rbfoundry.explain.answers import progress_in_words
-
         while not request.closed:
-            show(progress_in_words(request))
+            show(answers.progress_in_words(request))
             request = client.request(request.id, wait)
         return request
 
 
-def finish(request: "Request", as_json: bool, out: Path | None = None) -> NoReturn:
+def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn:
     """Print the answer, save its cheapest protocol in `out`, and exit with its code."""
-    from rbfoundry.explain.answers import answer_json, final_answer
-
-    answer = final_answer(request)
+    answer = request.answer
     if out and answer and answer.protocols:
         try:
             with out.open("x", encoding="utf-8") as file:
@@ -94,29 +88,32 @@ def finish(request: "Request", as_json: bool, out: Path | None = None) -> NoRetu
         except OSError as error:
             raise InputError(f"cannot create {out}: {error.strerror}") from error
     if as_json:
-        print_json(answer_json(request))
+        print_json(answers.answer_json(request))
     else:
         _print_answer(request)
     sys.exit(EXIT_CODES[answer.outcome if answer else None])
 
 
-def _print_answer(request: "Request") -> None:
-    from rbfoundry.explain import answers
-    from rbfoundry.explain.words import counted
-
-    answer, asked = answers.final_answer(request), answers.question_in_words(request.question)
+def _print_answer(request: Request) -> None:
+    answer, asked = request.answer, answers.question_in_words(request.question)
     if answer is None:
         click.echo(f"OPEN: {asked}: {answers.progress_in_words(request)}")
         return
     for index, found in enumerate(answer.protocols):
         _print_protocol(found, request.question, is_winner=index == 0)
+    if answer.simplest and answer.simplest not in answer.protocols:
+        _print_protocol(answer.simplest, request.question, is_winner=False, title="The shortest text, ")
+    if cheaper := answers.cheaper_in_words(request):
+        paragraph(cheaper)
     for key in answer.retracted:
         paragraph(
-            f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn. Do not use it."
+            f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
+            "new proof. Do not use it."
         )
     if answer.outcome == "found":
         count, cheapest = counted(len(answer.protocols), "proven protocol"), answer.protocols[0]
         verdict = f"{count} for {asked}; the cheapest takes {answers.cost_in_words(cheapest)}."
+        verdict += f" {answers.against_bound(cheapest.messages, answer.lower_bound)}"
     elif answer.outcome == "impossible":
         verdict = f"{answer.reason}."
     else:
@@ -126,11 +123,9 @@ def _print_answer(request: "Request") -> None:
     click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
 
 
-def _print_protocol(found: "Found", question: "Question", is_winner: bool) -> None:
-    from rbfoundry.explain import answers
-
+def _print_protocol(found: Found, question: Question, is_winner: bool, title: str = "") -> None:
     models = question.models()
-    heading(f"{answers.cost_in_words(found)}: {answers.against_textbook(found.messages, models)}")
+    heading(f"{title}{answers.cost_in_words(found)}: {answers.against_textbook(found.messages, models)}")
     listing(found.source)
     explained = answers.explain(found.source, models)
     if is_winner:

@@ -4,16 +4,15 @@ Audits are cut into ranges here, as workers become free, so the ledger stores on
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from rbfoundry.api import Audit
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyJob, AuditJob, CheckJob, LiveJob
+from rbfoundry.coordinator import timing
 
 AUDIT_RANGE = 64
-CALM_SECONDS = 1.0
-"""Work that nobody waits for starts this late, so that it never slows a command that is about to exit."""
 
 
 @dataclass(slots=True)
@@ -36,85 +35,107 @@ def is_background(job: AnyJob | None) -> bool:
     return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
 
 
-def is_awaited(job: AnyJob, winners: Collection[str]) -> bool:
-    return isinstance(job, LiveJob) and job.key in winners
-
-
 class Backlog:
+    """`jobs` are the ledger's. `derived` follow from the state of the cells, and `owners` wait for them."""
+
     def __init__(self) -> None:
         self.jobs: dict[str, AnyJob] = {}
+        self.derived: dict[str, AnyJob] = {}
+        self.owners: dict[str, str] = {}
         self._since: dict[str, float] = {}
         self._audits: dict[str, _Cutter] = {}
-        self._busy_at = 0.0
 
     def update(self, changes: Changes, now: float) -> None:
-        if changes.whole:
-            self.jobs.clear()
-            self._audits.clear()
-            self._busy_at = now
+        if changes.fresh:
+            self.jobs, self._since, self._audits = {}, {}, {}
         for job_id, job in changes.jobs.items():
             if job is None:
                 self.jobs.pop(job_id, None)
+                self._since.pop(job_id, None)
             else:
                 self.jobs[job_id] = job
-        self._since = {job_id: self._since.get(job_id, now) for job_id in self.jobs}
-        for audit in changes.audits:
+                self._since.setdefault(job_id, now)
+        for audit in changes.audits.values():
             self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
             if audit.done:
                 del self._audits[audit.id]
 
+    def derive(self, jobs: Iterable[tuple[AnyJob, str | None]]) -> None:
+        self.derived, self.owners = {}, {}
+        for job, owner in jobs:
+            self.derived.setdefault(job.id, job)
+            if owner is not None:
+                self.owners.setdefault(job.id, owner)
+
+    def get(self, job_id: str) -> AnyJob | None:
+        return self.derived.get(job_id) or self.jobs.get(job_id)
+
     def is_open(self, job: AnyJob) -> bool:
-        return job.audit in self._audits if isinstance(job, AuditJob) else self.jobs.get(job.id) == job
+        if isinstance(job, AuditJob):
+            return job.audit in self._audits
+        current = self.get(job.id)
+        if isinstance(job, LiveJob) and isinstance(current, LiveJob):
+            return job.attempt == current.attempt  # Several texts may share its key.
+        return current == job
 
     def may_return(self, job_id: str) -> bool:
-        return job_id in self.jobs or (job_id.startswith("audit/") and job_id.split("/")[1] in self._audits)
+        return bool(self.get(job_id)) or (
+            job_id.startswith("audit/") and job_id.split("/")[1] in self._audits
+        )
 
     def give_back(self, job: AnyJob) -> None:
         """A worker has lost a job before finishing it."""
         if isinstance(job, AuditJob) and job.audit in self._audits:
             self._audits[job.audit].returned.append(job)
 
-    def startable(
-        self, running: Collection[AnyJob], awaited: Collection[str], workers: int, searching: bool, now: float
+    def awaited(self, running: Collection[str], most_each: int) -> list[AnyJob]:
+        """The proofs and live runs that requests wait for and that are not `running`."""
+        waiting = [self.derived[job_id] for job_id in self.owners if job_id not in running]
+        turns = _turns(waiting, running, self.owners)
+        return sorted((job for job in waiting if turns[job.id] < most_each), key=lambda job: turns[job.id])
+
+    def others(
+        self, running: Mapping[str, AnyJob], workers: int, searching: bool, calm: bool, now: float
     ) -> Iterator[AnyJob]:
-        """Yield jobs to start, for as long as the caller has workers. `awaited` are keys of winners."""
-        if searching or self.jobs:
-            self._busy_at = now
-        held = {job.id for job in running}
-        waiting = [job for job in self.jobs.values() if job.id not in held]
+        """Yield the other jobs to start, for as long as the caller has workers."""
+        held = [job for job in running.values() if job.id not in self.owners]
+        waiting = [job for job in self.jobs.values() if job.id not in running and job.id not in self.owners]
 
-        # A live run is a group of processes on one machine, so few run at once.
-        live = [job for job in waiting if isinstance(job, LiveJob)]
-        room = max(1, workers // 4) - sum(is_awaited(job, awaited) for job in running)
-        yield from (urgent := [job for job in live if job.key in awaited][: max(0, room)])
-        calm = [job for job in live if job.key not in awaited and now >= self._since[job.id] + CALM_SECONDS]
-        room = max(1, workers // (16 if searching else 4)) - sum(isinstance(job, LiveJob) for job in running)
-        yield from calm[: max(0, room - len(urgent))]
-
-        others = [job for job in running if not isinstance(job, LiveJob) and not is_background(job)]
-        room = (max(1, workers // 4) if searching else workers) - len(others)
-        yield from _in_turns([job for job in waiting if not isinstance(job, LiveJob)], others)[: max(0, room)]
-        room -= len(waiting) - len(live)
+        # Checks, proofs to redo and audits that somebody asked for.
+        asked = [job for job in waiting if not isinstance(job, LiveJob)]
+        spare = [job for job in held if isinstance(job, LiveJob) or job.id in self.derived]
+        room = max(1, workers // 4) if searching else workers
+        room -= len(held) - len(spare) - sum(map(is_background, held))
+        if room > 0 and asked:
+            engineers = {job.id: job.engineer for job in (*asked, *held) if isinstance(job, CheckJob)}
+            turns = _turns(asked, running, engineers)
+            yield from sorted(asked, key=lambda job: turns[job.id])[:room]
+        room -= len(asked)
         for cutter in self._audits.values():
             while cutter.audit.id != BACKGROUND_AUDIT and room > 0 and (cut := cutter.cut()):
                 room -= 1
                 yield cut
 
-        if now >= self._busy_at + 2 * CALM_SECONDS and BACKGROUND_AUDIT in self._audits:
-            for _ in range(max(1, workers // 4) - sum(map(is_background, running))):
+        # What nobody waits for: promised live runs, and the work of improving the atlas.
+        wait = timing.CALM if calm else timing.OVERDUE
+        due: list[AnyJob] = [
+            job for job in waiting if isinstance(job, LiveJob) and now >= self._since[job.id] + wait
+        ]
+        due += [
+            job for job in self.derived.values() if calm and not (job.id in running or job.id in self.owners)
+        ]
+        yield from due[: max(0, max(1, workers // (4 if calm else 16)) - len(spare))]
+        if calm and not (searching or self.jobs) and BACKGROUND_AUDIT in self._audits:
+            for _ in range(max(1, workers // 4) - sum(map(is_background, held))):
                 if cut := self._audits[BACKGROUND_AUDIT].cut():
                     yield cut
 
 
-def _in_turns(waiting: list[AnyJob], running: Collection[AnyJob]) -> list[AnyJob]:
-    """Each engineer's first job, then each one's second, counting those that run already."""
-    ahead = Counter(_owner(job) for job in running)
+def _turns(waiting: Iterable[AnyJob], running: Collection[str], owners: Mapping[str, str]) -> dict[str, int]:
+    """For each job, how many its engineer has ahead of it, counting those that run already."""
+    ahead = Counter(owners.get(job_id) for job_id in running)
     turns = {}
     for job in waiting:
-        turns[job.id] = ahead[_owner(job)]
-        ahead[_owner(job)] += 1
-    return sorted(waiting, key=lambda job: turns[job.id])
-
-
-def _owner(job: AnyJob) -> str | None:
-    return job.engineer if isinstance(job, CheckJob) else None
+        turns[job.id] = ahead[owners.get(job.id)]
+        ahead[owners.get(job.id)] += 1
+    return turns

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 import uvloop
 
-from rbfoundry.coordinator.succession import BEACON_SECONDS
+from rbfoundry.coordinator import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.messages import Alive
@@ -38,7 +38,7 @@ class Beacon:
     async def _send(self) -> None:
         channels = [Channel(address, self._credentials, Role.COORDINATOR) for address in self._others]
         while time.monotonic() < self._until:
-            await asyncio.sleep(BEACON_SECONDS)
+            await asyncio.sleep(timing.BEACON)
             for channel in channels:
                 channel.send(Alive())
         for channel in channels:

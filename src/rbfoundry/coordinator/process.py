@@ -11,16 +11,17 @@ import math
 import socket
 import time
 from collections.abc import Iterator
-from typing import Any
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import Changes, Fenced, GetChanges, TakeLead
+from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.beacon import Beacon
-from rbfoundry.coordinator.scheduler import Scheduler, Seat
-from rbfoundry.coordinator.succession import MISSED_SECONDS, Succession
+from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.succession import Succession
 from rbfoundry.net import messages as m
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
@@ -28,13 +29,11 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import REVOCATION_SECONDS
 from rbfoundry.net.transport import Channel, Peer, Refused, Server, Unreachable
 
-HOLD_SECONDS, SHORTEST_HOLD_SECONDS, IDLE_HOLD_SECONDS = 0.5, 0.05, 0.8
-TICK_SECONDS = 0.05
-PLAN_SECONDS, YOUNG_PLAN_SECONDS = 0.1, 0.02
+PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 PLANNING_SHARE = 0.2
 """The most of its time that a coordinator spends on plans."""
 POLLS_A_SECOND = 2000
-"""Searching workers swap keys as often as this allows."""
+"""Searching workers report their effort as often as this allows."""
 WEIGHTS_A_SECOND = 100
 """How many workers a second get new weights, at most."""
 
@@ -58,7 +57,7 @@ class Coordinator:
         self.leader, self.counts = Leader(), api.Counts()
         self.revoked: frozenset[str] = frozenset()
         self.read_at, self._read = -math.inf, asyncio.Event()
-        self.withdrawn: tuple[str, ...] = ()
+        self.withdrawn: list[str] = []
         self.restored_at = 0.0
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
@@ -66,12 +65,14 @@ class Coordinator:
         self._beacon = Beacon(others, self.credentials)
         self._missing: asyncio.Handle | None = None
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
-        self._followers: dict[str, set[asyncio.Queue[Any]]] = {}
+        self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._won: Leader | None = None
+        self._followers: dict[str, set[asyncio.Event]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning: asyncio.Handle | None = None
         self._plan_at, self._rested_at, self._rest = math.inf, 0.0, 0.0
-        self._overview = m.Overview()
+        self._overview, self._viewed_at, self._planned_at = m.Overview(), -math.inf, 0.0
         self._policy, self._policy_at = m.Policy(), 0.0
         self._learner: tuple[api.LearnerStatus, float] | None = None
 
@@ -80,7 +81,7 @@ class Coordinator:
         await server.start(listener)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for loop in (self._follow, self._report, self._observe):
+                for loop in (self._follow, self._take_lead, self._report, self._observe):
                     tasks.create_task(loop())
         finally:
             server.close()
@@ -89,9 +90,9 @@ class Coordinator:
     # What the service sees
 
     @contextlib.contextmanager
-    def following(self, name: str) -> Iterator["asyncio.Queue[Any]"]:
-        """The changes to a request, job or audit from now on: each its new state, or None if unknown."""
-        changes: asyncio.Queue[Any] = asyncio.Queue()
+    def following(self, name: str) -> Iterator[asyncio.Event]:
+        """An event that is set when a request closes, or a job or an audit changes, or any may have."""
+        changes = asyncio.Event()
         self._followers.setdefault(name, set()).add(changes)
         try:
             yield changes
@@ -109,38 +110,45 @@ class Coordinator:
         if self.scheduler is None:
             return self._overview
         now, learner = time.monotonic(), None
+        if self._viewed_at < self._planned_at:  # Thousands of calls a second may each want it.
+            self._overview, self._viewed_at = self.scheduler.overview(now), now
         if self._learner is not None:
             learner = replace(self._learner[0], silent_seconds=now - self._learner[1])
-        return replace(self.scheduler.overview(now), learner=learner)
-
-    def progress(self, request_id: str) -> m.Progress | None:
-        if self.scheduler is None:
-            return self._overview.requests.get(request_id)
-        return self.scheduler.searches.progress(request_id)
+        return replace(self._overview, learner=learner)
 
     # Following the ledger
 
     async def _follow(self) -> None:
-        version: int | None = None
+        """It only reads, so engineers are served even while the ledger takes no writes."""
+        cursor: Cursor | None = None
         while True:
-            asked = time.monotonic()
-            wait = self._succession.look_seconds if asked - self.read_at < REVOCATION_SECONDS / 2 else 0.0
-            changes = await self.catalog.query(GetChanges(version), wait=wait)
-            now, version = time.monotonic(), changes.version
+            if self._won is not None:
+                _log.info("leading", extra={"epoch": self._won.epoch})
+                self.scheduler, cursor, self._won = Scheduler(self._won.epoch, time.monotonic()), None, None
+            asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
+            fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
+            query = GetChanges(cursor, families, leading=self.scheduler is not None)
+            changes = await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0)
+            now, cursor = time.monotonic(), changes.cursor
             self._succession.saw(changes.leader, asked, now)
             self._learn(changes, now)
             self.read_at = asked
             self._read.set()
             self._read.clear()
-            if self.scheduler is None and self._succession.is_due(now):
-                leader = await self.catalog.submit(TakeLead(self.number, self.leader))
-                if leader.number == self.number:
-                    _log.info("leading", extra={"epoch": leader.epoch})
-                    changes = await self.catalog.query(GetChanges(None))
-                    self.scheduler, version = Scheduler(leader.epoch, time.monotonic()), changes.version
-                    self._leading.set()
-                    self._learn(changes, time.monotonic())
-            self._informed.set()
+            if self.scheduler is None and self._won is None and self._succession.is_due(now):
+                self._due.set()
+                self._tried.clear()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._tried.wait(), timing.LOOK)
+            elif self.scheduler is None or self.scheduler.informed:
+                self._informed.set()
+
+    async def _take_lead(self) -> None:
+        while await self._due.wait():
+            leader = await self.catalog.submit(TakeLead(self.number, self.leader))
+            self._won = leader if leader.number == self.number else None
+            self._due.clear()
+            self._tried.set()
 
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
@@ -153,36 +161,43 @@ class Coordinator:
                 self._release(worker)
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
-            if changes.requests or changes.jobs or changes.whole:
+            self._leading.set()
+            if changes.fresh or any(
+                (changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families)
+            ):
                 self._plan_soon()
-        news: dict[str, Any] = dict.fromkeys(self._followers if changes.whole else ())
-        news |= {f"job/{job_id}": None for job_id in changes.jobs}
-        news |= {f"audit/{audit.id}": audit for audit in changes.audits}
-        news |= {f"request/{request.id}": request for request in changes.requests}
-        for name, state in news.items():
+        names = [f"request/{record.id}" for record in changes.requests.values() if record.closed]
+        names += [
+            *(f"job/{job_id}" for job_id in changes.jobs),
+            *(f"audit/{name}" for name in changes.audits),
+        ]
+        for name in self._followers if changes.fresh else names:
             for follower in self._followers.get(name, ()):
-                follower.put_nowait(state)
+                follower.set()
 
     async def _report(self) -> None:
         while True:
-            await asyncio.sleep(TICK_SECONDS)
-            if (scheduler := self.scheduler) and (news := scheduler.news(time.monotonic())):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_news.wait(), timing.PULSE / 3)
+            self._has_news.clear()
+            while (scheduler := self.scheduler) and scheduler.has_news(time.monotonic()):
+                news = scheduler.news(time.monotonic())
                 with contextlib.suppress(Fenced):  # `_follow` hears of it next.
                     await self.catalog.submit(news)
-                    scheduler.saved(news)
+                scheduler.saved(news)
 
     def _greeted(self) -> None:
         self._succession.greeted(time.monotonic())
         if self._missing:
             self._missing.cancel()
         self._missing = asyncio.get_running_loop().call_later(
-            MISSED_SECONDS, lambda: self._succession.missed(time.monotonic())
+            timing.MISSED, lambda: self._succession.missed(time.monotonic())
         )
 
     async def _observe(self) -> None:
         """As a standby, copy the active coordinator's overview."""
         while True:
-            await asyncio.sleep(HOLD_SECONDS)
+            await asyncio.sleep(timing.HOLD)
             overview = None
             if self.scheduler is None and self.leader.number:
                 overview = await self.ask(self.leader.number)
@@ -194,7 +209,7 @@ class Coordinator:
     async def ask(self, number: int) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
         try:
-            return await self.peers[number - 1].call(m.GetOverview(), m.Overview, 2 * HOLD_SECONDS)
+            return await self.peers[number - 1].call(m.GetOverview(), m.Overview, 2 * timing.HOLD)
         except (Unreachable, Refused, IndexError):
             return None
 
@@ -216,10 +231,12 @@ class Coordinator:
             try:
                 for seat in scheduler.plan(now):
                     self._release(seat.stamp.worker)
+                self._planned_at = time.monotonic()
+                self._has_news.set()
             finally:
                 self._rest = (time.thread_time() - used) / PLANNING_SHARE
                 self._rested_at = max(self._rested_at, now) + self._rest
-                self._plan_soon(YOUNG_PLAN_SECONDS if scheduler.has_young else PLAN_SECONDS)
+                self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
 
     def _release(self, worker: str) -> None:
         if held := self._polls.pop(worker, None):
@@ -268,8 +285,8 @@ class Coordinator:
         if replan:
             self._plan_soon()
         if not _has_news(seat, poll):
-            busy = min(HOLD_SECONDS, max(SHORTEST_HOLD_SECONDS, len(scheduler.seats) / POLLS_A_SECOND))
-            idle = HOLD_SECONDS if seat.jobs else IDLE_HOLD_SECONDS
+            busy = min(timing.HOLD, max(timing.SHORTEST_HOLD, len(scheduler.seats) / POLLS_A_SECOND))
+            idle = timing.HOLD if seat.jobs else timing.IDLE_HOLD
             loop = asyncio.get_running_loop()
             held = self._polls[worker] = loop.create_future()
             timer = loop.call_later(idle if seat.search is None else busy, _end, held)
@@ -278,11 +295,18 @@ class Coordinator:
             self._active()
             if self._polls.get(worker, held) is not held:
                 return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
-        seat.answer(time.monotonic())
+        seat.answered = time.monotonic()
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
-        keys, replica = scheduler.keys_for(seat), self.catalog.ledger.leader
-        return m.Polled(seat.number, orders, policy, keys, workers=len(scheduler.seats), replica=replica)
+        return m.Polled(
+            seat.number,
+            orders,
+            policy,
+            False,
+            len(scheduler.seats),
+            self.catalog.ledger.leader,
+            scheduler.epoch,
+        )
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest

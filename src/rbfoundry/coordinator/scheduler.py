@@ -1,87 +1,52 @@
 """The active coordinator's mind: catalog changes, heartbeats and the time go in, and orders come out.
 
+Theory of operation
+
+The unit of search is the cell: one group size under one set of fault models. However many requests a cell
+has, whatever their budgets, it has one search. Workers report what they find and prove nothing unasked.
+
+Each `plan` starts from what is true now, and not from what was ordered before:
+
+1. Every cell is reviewed (cell.py), which says what each request still needs: more search, a proof, a
+   protocol carried from another size (family.py), or a live run.
+2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
+3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
+   and audits follow, and what nobody waits for comes last, once there has been a moment of calm.
+4. The other workers are divided among the cells that need search (shares.py). If none does, they improve the
+   open cells of the atlas.
+
+`news` then names the requests that need nothing more. The catalog tests that again as it closes them.
+
 It does no I/O and reads no clock. All that it holds can be rebuilt from the ledger and the next heartbeats,
-so losing it costs time and nothing else.
+so losing it costs time and nothing else. A deposed one does no harm, since the ledger refuses its epoch.
 """
 
 import math
 from collections import Counter
-from dataclasses import dataclass, field
-from itertools import chain
+from itertools import islice
 from operator import attrgetter
-from typing import Any
 
 from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
-from rbfoundry.catalog.commands import Changes, Supervise
-from rbfoundry.catalog.records import AnyJob, CheckJob, LiveJob, Stamp
-from rbfoundry.coordinator.backlog import Backlog, is_awaited, is_background
-from rbfoundry.coordinator.gossip import Cursor, Gossip
+from rbfoundry.catalog.commands import Changes, Report
+from rbfoundry.catalog.records import AnyJob, CheckJob, ProveJob, ResizeJob, Stamp
+from rbfoundry.coordinator import timing
+from rbfoundry.coordinator.backlog import Backlog, is_background
 from rbfoundry.coordinator.retries import Retries
-from rbfoundry.coordinator.searches import SURVIVAL_SECONDS, Search, Searches, added
-from rbfoundry.coordinator.shares import YOUNG_SECONDS, divide
-from rbfoundry.coordinator.succession import PULSE_SECONDS
+from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
+from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.shares import divide
 from rbfoundry.net.messages import JobOrder, JobReport, Orders, Overview, Poll, SearchOrder
 
-LATE_SECONDS = 0.25
-"""A worker polls again as soon as it is answered. After this, its search is given another as well."""
-SILENT_SECONDS = 4.0
-"""After this, a worker's work goes to others."""
-LEASE_SECONDS = 10.0
-"""After this, its lease is ended, and what it then sends does not count."""
-LOAN_SECONDS = 2.5
-CHECKPOINT_SECONDS = 5.0
-STALL_SECONDS = 1.0
-"""A longer gap between two calls means that this process stood still, which is no fault of the workers."""
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
-KEYS_A_POLL = 4096
-LEAST_SPEED = 0.02
+MOST_JOBS = 4
+"""On one worker."""
+SLOW_JOB_SECONDS = 2.0
+"""An awaited job has its worker to itself for this long. The next may then go beside it."""
+MOST_SHOWN = 1000
 _SERIAL_BITS = 32
-
-
-@dataclass(slots=True)
-class Seat:
-    """One life of one worker. `lent_to` is the worker for whose sharded check it is a host.
-
-    It has one job at most, but for a live run that somebody waits for, which may go beside another.
-    """
-
-    stamp: Stamp
-    heard: float
-    answered: float = math.inf
-    present: bool = False
-    stalled: bool = False
-    speed: float = 1.0
-    builds: tuple[str, ...] = ()
-    shard_address: str = ""
-    has_shard: bool = False
-    holding: tuple[int, ...] = ()
-    proving: tuple[int, ...] = ()
-    search: int | None = None
-    stream: int = 0
-    rank: int = 0
-    since: float = 0.0
-    cursor: Cursor = field(default_factory=Cursor)
-    jobs: dict[str, JobOrder] = field(default_factory=dict)
-    progress: dict[str, Any] = field(default_factory=dict)
-    lent_to: str | None = None
-    lent_at: float = 0.0
-    checked: int = 0
-    orders: Orders = field(default_factory=Orders)
-    number: int = 0
-    idle: bool = False
-
-    @property
-    def machine(self) -> str:
-        return self.shard_address.rpartition(":")[0]
-
-    def answer(self, now: float) -> None:
-        """Its orders are sent. Their search counts as held, however often they change before it says so."""
-        self.answered = now
-        if self.orders.search and self.orders.search.id not in self.holding:
-            self.holding += (self.orders.search.id,)
 
 
 class Scheduler:
@@ -90,29 +55,32 @@ class Scheduler:
         self.seats: dict[str, Seat] = {}
         self.searches = Searches()
         self.backlog = Backlog()
+        self.informed = False
+        """Whether it has heard of all open work. It plans nothing before."""
         self._retries = Retries()
-        self._gossip = Gossip()
-        self._now = now
-        self._unspent, self._speed = 0.0, 1.0
-        self._unsaved_since: float | None = None
         self._withdrawn: frozenset[str] = frozenset()
         self._fenced: dict[str, int] = {}
         self._expired: list[Stamp] = []
         self._recent: dict[str, float] = {}
         self._charged: Counter[str] = Counter()
         self._number = epoch << _SERIAL_BITS
-        self._began = self._pulsed = self._checkpointed = now
-        self._inherited: list[AnyJob] = []
+        self._now = self._began = self._pulsed = self._staffed_at = self._pressed_at = now
+        self._unspent = 0.0
+        self._unsaved_since = math.inf
+        self._inherited: set[str] = set()
+
+    # What goes in
 
     def update(self, changes: Changes, now: float) -> None:
-        self._settle(now)
+        self._advance(now)
         self._withdrawn = frozenset(changes.withdrawn)
-        self.searches.update(changes, now)
+        self.searches.update(changes)
         self.backlog.update(changes, now)
-        if changes.whole:
-            self._inherited = [job for job in changes.jobs.values() if isinstance(job, CheckJob)]
         for stamp in changes.leases:
             self.seats.setdefault(stamp.worker, Seat(stamp, now))
+        if not self.informed:
+            self._began, self._inherited = now, set(self.backlog.jobs)
+        self.informed = changes.cursor.listing is None
 
     def heard(self, poll: Poll, now: float) -> tuple[Seat | None, bool]:
         """Returns the worker's seat, or None if it is fenced out, and whether it is worth planning again."""
@@ -123,58 +91,42 @@ class Scheduler:
         if seat is None or seat.stamp != stamp:
             self.lose(stamp.worker)
             seat = self.seats[stamp.worker] = Seat(stamp, now)
-        arrived, was_ready = not seat.present, self._is_ready(seat)
-        if arrived:
-            seat.number = 0  # It keeps what it is doing until a plan has taken that into account.
-        won = self.searches.open.keys() & set(poll.proving).difference(seat.proving)
-        truces = [self.searches.open[search_id].call_truce(now) for search_id in won]
-        seat.answered, seat.stalled, seat.speed = math.inf, poll.stalled, poll.speed
-        seat.heard, seat.present, seat.holding, seat.proving = now, True, poll.holding, poll.proving
-        seat.builds, seat.shard_address, seat.has_shard = poll.builds, poll.shard_address, poll.has_shard
-        tried = False
-        for search_id, work in poll.work.items():
+        if seat.poll is None:
+            seat.number = 0
+        was_ready = seat.is_ready(now)
+        seat.poll, seat.heard, seat.answered = poll, now, math.inf
+        news = was_ready != seat.is_ready(now)
+        for scope, work in poll.work.items():
             seat.checked += work.effort.checked
-            if search := self.searches.open.get(search_id):
-                tried |= not search.effort.proposed
-                search.effort = added(search.effort, work.effort)
-                search.failures.extend([work.last_failure] if work.last_failure else [])
-                if search_id == seat.search and now - seat.since >= SURVIVAL_SECONDS:
-                    search.losses = 0
-        for family, keys in poll.keys.items():
-            self._gossip.hear(family, keys)
-        for job_id, report in poll.jobs.items() if arrived else ():
-            job = self.backlog.jobs.get(job_id)
-            if job and not any(job_id in other.jobs for other in self.seats.values()):
-                seat.jobs[job_id] = JobOrder(job, report.handed)
-        seat.progress = poll.progress
-        finished = [self._hear_of_job(seat, job_id, report) for job_id, report in poll.jobs.items()]
-        return seat, any(finished) or tried or any(truces) or was_ready != self._is_ready(seat)
+            news |= self.searches.heard(scope, work)
+            if scope == seat.search and now - seat.since >= timing.STALL and scope in self.searches.active:
+                self.searches.active[scope].losses = 0
+        for job_id, report in poll.jobs.items():
+            news |= self._hear_of_job(seat, job_id, report)
+        return seat, news
 
     def _hear_of_job(self, seat: Seat, job_id: str, report: JobReport) -> bool:
-        """Returns whether this has freed the seat of it."""
+        """Returns whether this has freed the seat of it. A stored job ends only when the ledger says so."""
         if job_id not in seat.jobs or seat.jobs[job_id].handed != report.handed:
             return False
+        job = seat.jobs[job_id].job
         if report.setback:
             self._retries.note(job_id, seat.stamp.worker, seat.machine, report.setback, self._now)
             self._take_job(seat, job_id)
-        elif report.done and job_id not in self.backlog.jobs:  # Others end when the ledger says so.
+        elif report.done and isinstance(job, ProveJob | ResizeJob):
+            self.searches.finished(job, report)
+            del seat.jobs[job_id]
+        elif report.done and self.backlog.get(job_id) is None:
             del seat.jobs[job_id]
         return job_id not in seat.jobs
-
-    def keys_for(self, seat: Seat) -> bytes:
-        """The keys to send with a worker's orders."""
-        search = self.searches.open.get(seat.orders.search.id) if seat.orders.search else None
-        if search is None:
-            return b""
-        return self._gossip.tell(search.family, seat.cursor, KEYS_A_POLL)
 
     def lose(self, worker: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
         if seat := self.seats.get(worker):
-            if search := self.searches.open.get(seat.search or 0):
-                search.lose_worker()
-            seat.present, seat.search, seat.lent_to = False, None, None
-            self._take_jobs(seat)
+            if cell := self.searches.active.get(seat.search or ""):
+                cell.losses += 1
+            seat.poll, seat.lent_to = None, None
+            self._take_work(seat)
 
     def lend(self, borrower: str, most: int, now: float) -> list[str]:
         """Reserve hosts for a sharded check, and return their addresses. Those that it has, it keeps."""
@@ -183,116 +135,101 @@ class Scheduler:
         free = [seat for seat in usable if seat.lent_to is None]
         free.sort(
             key=lambda seat: (
-                not seat.has_shard,
+                not (seat.poll and seat.poll.has_shard),
                 seat.stamp.worker != borrower,
                 bool(seat.jobs),
                 seat.stamp.worker,
             )
         )
-        if self.searches.open:
+        if any(cell.needs.searching for cell in self.searches.active.values()):
             free = free[: max(0 if own else 1, len(free) - len(usable) // 2)]
         hosts = [*own, *free][:most]
         for seat in own:
             seat.lent_to = None
         for seat in hosts:
             seat.lent_to, seat.lent_at = borrower, now
-        return [seat.shard_address for seat in hosts]
+        return [seat.address for seat in hosts]
+
+    def saved(self, news: Report) -> None:
+        self._unsaved_since = math.inf
+        self._expired = [stamp for stamp in self._expired if stamp not in news.expired]
+
+    # What comes out
 
     def plan(self, now: float) -> list[Seat]:
         """Decide who does what. Returns the seats whose new orders should not wait for a poll to end."""
         self._settle(now)
-        for seat in list(self.seats.values()):
-            if seat.present and now - seat.heard > SILENT_SECONDS:
-                self.lose(seat.stamp.worker)
-            if seat.search not in self.searches.open:
-                seat.search = None
-            if now - seat.lent_at > LOAN_SECONDS:
-                seat.lent_to = None
-            if now - seat.heard > LEASE_SECONDS:
-                self._fenced[seat.stamp.worker] = seat.stamp.epoch
-                self._expired.append(self.seats.pop(seat.stamp.worker).stamp)
-            elif self._withdrawn and not self._withdrawn.isdisjoint(seat.builds):
-                seat.search = None
-                self._take_jobs(seat)
+        if not self.informed:
+            return []
+        self._drop_the_absent()
         usable = self._usable()
-        self._place_jobs(usable)
-        self._place_searches([seat for seat in usable if self._is_ready(seat)])
-        return [seat for seat in self.seats.values() if seat.present and self._reorder(seat)]
+        self._staffed_at = now if usable else self._staffed_at
+        self.searches.review()
+        claims = self.searches.claims()
+        self.backlog.derive(self.searches.jobs())
+        if self.backlog.owners or any(claim.used < timing.STRETCH for claim in claims):
+            self._pressed_at = now
+        calm = now >= self._pressed_at + timing.CALM
+        self._place_jobs(usable, bool(claims), calm)
+        ready = sorted((seat for seat in usable if seat.is_ready(now)), key=attrgetter("since"))
+        size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
+        if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
+            size = max(size, (len(ready) + (not self.backlog.owners)) // 2)
+        improving = self.searches.improve(now) if calm else []
+        wanted, self._charged = divide(claims or improving, size, self._recent)
+        self._place_searches(sorted(ready, key=lambda seat: bool(seat.jobs or seat.lent_to)), size, wanted)
+        orders: dict[str, SearchOrder] = {}
+        return [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
 
     @property
-    def has_young(self) -> bool:
-        """Whether shares change so fast that plans should be frequent."""
-        return any(search.served < YOUNG_SECONDS and search.workers for search in self.searches.open.values())
+    def is_pressed(self) -> bool:
+        """Whether things change so fast that plans should be frequent."""
+        return self._now < self._pressed_at + timing.CALM and self._now <= self._staffed_at + timing.CALM
 
-    def news(self, now: float) -> Supervise | None:
-        """What the ledger should hear now, if anything. It is repeated until `saved` is called with it."""
-        self._settle(now)
-        time_up = self.searches.time_up({search for seat in self._usable() for search in seat.proving})
-        if not (time_up or self._expired or now >= self._pulsed + PULSE_SECONDS):
-            return None
-        efforts = {request_id: self.searches.effort(request_id) for request_id in time_up}
-        if now >= self._checkpointed + CHECKPOINT_SECONDS:
-            self._checkpointed = now
-            efforts |= self.searches.efforts()
+    def has_news(self, now: float) -> bool:
+        return bool(self._expired) or now >= self._pulsed + timing.PULSE or self.searches.has_ready(now)
+
+    def news(self, now: float) -> Report:
+        """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
-        efforts |= self.searches.ended
-        return Supervise(self.epoch, efforts, tuple(time_up), tuple(self._expired), self.searches.near_end())
-
-    def saved(self, news: Supervise) -> None:
-        self._unsaved_since = None
-        self._expired = [stamp for stamp in self._expired if stamp not in news.expired]
-        for request_id, effort in news.efforts.items():
-            if self.searches.ended.get(request_id) == effort:
-                del self.searches.ended[request_id]
+        cells, decided = self.searches.news(now, unstaffed=now > self._staffed_at + timing.UNSTAFFED)
+        return Report(self.epoch, tuple(self._expired), cells, tuple(decided))
 
     def overview(self, now: float) -> Overview:
-        present = [seat for seat in self.seats.values() if seat.present]
+        present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
         barred = len(present) - len(self._usable())
         warnings = [f"{barred} workers run a withdrawn build and get no work: upgrade them"] if barred else []
         if not present:
             warnings.append("no worker is connected, so requests queue: start one with `rbfoundry worker`")
         warnings += [
-            f"{search.losses} workers in a row died searching {search.scope}, so it gets only one"
-            for search in self.searches.open.values()
-            if search.suspect
+            f"{cell.losses} workers in a row died searching {cell.scope}, so it gets only one"
+            for cell in cells
+            if cell.losses >= SUSPECT_LOSSES and cell.workers
         ]
-        ids = [*self.searches.efforts(), *self.searches.ended]
+        closing = (waiter.record.id for cell in cells for waiter in cell.needs.closing)
         return Overview(
-            requests={
-                request_id: progress for request_id in ids if (progress := self.searches.progress(request_id))
-            },
+            searching={cell.scope: cell.workers for cell in cells if cell.workers},
+            confirming=frozenset(islice(closing, MOST_SHOWN)),
             running={
-                job_id: {} if isinstance(order.job, LiveJob) else seat.progress
+                job_id: seat.progress if isinstance(order.job, CheckJob | ProveJob) else {}
                 for seat in present
                 for job_id, order in seat.jobs.items()
             },
             workers=tuple(
-                WorkerStatus(
-                    seat.stamp.worker,
-                    self._doing(seat),
-                    seat.stamp.epoch,
-                    now - seat.heard,
-                    seat.checked,
-                    seat.shard_address,
-                )
-                for seat in present
+                WorkerStatus(s.stamp.worker, _doing(s), s.stamp.epoch, now - s.heard, s.checked, s.address)
+                for s in present
             ),
-            searches=len(self.searches.open),
-            jobs=len(self.backlog.jobs),
+            searches=sum(bool(cell.needs.searching) for cell in cells),
+            jobs=len(self.backlog.jobs.keys() | self.backlog.owners.keys()),
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
         )
 
-    def _doing(self, seat: Seat) -> str:
-        search = self.searches.open.get(seat.search or 0)
-        tasks = [f"search {search.scope} within {search.shape.budget}"] if search else []
-        tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
-        tasks += ["shard"] if seat.lent_to else []
-        return ", ".join(tasks) or "idle"
+    # Time and absence
 
     def _advance(self, now: float) -> None:
         elapsed, self._now = now - self._now, now
-        if elapsed > STALL_SECONDS:
+        if elapsed > timing.STALL:
             for seat in self.seats.values():
                 seat.heard += elapsed
                 seat.answered += elapsed
@@ -300,126 +237,156 @@ class Scheduler:
             self._unspent += elapsed
 
     def _settle(self, now: float) -> None:
-        """Charge the time since the last call to the searches and their engineers."""
+        """Charge the time since the last plan to the cells and their engineers."""
         self._advance(now)
         seconds, self._unspent = self._unspent, 0.0
-        # While the ledger takes no writes, a winner could not be saved, so requests' clocks stand still.
-        if self._charged and (self._unsaved_since is None or now - self._unsaved_since < STALL_SECONDS):
-            self.searches.spend(seconds, self._speed)
-        kept = math.exp(-seconds * self._speed / MEMORY_SECONDS)
+        # Without workers nothing is found, and without the ledger nothing saved, so the clock stands still.
+        if now - self._unsaved_since < timing.STALL and any(s.is_ready(now) for s in self._usable()):
+            self.searches.spend(seconds)
+        kept = math.exp(-seconds / MEMORY_SECONDS)
         recent = {name: share * kept for name, share in self._recent.items() if share * kept > 1e-3}
         for name, workers in self._charged.items():
             recent[name] = recent.get(name, 0.0) + workers * (1 - kept)
         self._recent = recent
 
+    def _drop_the_absent(self) -> None:
+        for seat in list(self.seats.values()):
+            if seat.poll and self._now - seat.heard > timing.SILENT:
+                self.lose(seat.stamp.worker)
+            if self._now - seat.lent_at > timing.LOAN:
+                seat.lent_to = None
+            if self._now - seat.heard > timing.LEASE:
+                self._fenced[seat.stamp.worker] = seat.stamp.epoch
+                self._expired.append(self.seats.pop(seat.stamp.worker).stamp)
+            elif seat.poll and not self._withdrawn.isdisjoint(seat.poll.builds):
+                self._take_work(seat)
+
     def _usable(self) -> list[Seat]:
-        present = [seat for seat in self.seats.values() if seat.present]
-        return [s for s in present if self._withdrawn.isdisjoint(s.builds)] if self._withdrawn else present
+        return [s for s in self.seats.values() if s.poll and self._withdrawn.isdisjoint(s.poll.builds)]
 
-    def _is_ready(self, seat: Seat) -> bool:
-        """One that is not keeps its orders, but nothing counts on it."""
-        return seat.present and not seat.stalled and self._now - seat.answered < LATE_SECONDS
+    # Jobs
 
-    def _take_jobs(self, seat: Seat) -> None:
+    def _take_work(self, seat: Seat) -> None:
+        seat.search = None
         for job_id in list(seat.jobs):
             self._take_job(seat, job_id)
 
     def _take_job(self, seat: Seat, job_id: str) -> None:
-        job = seat.jobs.pop(job_id).job
-        self.backlog.give_back(job)
-        if not isinstance(job, LiveJob):
-            seat.progress = {}
-            for host in self.seats.values():
-                if host.lent_to == seat.stamp.worker:
-                    host.lent_to = None  # The next director finds its shards there.
+        self.backlog.give_back(job := seat.jobs.pop(job_id).job)
+        for host in self.seats.values() if isinstance(job, CheckJob) else ():
+            if host.lent_to == seat.stamp.worker:
+                host.lent_to = None  # The next director finds its shards there.
 
-    def _place_jobs(self, usable: list[Seat]) -> None:
-        searching, running = bool(self.searches.open), []
-        for seat, job in [(one, order.job) for one in usable if one.jobs for order in one.jobs.values()]:
-            if not self.backlog.is_open(job):  # It is done, or its next try is queued.
-                self._retries.note(job.id, seat.stamp.worker, seat.machine, None, self._now)
-                self._take_job(seat, job.id)
-            elif is_background(job) and (searching or self.backlog.jobs or seat.lent_to):
-                self._take_job(seat, job.id)
-            else:
-                running.append(job)
-        self._retries.keep(self.backlog.may_return)
-        awaited = {proof.key for winner in self.searches.winners() for proof in winner.proofs}
-        if self._now < self._began + SILENT_SECONDS and not all(seat.present for seat in self.seats.values()):
+    def _adopt(self, seat: Seat, copies: Counter[str]) -> None:
+        """A worker that arrives after a takeover or a lost connection keeps the jobs that nobody else has."""
+        for job_id, report in seat.poll.jobs.items() if seat.poll else ():
+            if (job := self.backlog.get(job_id)) and not (copies[job_id] or report.done):
+                copies[job_id], seat.jobs[job_id] = 1, JobOrder(job, report.handed, awaited=report.awaited)
+
+    def _running_jobs(self, usable: list[Seat], searching: bool) -> dict[str, AnyJob]:
+        """Take away the jobs that should stop, and return those that can be counted on."""
+        running: dict[str, AnyJob] = {}
+        copies = Counter(job_id for seat in usable for job_id in seat.jobs)
+        for seat in usable:
+            if not seat.number:
+                self._adopt(seat, copies)
+            for job_id, order in list(seat.jobs.items()):
+                awaited = job_id in self.backlog.owners
+                if not self.backlog.is_open(order.job):  # It is done or unwanted, or its next try is queued.
+                    self._retries.note(job_id, seat.stamp.worker, seat.machine, None, self._now)
+                    self._take_job(seat, job_id)
+                elif (awaited and not order.awaited) or (
+                    is_background(order.job) and (searching or self.backlog.jobs or seat.lent_to)
+                ):  # It runs at the lowest priority.
+                    self._take_job(seat, job_id)
+                elif not awaited or seat.is_ready(self._now) or copies[job_id] > 1:
+                    running[job_id] = order.job
+        if self._now < self._began + timing.SILENT and not all(seat.poll for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.
-            running += [job for job in self._inherited if job not in running and self.backlog.is_open(job)]
-        startable = self.backlog.startable(running, awaited, len(usable), searching, self._now)
-        if (first := next(startable, None)) is None:
-            return
-        ready = [seat for seat in usable if len(seat.jobs) < 2 and self._is_ready(seat)]
-        ready.sort(key=lambda seat: (seat.lent_to is not None, seat.search is not None, -seat.since))
-        free = {seat.stamp.worker: seat.machine for seat in ready if not seat.jobs}
-        occupied = {seat.stamp.worker: seat.machine for seat in ready if seat.jobs}
+            inherited = (self.backlog.jobs.get(job_id) for job_id in self._inherited)
+            running |= {job.id: job for job in inherited if isinstance(job, CheckJob)}
+        return running
+
+    def _place_jobs(self, usable: list[Seat], searching: bool, calm: bool) -> None:
+        running, now = self._running_jobs(usable, searching), self._now
+        self._retries.keep(self.backlog.may_return)
+        ready = [seat for seat in usable if seat.is_ready(now) and len(seat.jobs) < MOST_JOBS]
+        ready.sort(
+            key=lambda seat: (len(seat.jobs), seat.lent_to is not None, seat.search is not None, -seat.since)
+        )
+
+        def is_free(seat: Seat) -> bool:
+            """A check may last for hours, so an awaited job goes beside it."""
+            return now >= seat.job_at + SLOW_JOB_SECONDS or not any(o.awaited for o in seat.jobs.values())
+
+        free = {seat.stamp.worker: seat.machine for seat in ready if is_free(seat)}
+        for job in self.backlog.awaited(running, most_each=2 * len(usable)) if free else ():
+            if free and (seat := self._hand_out(job, free, usable, awaited=True)):
+                seat.job_at, running[job.id] = now, job
+        free = {worker: machine for worker, machine in free.items() if not self.seats[worker].jobs}
         passed = []
-        for job in chain([first], startable):
-            machines = free | occupied if is_awaited(job, awaited) else free  # A check may last for hours.
-            if not machines or (worker := self._retries.choose(job.id, machines, self._now)) is None:
+        for job in self.backlog.others(running, len(usable), searching, calm, now) if free else ():
+            if not self._hand_out(job, free, usable, awaited=False):
                 passed.append(job)
-                if not machines:
-                    break
-                continue
-            del (free if worker in free else occupied)[worker]
-            self._number += 1
-            final = self._retries.final(job.id, (one.stamp.worker for one in usable), self._now)
-            self.seats[worker].jobs[job.id] = JobOrder(job, self._number, final)
+            if not free:
+                break
         for job in passed:
             self.backlog.give_back(job)
 
-    def _place_searches(self, usable: list[Seat]) -> None:
-        """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
-        usable.sort(key=attrgetter("since"))
-        unoccupied = [seat for seat in usable if not (seat.jobs or seat.lent_to)]
-        usable = unoccupied + [seat for seat in usable if seat.jobs or seat.lent_to]
-        size = max(len(unoccupied), math.ceil(len(usable) / 2))
-        self._speed = max(sum(seat.speed for seat in usable) / max(len(usable), 1), LEAST_SPEED)
-        searches = self.searches.open
-        claims = [search.claim() for search in searches.values() if search.truce_until <= self._now]
-        wanted, self._charged = divide(claims, size, self._recent, self.searches.arrivals(self._now))
-        for search in searches.values():
-            search.workers = wanted[search.id]
-        free = []
-        for index, seat in enumerate(usable):
+    def _hand_out(self, job: AnyJob, free: dict[str, str], usable: list[Seat], awaited: bool) -> Seat | None:
+        if (worker := self._retries.choose(job.id, free, self._now)) is None:
+            return None
+        del free[worker]
+        self._number += 1
+        final = self._retries.final(job.id, (seat.stamp.worker for seat in usable), self._now)
+        self.seats[worker].jobs[job.id] = JobOrder(job, self._number, final, awaited)
+        return self.seats[worker]
+
+    # Searches
+
+    def _place_searches(self, ready: list[Seat], size: int, wanted: Counter[str]) -> None:
+        """The first `size` seats search. Each stays where it is if it can, or returns to a cell it holds."""
+        cells = self.searches.active
+        for cell in cells.values():
+            cell.workers = wanted[cell.scope]
+            cell.running |= cell.workers > 0
+        for index, seat in enumerate(ready):
             if index < size and seat.search is not None and wanted[seat.search] > 0:
                 wanted[seat.search] -= 1
             else:
                 seat.search = None
-                if index < size:
-                    free.append(seat)
-        if not wanted.total():
-            return
+
+        def assign(seat: Seat, scope: str) -> None:
+            wanted[scope] -= 1
+            seat.search, seat.since = scope, self._now
+            seat.stream = (self.epoch << _SERIAL_BITS) + cells[scope].streams
+            cells[scope].streams += 1
+
+        free = [seat for seat in ready[:size] if seat.search is None] if wanted.total() else []
         for seat in free:
-            if seat.holding and (resumed := next((held for held in seat.holding if wanted[held] > 0), None)):
-                self._assign(seat, searches[resumed], wanted)
-        free = sorted((seat for seat in free if seat.search is None), key=lambda seat: len(seat.holding))
-        for seat, search_id in zip(free, list(wanted.elements()), strict=False):
-            self._assign(seat, searches[search_id], wanted)
+            if held := next((s for s in (seat.poll.holding if seat.poll else ()) if wanted[s] > 0), None):
+                assign(seat, held)
+        for seat, scope in zip([s for s in free if s.search is None], list(wanted.elements()), strict=False):
+            assign(seat, scope)
 
-    def _assign(self, seat: Seat, search: Search, wanted: Counter[int]) -> None:
-        seat.rank = search.workers - wanted[search.id]
-        wanted[search.id] -= 1
-        seat.search, seat.since, seat.cursor = search.id, self._now, Cursor()
-        seat.stream = (self.epoch << _SERIAL_BITS) + search.streams
-        search.streams += 1
-
-    def _reorder(self, seat: Seat) -> bool:
-        if seat.search is None and not (seat.jobs or seat.holding) and seat.number and seat.idle:
-            return False
-        searches, order = self.searches.open, None
+    def _reorder(self, seat: Seat, shared: dict[str, SearchOrder]) -> bool:
+        order = None
+        if seat.search not in self.searches.active:
+            seat.search = None
         if seat.search is not None:
-            search = searches[seat.search]
-            known = self.searches.known[search.scope]
-            order = SearchOrder(search.id, search.shape, seat.stream, known, seat.rank)
-        keep = tuple(sorted({held for held in seat.holding if held in searches} - {seat.search}))
-        orders = Orders(order, tuple(seat.jobs.values()), keep)
-        seat.idle = not (order or seat.jobs or keep)
+            if seat.search not in shared:
+                shared[seat.search] = self.searches.order(seat.search, self._now)
+            order = replace(shared[seat.search], stream=seat.stream)
+        orders = Orders(order, tuple(seat.jobs.values()))
         if orders == seat.orders and seat.number:
             return False
-        urgent = not seat.number or replace(orders, keep=seat.orders.keep) != seat.orders
         self._number += 1
         seat.orders, seat.number = orders, self._number
-        return urgent
+        return True
+
+
+def _doing(seat: Seat) -> str:
+    tasks = [f"search {seat.search}"] if seat.search else []
+    tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
+    tasks += ["shard"] if seat.lent_to else []
+    return ", ".join(tasks) or "idle"

@@ -1,231 +1,276 @@
-"""The open searches, the requests that share each, and when a request's time is up. Pure; knows no worker."""
+"""All the cells that this coordinator works on: those with open requests, and the families lately asked for.
+
+Pure; knows no worker. It turns the catalog's changes and the workers' finds into claims for workers, jobs to
+be done, and news for the ledger. Its clock stands still while nothing could be found or saved.
+"""
 
 import hashlib
 import math
-from collections import deque
-from collections.abc import Container
-from operator import add, sub
+from collections import Counter
+from collections.abc import Iterator
+from itertools import islice
 
-from msgspec import Struct, field
-from msgspec.structs import astuple
+from rbfoundry.api import Effort
+from rbfoundry.catalog.cells import RECENT_FAMILIES
+from rbfoundry.catalog.commands import Changes
+from rbfoundry.catalog.records import (
+    AnyJob,
+    CellRecord,
+    ProveJob,
+    RequestRecord,
+    ResizeJob,
+    aim_of,
+    encode,
+    scope_of,
+    text_digest,
+)
+from rbfoundry.coordinator import timing
+from rbfoundry.coordinator.cell import Cell, Needs, Waiter
+from rbfoundry.coordinator.family import Family
+from rbfoundry.coordinator.shares import Claim
+from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
-from rbfoundry.api import FRONT_SECONDS, PATIENCE_SECONDS, Effort, Found, Request
-from rbfoundry.catalog.commands import Changes, Known
-from rbfoundry.catalog.records import encode, family_of, scope_of
-from rbfoundry.coordinator.shares import BURST_SEARCHES, Claim
-from rbfoundry.net.messages import Progress, Shape
-
-LEAST_CPU_SECONDS = 30.0
-"""However long it has queued, a request without a time is not given up before it has had this much."""
-POLISH_SECONDS = 1.0
-"""A first find is often far from the best, so a search gets this much CPU before it counts as answered."""
-PROOF_GRACE_SECONDS = 30.0
-"""How long past its time a request with no answer waits for a winner's proof."""
-HEAD_START_SECONDS = 2.0
-"""The live run starts this long before a request's time is up. By then the winner seldom changes."""
-TRUCE_SECONDS, SECONDS_BETWEEN_TRUCES = 0.25, 1.0
-"""A winner's proof and save rarely take longer, even in a burst. Other finds would only get in their way."""
-SUSPECT_LOSSES, SURVIVAL_SECONDS = 8, 1.0
-"""A search that has lost this many workers, with none lasting this long between, may be what kills them."""
-FAILURES_SHOWN = 5
-ARRIVAL_SECONDS = 1.0
-"""How far back new searches are counted."""
-
-
-def added(left: Effort, right: Effort, sign: int = 1) -> Effort:
-    return Effort(*map(add if sign > 0 else sub, astuple(left), astuple(right)))
-
-
-class Search(Struct):
-    """`used` is the worker-seconds that it has been given, and `streams` how many workers have started it.
-
-    `served` is the same as `used`, but for the time that its workers spent waiting for a core. Turns are
-    measured in that, or on an overloaded machine each would end before the search had begun.
-    """
-
-    id: int
-    shape: Shape
-    scope: str
-    requests: dict[str, Request] = field(default_factory=dict)
-    effort: Effort = field(default_factory=Effort)
-    used: float = 0.0
-    served: float = 0.0
-    workers: int = 0
-    streams: int = 0
-    losses: int = 0
-    truce_until: float = -math.inf
-    failures: deque[str] = field(default_factory=lambda: deque(maxlen=FAILURES_SHOWN))
-
-    @property
-    def satisfied(self) -> bool:
-        return self.used >= POLISH_SECONDS and all(request.front for request in self.requests.values())
-
-    @property
-    def family(self) -> str:
-        """Searches try smaller groups too, so those of one fault model meet the same keys."""
-        return self.scope.rpartition("/")[0]
-
-    @property
-    def suspect(self) -> bool:
-        return self.losses >= SUSPECT_LOSSES
-
-    def lose_worker(self) -> None:
-        """A suspect search pays for the restart, or it would stay young and go first for ever."""
-        self.used += SURVIVAL_SECONDS * self.suspect
-        self.served += SURVIVAL_SECONDS * self.suspect
-        self.losses += 1
-
-    def call_truce(self, now: float) -> bool:
-        """A worker has a winner. If that will end the search, its workers are let go for a moment."""
-        ending = all(request.question.first for request in self.requests.values())
-        if called := ending and now > self.truce_until + SECONDS_BETWEEN_TRUCES:
-            self.truce_until = now + TRUCE_SECONDS
-        return called
-
-    def claim(self) -> Claim:
-        engineers = frozenset(request.engineer for request in self.requests.values())
-        tried = self.effort.proposed > 0
-        return Claim(self.id, engineers, self.served, self.satisfied, self.workers, self.suspect, tried)
+MOST_REPORTED = 128
+"""Cells, and requests to close, in one command."""
+MOST_WANTED = 64
+MOST_IMPROVED = 16
+"""Cells that idle workers search at a time."""
+MOST_REVIEWED = 256
+"""Cells in one plan, besides those that have workers."""
+SUSPECT_LOSSES = 8
+"""A search that has lost this many workers in a row may be what kills them."""
+_IDLE = frozenset([""])
 
 
 class Searches:
     def __init__(self) -> None:
-        self.open: dict[int, Search] = {}
-        self.known: dict[str, Known] = {}
-        self.confirming: dict[str, Request] = {}
-        self.ended: dict[str, Effort] = {}
-        """The last effort of requests that have left their search, until it has been saved."""
-        self._joined: dict[str, tuple[Search, Effort]] = {}
-        self._near_end: dict[str, Found] = {}
-        self._opened: deque[float] = deque(maxlen=BURST_SEARCHES)
+        self.clock = 0.0
+        self.version = self._generation = 0
+        self.attempts: dict[str, int] = {}
+        self.active: dict[str, Cell] = {}
+        """By scope, the cells that have requests, workers or candidates."""
+        self._families: dict[str, Family] = {}
+        self._recent: dict[str, None] = {}
+        self._cell_of: dict[str, Cell] = {}
+        self._unsaved: dict[str, Cell] = {}
+        self._named: dict[str, float] = {}
+        """For a request that the ledger was told to close, when it may be told again."""
+        self._improving: list[Cell] = []
+        self._improved_at = -math.inf
 
-    def update(self, changes: Changes, now: float) -> None:
-        before = set(self.open)
-        present = {request.id for request in changes.requests}
-        for request_id in [*self._joined, *self.confirming] if changes.whole else ():
-            if request_id not in present:
+    # What goes in
+
+    def update(self, changes: Changes) -> None:
+        self.version = changes.cursor.version
+        if changes.fresh:
+            for request_id in list(self._cell_of):
                 self._leave(request_id)
-        for request in changes.requests:
-            if request.state == "searching":
-                self._join(request, changes.generation)
-                continue
-            self._leave(request.id)
-            if request.state == "confirming":
-                self.confirming[request.id] = request
-        self._opened += [now] * len(self.open.keys() - before)
-        known = self.known | changes.known
-        self.known = {search.scope: known[search.scope] for search in self.open.values()}
-        self._pass_on(changes.requests)
-
-    def _pass_on(self, requests: list[Request]) -> None:
-        """Seed new searches with each other's answers: that of one group size often grows into another's."""
-        answers: dict[str, dict[int, str]] = {}
-        for request in requests:
-            if request.front:
-                family = family_of(request.question.models())
-                answers.setdefault(family, {})[request.question.n] = request.front[0].source
-        for search in self.open.values() if answers else ():
-            if search.served < POLISH_SECONDS and (by_size := answers.get(search.family)):
-                known = self.known[search.scope]
-                if fresh := {n: text for n, text in by_size.items() if (text, n) not in known.seeds}:
-                    seeds = [seed for seed in known.seeds if seed[1] not in fresh]
-                    seeds += [(text, n) for n, text in fresh.items()]
-                    self.known[search.scope] = Known(known.front, tuple(seeds))
-
-    def arrivals(self, now: float) -> int:
-        """How many searches have just opened, counting no more than make a burst."""
-        return sum(now - opened < ARRIVAL_SECONDS for opened in self._opened)
-
-    def _join(self, request: Request, generation: int) -> None:
-        question = request.question
-        shape = Shape(tuple(sorted(question.models())), question.budget, question.max_steps, question.seed)
-        # The id outlasts a coordinator, so workers keep their progress. It changes with the generation, so
-        # that they forget what they had built on a protocol that is now in doubt.
-        search_id = int.from_bytes(hashlib.sha256(encode((shape, generation))).digest()[:7])
-        joined = self._joined.get(request.id)
-        if joined is None or joined[0].id != search_id:
-            self._leave(request.id)
-            so_far = self.ended.pop(request.id, request.effort)
-            fresh = Search(
-                search_id, shape, scope_of(shape.models), used=so_far.cpu_seconds, served=so_far.cpu_seconds
+            self._recent = dict.fromkeys(reversed(changes.recent)) | self._recent
+            self._families |= {name: Family(name) for name in self._recent.keys() - self._families.keys()}
+        if changes.fresh or changes.generation != self._generation:
+            self._generation = changes.generation
+            self._families = {name: self._reloaded(family) for name, family in self._families.items()}
+        self.attempts |= changes.attempts
+        for record in changes.requests.values():
+            self._leave(record.id) if record.closed else self._join(
+                record, changes.cursor.listing is not None
             )
-            search = self.open.setdefault(search_id, fresh)
-            joined = self._joined[request.id] = search, added(so_far, search.effort, -1)
-        joined[0].requests[request.id] = request
+        for scope, state in changes.cells.items():
+            family = self._families.get(scope[:-3])
+            if family and (family.loaded or family.name in changes.families):
+                cell = family.cell(int(scope[-2:]))
+                known = cell.unsaved or cell.record.effort.seconds > state.record.effort.seconds
+                cell.learn(state.front, None if family.loaded or known else state.record, self._generation)
+                family.front_changed()
+                self._stir(family)
+        for family in filter(None, map(self._families.get, changes.families)):
+            family.loaded = True
+            self._stir(family)
+        for cell in self.active.values() if changes.attempts else ():
+            cell.reviewed_at = -math.inf if cell.needs.live else cell.reviewed_at
+
+    def _reloaded(self, family: Family) -> Family:
+        """Any of its protocols may have gone."""
+        family.loaded = False
+        for cell in family.cells.values():
+            cell.learn((), None, self._generation)
+            cell.needs, cell.resizing, cell.carrying = Needs(), None, []
+        family.front_changed()
+        return family
+
+    def _join(self, record: RequestRecord, inherited: bool) -> None:
+        if record.id in self._cell_of:
+            return
+        scope = scope_of(record.question.models())
+        family = self._families.setdefault(scope[:-3], Family(scope[:-3]))
+        self._recent.pop(family.name, None)
+        self._recent[family.name] = None
+        if len(self._recent) > RECENT_FAMILIES:
+            self._forget(next(iter(self._recent)))
+        cell = self._cell_of[record.id] = self.active[scope] = family.cell(record.question.n)
+        # The ledger's copy of the effort is a pulse old, which must not shorten a request's own time.
+        began = record.searched if inherited or not family.loaded else cell.record.effort
+        cell.waiters[record.id] = Waiter(record, began - record.effort)
+        cell.reviewed_at, cell.rest_until = -math.inf, -math.inf
+        cell.flushed_at = cell.flushed_at if cell.running else self.clock
 
     def _leave(self, request_id: str) -> None:
-        self.confirming.pop(request_id, None)
-        self._near_end.pop(request_id, None)
-        if request_id in self._joined:
-            self.ended[request_id] = self.effort(request_id)
-            search, _ = self._joined.pop(request_id)
-            del search.requests[request_id]
-            if not search.requests:
-                del self.open[search.id]
+        self._named.pop(request_id, None)
+        if cell := self._cell_of.pop(request_id, None):
+            del cell.waiters[request_id]
+            cell.reviewed_at = -math.inf
 
-    def spend(self, seconds: float, speed: float) -> None:
-        """Let time pass. It does not count for a search that has yet to have a worker."""
-        for search in self.open.values():
-            search.used += seconds * search.workers
-            search.served += seconds * search.workers * speed
-            if search.streams or search.satisfied:
-                search.effort = added(search.effort, Effort(seconds, seconds * search.workers))
+    def _forget(self, name: str) -> None:
+        self._recent.pop(name, None)
+        if (family := self._families.get(name)) and not any(
+            c.scope in self.active for c in family.cells.values()
+        ):
+            del self._families[name]
 
-    def effort(self, request_id: str) -> Effort:
-        search, offset = self._joined[request_id]
-        return added(search.effort, offset)
+    def _stir(self, family: Family) -> None:
+        for cell in family.cells.values():
+            cell.reviewed_at = -math.inf
+        self._improved_at = -math.inf
 
-    def progress(self, request_id: str) -> Progress | None:
-        if request_id in self._joined:
-            search = self._joined[request_id][0]
-            return Progress(self.effort(request_id), search.workers, tuple(search.failures))
-        return Progress(self.ended[request_id], 0, ()) if request_id in self.ended else None
+    def heard(self, scope: str, work: Work) -> bool:
+        """Returns whether a worker has brought news."""
+        if (family := self._families.get(scope[:-3])) is None or not family.loaded:
+            return False
+        cell = self.active[scope] = family.cell(int(scope[-2:]))
+        cell.spend(work.effort, work.last_failure)
+        news = sum(cell.candidates.add(find, cell.entries) for find in work.finds)
+        cell.reviewed_at = -math.inf if news else cell.reviewed_at
+        return news > 0
 
-    def efforts(self) -> dict[str, Effort]:
-        """Of the requests whose search has begun."""
-        begun = (search for search in self.open.values() if search.streams or search.satisfied)
-        return {request_id: self.effort(request_id) for search in begun for request_id in search.requests}
+    def finished(self, job: ProveJob | ResizeJob, report: JobReport) -> None:
+        if cell := self.active.get(scope_of(job.models)):
+            cell.reviewed_at = -math.inf
+            if isinstance(job, ResizeJob):
+                self._families[cell.scope[:-3]].resized(cell, job, report.finds)
+            else:
+                cell.candidates.saved(text_digest(job.source), report.version)
 
-    def near_end(self) -> tuple[str, ...]:
-        """The requests whose winner so far should now be run. Each is named once."""
-        due = {
-            request.id: request.front[0]
-            for search in self.open.values()
-            for request in search.requests.values()
-            if request.front and request.id not in self._near_end
-            if _is_near_end(request, self.effort(request.id))
-        }
-        self._near_end |= due
-        return tuple(due)
+    def spend(self, seconds: float) -> None:
+        self.clock += seconds
+        for cell in self.active.values():
+            if cell.running:
+                cell.spend(Effort(seconds))
 
-    def winners(self) -> list[Found]:
-        """The protocols whose live runs somebody waits for, or soon will."""
-        chosen = [request.front[0] for request in self.confirming.values() if request.front]
-        return [*chosen, *self._near_end.values()]
+    # What comes out
 
-    def time_up(self, proving: Container[int]) -> list[str]:
-        """`proving` are the searches with a winner whose proof is under way."""
+    def wanted(self) -> tuple[str, ...]:
+        """The families to ask the ledger about, latest first."""
+        missing = (name for name in reversed(self._families) if not self._families[name].loaded)
+        return tuple(islice(missing, MOST_WANTED))
+
+    def review(self) -> None:
+        """Bring the cells' needs up to date. With thousands open, those that have waited longest go first."""
+        resting = sorted((c for c in self.active.values() if not c.workers), key=lambda c: c.reviewed_at)
+        for cell in [*(c for c in self.active.values() if c.workers), *resting[:MOST_REVIEWED]]:
+            cell.reviewed_at, family = self.clock, self._families[cell.scope[:-3]]
+            if not family.loaded:
+                continue
+            cell.learn(cell.front, None, self._generation)
+            family.review(cell, self.clock, self.version, self.attempts)
+            cell.running = bool(cell.workers or (cell.running and cell.needs.searching))
+            if cell.unsaved:
+                self._unsaved[cell.scope] = cell
+            if not (cell.waiters or cell.workers or cell.candidates or cell.resizing or cell.carrying):
+                del self.active[cell.scope]
+                if family.name not in self._recent:
+                    self._forget(family.name)
+
+    def jobs(self) -> Iterator[tuple[AnyJob, str | None]]:
+        """Each with the engineer whose turn it takes, or None if nobody waits for it."""
+        cells = [c for c in self.active.values() if c.candidates or c.resizing or c.needs.live]
+        waiting = {c.scope: {w.record.engineer for w in c.waiters.values()} for c in cells}
+        load = Counter(name for names in waiting.values() for name in names)
+        for cell in sorted(cells, key=lambda cell: not cell.needs.closing):
+            owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
+            if (family := self._families[cell.scope[:-3]]).loaded:
+                yield from ((job, owner) for job in family.jobs(cell))
+
+    def claims(self) -> list[Claim]:
+        """Those of the cells that requests need searched."""
         return [
-            request.id
-            for search in self.open.values()
-            for request in search.requests.values()
-            if _is_spent(request, self.effort(request.id), search.used, search.id in proving)
+            _claim(cell, frozenset(w.record.engineer for w in waiters), min(_used(cell, w) for w in waiters))
+            for cell in self.active.values()
+            if (waiters := cell.needs.searching)
         ]
 
+    def improve(self, now: float) -> list[Claim]:
+        """Nobody waits: carry protocols to other sizes, and claim workers for the open cells not at rest."""
+        if now >= self._improved_at + timing.CALM:
+            self._improved_at, cells = now, []
+            for family in (self._families[name] for name in self._recent if self._families[name].loaded):
+                asked = [cell for cell in family.cells.values() if cell.record.aims]
+                cells += [cell for cell in asked if not cell.is_optimal and _is_awake(cell, now)]
+                for cell in [*asked, *family.larger_cells()]:
+                    family.start_carrying(cell)
+                    self.active |= {cell.scope: cell} if cell.resizing else {}
+            cells.sort(key=lambda cell: (not cell.workers, cell.barren_seconds))
+            self._improving = cells[:MOST_IMPROVED]
+        self._improving = [cell for cell in self._improving if self._families.get(cell.scope[:-3])]
+        self.active |= {cell.scope: cell for cell in self._improving}
+        return [_claim(cell, _IDLE, cell.record.effort.cpu_seconds, idle=True) for cell in self._improving]
 
-def _is_near_end(request: Request, effort: Effort) -> bool:
-    seconds = request.question.seconds or FRONT_SECONDS
-    return effort.seconds >= max(HEAD_START_SECONDS, seconds - HEAD_START_SECONDS)
+    def order(self, scope: str, now: float) -> SearchOrder:
+        """For any worker of a cell, but for its stream.
+
+        The id outlasts a coordinator, so workers keep their progress. It changes with the generation, so
+        that they forget what they built on a protocol that is now in doubt.
+        """
+        cell = self.active[scope]
+        seeds = (waiter.record.question.seed for waiter in cell.needs.searching)
+        seed = next((seed for seed in seeds if seed is not None), None)
+        identity = encode((scope, seed, self._generation))
+        search_id = int.from_bytes(hashlib.sha256(identity).digest()[:7])
+        return SearchOrder(search_id, scope, seed, 0, self._families[scope[:-3]].advise(cell, now))
+
+    def news(self, now: float, unstaffed: bool) -> tuple[dict[str, CellRecord], list[str]]:
+        """The records to save, and the requests to close."""
+        records, decided = {}, list[str]()
+        for cell in self.active.values():
+            ready = cell.needs.ready
+            if unstaffed:
+                ready = ready + [w for w in cell.needs.closing if w.record.question.seconds == 0]
+            names = (w.record.id for w in ready if w.record.id in cell.waiters)
+            due = (name for name in names if self._named.get(name, -math.inf) <= now)
+            if named := list(islice(due, MOST_REPORTED - len(decided))):
+                decided += named
+                records[cell.scope] = cell
+        self._named |= dict.fromkeys(decided, now + timing.PULSE)
+        return self._take_unsaved(records), decided
+
+    def _take_unsaved(self, cells: dict[str, Cell]) -> dict[str, CellRecord]:
+        cells |= islice(self._unsaved.items(), MOST_REPORTED - len(cells))
+        for scope, cell in cells.items():
+            cell.unsaved = False
+            self._unsaved.pop(scope, None)
+        return {scope: cell.record for scope, cell in cells.items()}
+
+    def has_ready(self, now: float) -> bool:
+        ready = (w.record.id for cell in self.active.values() for w in cell.needs.ready)
+        return any(name in self._cell_of and self._named.get(name, -math.inf) <= now for name in ready)
 
 
-def _is_spent(request: Request, effort: Effort, used: float, proving: bool) -> bool:
-    if proving and not request.front:
-        effort = added(effort, Effort(seconds=PROOF_GRACE_SECONDS), -1)
-    seconds = request.question.seconds
-    if used < min(POLISH_SECONDS, seconds or POLISH_SECONDS):
-        return False
-    if seconds is not None:
-        return effort.seconds >= seconds and bool(request.front or effort.proposed)
-    if request.front:
-        return effort.seconds >= FRONT_SECONDS
-    return effort.seconds >= PATIENCE_SECONDS and effort.cpu_seconds >= LEAST_CPU_SECONDS
+def _used(cell: Cell, waiter: Waiter) -> float:
+    """The CPU time that has gone into what a request waits for."""
+    question = waiter.record.question
+    if question.seconds is None and (aim := cell.record.aims.get(aim_of(question))):
+        return aim.cpu_seconds
+    return max(0.0, cell.record.effort.cpu_seconds - waiter.began.cpu_seconds)
+
+
+def _claim(cell: Cell, engineers: frozenset[str], used: float, idle: bool = False) -> Claim:
+    """A suspect search pays for its lost workers, or it would stay young and go first for ever."""
+    suspect = cell.losses >= SUSPECT_LOSSES
+    return Claim(cell.scope, engineers, 1e3 if idle else used + cell.losses * suspect, cell.workers, suspect)
+
+
+def _is_awake(cell: Cell, now: float) -> bool:
+    """Ends a round of idle search that has brought nothing."""
+    if (barren := cell.barren_seconds) >= cell.round_end:
+        rest = timing.FIRST_REST * (barren / timing.FIRST_ROUND) ** 2
+        cell.rest_until, cell.round_end = now + min(rest, timing.LONGEST_REST), 2 * barren
+    return now >= cell.rest_until

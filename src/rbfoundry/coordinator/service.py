@@ -8,26 +8,27 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from typing import TypeVar, cast
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob
+from rbfoundry.catalog.records import CheckJob, scope_of
 from rbfoundry.coordinator import status
+from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.net.telemetry import render_metrics
+from rbfoundry.net import metrics, timeouts
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 
-LEDGER_SECONDS = 2.0
-MAX_WAIT_SECONDS = 60.0
 MAX_SHARDS = 4096
+MOST_LISTED = 1000
+MOST_RELYING = 100_000
 
 R = TypeVar("R")
 _log = logging.getLogger(__name__)
@@ -37,10 +38,11 @@ class Service:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self._catalog = coordinator.catalog
+        self._intake = Intake(self._call)
         self._tokens = Tokens(coordinator.layout.credentials)
 
     def authenticate(self, token: str) -> api.Engineer:
-        return self._tokens.holder(token, self._coordinator.revoked)
+        return self._tokens.holder(token, self._coordinator.revoked, self._coordinator.restored_at)
 
     async def catch_up(self) -> bool:
         """Wait until `authenticate` knows of every revocation. Returns whether it had to."""
@@ -48,11 +50,11 @@ class Service:
         if self._coordinator.read_at >= moment:
             return False
         try:
-            await asyncio.wait_for(self._coordinator.read_since(moment), LEDGER_SECONDS)
+            await asyncio.wait_for(self._coordinator.read_since(moment), timeouts.LEDGER_CALL)
         except TimeoutError:
             await self._require_a_ledger()
             raise api.Unavailable(
-                f"the ledger did not answer in {LEDGER_SECONDS:g} s; `rbfoundry status` says why"
+                f"the ledger did not answer in {timeouts.LEDGER_CALL:g} s; `rbfoundry status` says why"
             ) from None
         return True
 
@@ -66,11 +68,9 @@ class Service:
         command = c.Submit(request_id, engineer.name, question, reason)
 
         async def save() -> api.Request:
-            saved = await self._call(command)
-            _log.info(
-                "saved a request",
-                extra={"request": saved.id, "engineer": saved.engineer, "state": saved.state},
-            )
+            saved = await self._intake.submit(command)
+            if not saved.closed:  # The ledger is the record of the others, which come by the thousand.
+                _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
             return saved
 
         query = c.GetRequest(request_id)
@@ -96,14 +96,28 @@ class Service:
 
         `text` is a part of the label, in either case, or the start of the id.
         """
-        listed = await self._call(c.ListRequests(engineer, open_only, _count(limit), before))
+        api.require_within("the text's length", len(text or ""), 0, api.MAX_LABEL)
+        api.require_within("n", n, 0, 2**31)
+        listed, limit = list[api.Request](), max(0, min(limit, MOST_LISTED))
+        while len(listed) < limit:
+            page = await self._call(
+                c.ListRequests(engineer, open_only, limit - len(listed), before, text, n, outcome)
+            )
+            listed += page.requests
+            if (before := page.next) is None:
+                break
         return [self._with_progress(request) for request in listed]
 
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
 
     async def atlas(self, after: str | None = None) -> api.Atlas:
-        return api.Atlas(())
+        page, searching = await self._call(c.GetAtlas(after)), self._coordinator.overview().searching
+        cells = (
+            replace(cell, state="searching") if f"{'+'.join(cell.faults)}/{cell.n:02}" in searching else cell
+            for cell in page.cells
+        )
+        return replace(page, cells=tuple(cells))
 
     async def show(self, key: str) -> api.KeyReport:
         return await self._call(c.ShowKey(key))
@@ -111,7 +125,8 @@ class Service:
     async def submit_check(
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
     ) -> api.Check:
-        parse(question.source, Model.parse(question.n, question.fault))
+        api.require_within("the fault model's length", len(question.fault), 0, api.MAX_FAULT)
+        await asyncio.to_thread(parse, question.source, Model.parse(question.n, question.fault))
         if question.reduce is not None and question.reduce not in list(Reduction):
             raise InputError(f"reduce is {question.reduce[:40]!r}: expected one of {', '.join(Reduction)}")
         api.require_within("max_states", question.max_states, 1, 2**62)
@@ -135,26 +150,33 @@ class Service:
         return await self._await(f"audit/{audit_id}", c.GetAudit(audit_id), wait, lambda audit: audit.done)
 
     async def withdraw(self, engineer: api.Engineer, build: str, dry_run: bool) -> api.Withdrawal:
-        if dry_run:
-            return await self._call(c.PreviewWithdrawal(build))
-        if not engineer.operator:
+        if not (dry_run or engineer.operator):
             raise api.Forbidden("withdrawing a build takes an operator's token; anyone may ask for a dry run")
-        return await self._call(c.Withdraw(build, engineer.name))
+        found = [await self._reliance(build)]
+        if not dry_run:  # It queues checks again, which then no longer name the build, so both lists count.
+            found += [await self._call(c.Withdraw(build, engineer.name)), await self._reliance(build)]
+        return replace(_joined(found), dry_run=dry_run)
+
+    async def _reliance(self, build: str) -> api.Withdrawal:
+        pages = [await self._call(c.PreviewWithdrawal(build))]
+        while pages[-1].next and sum(len(page.withdrawal.requests) for page in pages) < MOST_RELYING:
+            pages.append(await self._call(c.PreviewWithdrawal(build, pages[-1].next)))
+        return _joined([page.withdrawal for page in pages])
 
     async def alarms(self, limit: int = 100) -> list[api.Alarm]:
-        return await self._call(c.ListAlarms(_count(limit)))
+        return await self._call(c.ListAlarms(max(0, min(limit, MOST_LISTED))))
 
     async def status(self) -> api.Status:
         return await status.gather(self._coordinator)
 
     def metrics(self) -> bytes:
-        return render_metrics(lambda: status.samples(self._coordinator))
+        return metrics.render(lambda: status.samples(self._coordinator))
 
     async def _call(self, message: c.Command[R] | c.Query[R]) -> R:
         try:
             if isinstance(message, c.Command):
-                return await self._catalog.submit(message, timeout=LEDGER_SECONDS)
-            return await self._catalog.query(message, timeout=LEDGER_SECONDS)
+                return await self._catalog.submit(message, timeout=timeouts.LEDGER_CALL)
+            return await self._catalog.query(message, timeout=timeouts.LEDGER_CALL)
         except api.Unavailable:
             await self._require_a_ledger()
             raise
@@ -174,21 +196,18 @@ class Service:
     ) -> R:
         """Read, or do `first`, then follow the changes until `ended` or for `wait` seconds."""
         clock = asyncio.get_running_loop().time
-        deadline = clock() + min(wait, MAX_WAIT_SECONDS)
+        deadline = clock() + min(wait, timeouts.LONGEST_WAIT)
         with self._coordinator.following(name) as changes:
             state = await (first() if first else self._call(query))
             while wait and not ended(state):
                 try:
                     async with asyncio.timeout_at(deadline):
-                        latest = await changes.get()
+                        await changes.wait()
                 except TimeoutError:
                     self._require_usable_workers(name)
                     break
-                # A change may be older than the read, so only a final state is taken as it is.
-                if latest is not None and ended(latest):
-                    return cast(R, latest)
-                if latest != state and changes.empty():
-                    state = await self._call(query)
+                changes.clear()
+                state = await self._call(query)
                 if clock() >= deadline:
                     break
         return state
@@ -201,20 +220,21 @@ class Service:
             )
 
     def _with_progress(self, request: api.Request) -> api.Request:
-        progress = self._coordinator.progress(request.id)
-        if progress is not None:
-            effort, workers, failures = progress.effort, progress.workers, progress.failures
-            request = replace(
-                request, effort=effort, workers=0 if request.closed else workers, failures=failures
-            )
-        if request.state == "searching" and not (request.workers or request.effort.cpu_seconds):
-            return replace(request, state="queued")
-        return request
+        if request.closed:
+            return request
+        overview = self._coordinator.overview()
+        workers = overview.searching.get(scope_of(request.question.models()), 0)
+        if request.id in overview.confirming:
+            return replace(request, state="confirming")
+        begun = workers or request.effort.cpu_seconds
+        return replace(request, state="searching" if begun else "queued", workers=workers)
 
 
 def _is_closed(request: api.Request) -> bool:
     return request.closed
 
 
-def _count(limit: int) -> int:
-    return max(0, min(limit, 2**31))
+def _joined(parts: list[api.Withdrawal]) -> api.Withdrawal:
+    requests = dict.fromkeys(request for part in parts for request in part.requests)
+    keys = dict.fromkeys(key for part in parts for key in part.keys)
+    return replace(parts[-1], requests=tuple(requests), keys=tuple(keys))

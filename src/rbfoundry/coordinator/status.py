@@ -21,7 +21,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
     health, coordinators = await asyncio.gather(
         coordinator.catalog.ledger.health(INSPECT_SECONDS), _coordinators(coordinator)
     )
-    totals = await counting if health.available else None
+    totals = await counting if health.leader is not None or health.available else None
     counting.cancel()
     overview = coordinator.overview()
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()

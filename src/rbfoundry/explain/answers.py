@@ -27,9 +27,7 @@ def explain(source: str, models: Sequence[Model]) -> Explained:
 
 
 def final_answer(request: Request) -> Answer | None:
-    """None while the request is open. A cancelled one is answered with what it had proven."""
-    if request.answer is None and request.state == "cancelled":
-        return Answer("found" if request.front else "none-found", request.front, "the request was cancelled")
+    """None while the request is open. A cancelled one is answered with what was proven by then."""
     return request.answer
 
 
@@ -46,6 +44,9 @@ def answer_json(request: Request) -> dict[str, object]:
         "outcome": outcome,
         "reason": " ".join(none_found(request)) if outcome == "none-found" else reason,
         "protocols": [entry(found) for found in (answer.protocols if answer else request.front)],
+        "lower_bound": answer.lower_bound if answer else request.lower_bound,
+        "simplest": entry(answer.simplest) if answer and answer.simplest else None,
+        "cheaper": entry(request.cheaper) if request.cheaper else None,
         "cheapest_over_budget": entry(over) if over else None,
         "retracted": answer.retracted if answer else (),
         "textbook": [published._asdict() for published in textbook(models)],
@@ -53,6 +54,7 @@ def answer_json(request: Request) -> dict[str, object]:
         "state": request.state,
         "question": request.question,
         "effort": request.effort,
+        "searched": answer.searched if answer else None,
     }
 
 
@@ -78,6 +80,10 @@ def progress_in_words(request: Request) -> str:
 
 def proof_in_words(proof: Proof) -> str:
     live = f"live run {proof.live.outcome}" if proof.live else "no live run yet"
+    if proof.live and (placements := proof.live.report.get("placements")):
+        live += (
+            f", covering {proof.live.report['placements_covered']:,} of {placements:,} placements of faults"
+        )
     return (
         f"{proof.fault}: verified by exhaustive check ({counted(proof.states, 'state')}) and "
         "independent re-check; "
@@ -107,6 +113,26 @@ def against_textbook(messages: int, models: Sequence[Model]) -> str:
     return f"{change} {best.name} ({best.messages:,})"
 
 
+def against_bound(messages: int, lower_bound: int | None) -> str:
+    """The cost against the fewest messages that the theorems allow."""
+    if lower_bound is None or messages <= lower_bound:
+        return "That is optimal: no protocol within these limits can send fewer messages."
+    return (
+        f"No protocol within these limits can send fewer than {counted(lower_bound, 'message')}, so at most "
+        f"{messages - lower_bound:,} could be saved."
+    )
+
+
+def cheaper_in_words(request: Request) -> str | None:
+    if (found := request.cheaper) is None:
+        return None
+    fits = "within" if found.messages <= request.question.budget else "still over"
+    return (
+        f"A cheaper protocol is now known: {cost_in_words(found)} (key {found.key[:12]}), {fits} the budget. "
+        "This answer stays as it was; ask again to get the new one."
+    )
+
+
 def live_result(found: Found) -> str:
     """The worst live outcome over the protocol's fault models."""
     outcomes = {proof.live.outcome if proof.live else "not run" for proof in found.proofs}
@@ -115,25 +141,29 @@ def live_result(found: Found) -> str:
 
 def none_found(request: Request) -> list[str]:
     """What was searched, and what to try next."""
-    effort, question = request.effort, request.question
+    question, answer = request.question, request.answer or Answer("none-found")
+    effort = answer.searched if answer.searched.proposed else request.effort
     if question.seconds == 0:
-        sentences = ["Only the ledger was consulted, and it holds no proven protocol within these limits."]
+        sentences = ["Only the ledger was consulted, and it held no proven protocol within these limits."]
     else:
         sentences = [
-            f"The search ran for {effort.seconds:,.1f} s ({effort.cpu_seconds:,.0f} CPU-seconds), proposed "
-            f"{counted(effort.proposed, 'candidate')} and checked {effort.checked:,} of them exhaustively."
+            f"The search for this group size and these faults had run for {effort.seconds:,.1f} s "
+            f"({effort.cpu_seconds:,.0f} CPU-seconds), proposed {counted(effort.proposed, 'candidate')} and "
+            f"checked {effort.checked:,} of them exhaustively."
         ]
     if request.state == "cancelled":
         sentences.append("Then the request was cancelled.")
-    elif request.answer and request.answer.retracted:
-        sentences.append("What it found has since been disputed or withdrawn.")
-    sentences.append("That does not prove that none exists: a longer search may find one.")
-    if request.answer and (over := request.answer.cheapest_over_budget):
+    if answer.retracted:
+        sentences.append("What it found has since been disputed or withdrawn, or awaits a new proof.")
+    sentences.append("That does not prove that none exists: a longer search, with --time, may find one.")
+    if answer.lower_bound is not None:
+        sentences.append(f"None can send fewer than {counted(answer.lower_bound, 'message')}.")
+    if over := answer.cheapest_over_budget:
         sentences.append(
             f"The cheapest proven protocol known outside these limits takes {cost_in_words(over)} "
             f"(key {over.key[:12]})."
         )
-    else:
+    elif not (answer.retracted or request.cheaper):
         sentences.append("No proven protocol is known over the budget either.")
     if published := textbook(question.models()):
         best = published[0]

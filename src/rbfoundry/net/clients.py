@@ -6,9 +6,8 @@ from collections.abc import Awaitable
 from typing import Any, TypeVar, cast
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import ERRORS, Command, Query, SaveVerdicts, result_type
+from rbfoundry.catalog.commands import Command, Query, SaveVerdicts, error_of, result_type
 from rbfoundry.catalog.records import decode, encode
-from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
@@ -41,8 +40,7 @@ async def _outcome(call: Awaitable[bytes], message: Command[R] | Query[R]) -> R:
     try:
         result: R = decode(await call, result_type(message))
     except Rejected as error:
-        name, _, text = str(error).partition(": ")
-        raise (ERRORS[name](text) if name in ERRORS else InputError(str(error))) from None
+        raise error_of(str(error)) from None
     except LedgerUnavailable as error:
         raise api.Unavailable(str(error)) from None
     return result

@@ -5,9 +5,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from rbfoundry.api import Effort, LearnerStatus, WorkerStatus
-from rbfoundry.catalog.commands import Known
 from rbfoundry.catalog.records import AnyJob, Stamp
-from rbfoundry.core.model import Model
 
 AWAIT_LEAD_SECONDS = 10.0
 
@@ -19,66 +17,86 @@ class Message(Struct, array_like=True, frozen=True, tag=True):
     pass
 
 
-class Shape(Struct, array_like=True, frozen=True):
-    """What a search looks for. Open requests of one shape share one search."""
+class Find(Struct, array_like=True, frozen=True):
+    """An unproven protocol. `checked` if the search's own check passed it, `grown` if from a smaller one."""
 
-    models: tuple[Model, ...]
-    budget: int
-    max_steps: int | None
-    seed: int | None
+    source: str
+    messages: int
+    steps: int
+    checked: bool = False
+    grown: bool = False
+
+
+class Advice(Struct, array_like=True, frozen=True):
+    """What a cell's workers are told, all of it only a hint.
+
+    `bars` are the costs to beat, as (messages, steps), and `seeds` texts to start from, each with its n.
+    `targets` are the budgets and limits on steps that requests wait for. `rejected` are the starts of the
+    digests of finds whose proofs failed.
+    """
+
+    bars: tuple[tuple[int, int], ...] = ()
+    seeds: tuple[tuple[str, int], ...] = ()
+    targets: tuple[tuple[int, int | None], ...] = ()
+    rejected: tuple[str, ...] = ()
 
 
 class SearchOrder(Struct, array_like=True, frozen=True):
-    """`stream` differs for each worker of a search, so that no two draw the same candidates.
-
-    `rank` is how many other workers the search had when this one was given it.
-    """
+    """Search the cell `scope`. `stream` differs for each of its workers, so that no two draw alike."""
 
     id: int
-    shape: Shape
+    scope: str
+    seed: int | None
     stream: int
-    known: Known
-    rank: int = 0
+    advice: Advice
 
 
 class JobOrder(Struct, array_like=True, frozen=True):
-    """`handed` tells one try of the job from the next. A setback in `final` is saved as the job's result."""
+    """`handed` tells one try of the job from the next. A setback in `final` is saved as the job's result.
+
+    It is `awaited` if it holds up a request.
+    """
 
     job: AnyJob
     handed: int
     final: tuple[Setback, ...] = ()
+    awaited: bool = False
 
 
 class JobReport(Struct, array_like=True, frozen=True):
-    """How the try that was called `handed` stands. `setback` says why the worker gave it up."""
+    """How the try that was called `handed` stands. `setback` says why the worker gave it up.
+
+    A proof ends with the `version` of the catalog that holds it, and a resizing with its `finds`.
+    """
 
     handed: int
     done: bool = False
     setback: Setback | None = None
+    version: int = 0
+    finds: tuple[Find, ...] = ()
+    awaited: bool = False
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing. It forgets any search that is not in `keep`."""
+    """All that a worker should be doing."""
 
     search: SearchOrder | None = None
     jobs: tuple[JobOrder, ...] = ()
-    keep: tuple[int, ...] = ()
 
 
 class Work(Struct, array_like=True, frozen=True):
-    """What a worker did for one search since its last poll."""
+    """What a worker did for one cell since its last poll. It repeats its finds until a poll is answered."""
 
-    effort: Effort
+    effort: Effort = Effort()
     last_failure: str = ""
+    finds: tuple[Find, ...] = ()
 
 
 class Poll(Message, frozen=True):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
-    `holding` are the searches whose state it has, and `proving` those for which it has a winner to prove.
-    `jobs` are by id, and `policy` is the digest of its weights. It is `stalled` while the ledger keeps it
-    from searching. `keys` are those that it has checked since its last poll, by family of fault models.
-    `speed` is the part of a core that its searches have lately had.
+    `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
+    the digest of its weights. It is `stalled` while the ledger does not take its results.
     """
 
     stamp: Stamp
@@ -86,15 +104,12 @@ class Poll(Message, frozen=True):
     shard_address: str
     seen: int
     policy: str = ""
-    holding: tuple[int, ...] = ()
-    work: dict[int, Work] = {}
+    holding: tuple[str, ...] = ()
+    work: dict[str, Work] = {}
     jobs: dict[str, JobReport] = {}
     has_shard: bool = False
-    proving: tuple[int, ...] = ()
     progress: dict[str, Any] = {}
     stalled: bool = False
-    keys: dict[str, bytes] = {}
-    speed: float = 1.0
 
 
 class Policy(Struct, array_like=True, frozen=True):
@@ -105,17 +120,17 @@ class Policy(Struct, array_like=True, frozen=True):
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
-    `keys` are those that others have checked for the search in its orders. `workers` is how many there are.
-    `replica` is the ledger's leader, as the coordinator last found it.
+    `workers` is how many there are, and `replica` the ledger's leader as the coordinator last found it. A
+    coordinator with a new `epoch` has not heard of the worker's finds.
     """
 
     number: int
     orders: Orders | None = None
     policy: Policy | None = None
-    keys: bytes = b""
     fenced: bool = False
     workers: int = 0
     replica: int | None = None
+    epoch: int = 0
 
 
 class BorrowHosts(Message, frozen=True):
@@ -132,21 +147,15 @@ class Publish(Message, frozen=True):
     policy: Policy
 
 
-class Progress(Struct, array_like=True, frozen=True):
-    """What only the active coordinator knows of an open request."""
-
-    effort: Effort
-    workers: int
-    failures: tuple[str, ...]
-
-
 class Overview(Struct, array_like=True, frozen=True):
     """The active coordinator's view. `running` has the progress of each job that a worker holds.
 
+    `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
     It is `barred` if there are workers, and every one runs a withdrawn build.
     """
 
-    requests: dict[str, Progress] = {}
+    searching: dict[str, int] = {}
+    confirming: frozenset[str] = frozenset()
     running: dict[str, dict[str, Any]] = {}
     workers: tuple[WorkerStatus, ...] = ()
     learner: LearnerStatus | None = None

@@ -64,12 +64,6 @@ class Sample(NamedTuple):
 Sampler = Callable[[], Iterable[Sample]]
 
 
-def render_metrics(sampler: Sampler) -> bytes:
-    from rbfoundry.net import metrics
-
-    return metrics.render(sampler)
-
-
 def serve_metrics(listener: socket.socket | None, sampler: Sampler) -> None:
     if listener is not None:
         from rbfoundry.net import metrics  # It takes 0.1 s to load, and a command's own cluster does without.

@@ -72,9 +72,6 @@ class Searcher:
         if self.heeds_weights:
             self._nodes.lessons = lessons
 
-    def add_known(self, verified: Iterable[str] = (), failed: Iterable[str] = ()) -> None:
-        """Ignored."""
-
     def add_seed(self, source: str, n: int) -> None:
         """A protocol from the ledger, for a group of `n`, to start from. It is screened like any other."""
         if (source, n) in self._seeds:
@@ -101,11 +98,8 @@ class Searcher:
         """Withdraw a text that was handed over but not confirmed, so that it bars no other."""
         self._referee.reject(source)
 
-    def run(self, seconds: float, audits: float = 1.0) -> Harvest:
-        """Search for about `seconds`, and at least one step. Returns at once on a new answer.
-
-        `audits` is ignored.
-        """
+    def run(self, seconds: float) -> Harvest:
+        """Search for about `seconds`, and at least one step. Returns at once on a new answer."""
         harvest = self._referee.harvest = Harvest()
         deadline = time.perf_counter() + seconds
         while True:

@@ -1,8 +1,9 @@
-"""A worker's jobs: live runs, engineers' checks, proofs to redo, and audits.
+"""A worker's jobs: proofs, resizing, live runs, engineers' checks and audits.
 
 Each saves its result, or is handed back so that another worker may try.
 """
 
+import asyncio
 import logging
 import secrets
 import shutil
@@ -10,21 +11,23 @@ import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Literal, assert_never
+from typing import Any, Literal, assert_never
+
+from msgspec import structs
 
 from rbfoundry import api
 from rbfoundry.catalog import admission
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
-    AnyJob,
     AuditJob,
     CheckJob,
     Evidence,
     LiveJob,
+    ProveJob,
     ReproveJob,
+    ResizeJob,
     VerdictRecord,
     pack_body,
-    unpack_body,
 )
 from rbfoundry.check import build_id
 from rbfoundry.coordinator.backlog import is_background
@@ -34,18 +37,20 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import Setback
+from rbfoundry.language.resize import resized
+from rbfoundry.live import prune_runs, run_live
+from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
-from rbfoundry.worker.apart import Apart, ChildFailed, NoChild
+from rbfoundry.worker.offload import ChildFailed, Offload, Unable
 from rbfoundry.worker.proving import Prover, recheck_of
 from rbfoundry.worker.session import LeaseOver, Session
 
 AUDIT_SECONDS = 60.0
 LIVE_BYTES = 64 << 20
 """With less free than this, a run that did not finish is put down to the disk."""
-LIVE_NICENESS = 5
-"""On top of the worker's. A run is many processes, which would crowd out the searches on a small machine."""
+SPARE_NICENESS = 19
+"""For what nobody waits for."""
 _LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
     "confirmed": "confirmed",
     "violated": "violated",
@@ -53,61 +58,94 @@ _LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
 _log = logging.getLogger(__name__)
 
 
-class _Unable(Exception):
-    """This worker cannot do the job, for a reason that says nothing of the job."""
-
-
-async def do(
-    job: AnyJob, final: tuple[Setback, ...], session: Session, prover: Prover, folder: Path
-) -> Setback | None:
-    """Returns None once a result is saved. A live run or a check saves a `final` setback as its result."""
+async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) -> JobReport:
+    """A setback that the order calls `final` becomes the job's result."""
+    job, done = order.job, JobReport(order.handed, done=True)
+    nice = 0 if order.awaited else SPARE_NICENESS
     try:
-        await _do(job, final, session, prover, folder)
+        match job:
+            case ProveJob():
+                return structs.replace(done, version=await _prove(job, nice, session, prover))
+            case ResizeJob():
+                finds = await prover.offload.in_child(
+                    "resizing", partial(_resize, job), tuple[Find, ...], nice
+                )
+                return structs.replace(done, finds=finds)
+            case LiveJob():
+                await _run_live(job, order.final, nice, session, prover.offload, folder)
+            case CheckJob():
+                await _check(job, order.final, session, prover)
+            case ReproveJob():
+                evidence = [await prover.evidence(job.source, model, note=b"") for model in job.models]
+                await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
+            case AuditJob():
+                await _audit(job, session, prover.offload)
+            case _:
+                assert_never(job)
     except LeaseOver:
         raise
     except Exception as error:
-        _log.exception("a job failed, and is handed back", extra={"job": job.id})
-        return _setback(error)
-    return None
+        _log.exception("a job failed", extra={"job": job.id})
+        if not (isinstance(job, ProveJob | ResizeJob) and _setback(error) in order.final):
+            return structs.replace(done, setback=_setback(error))
+    return done
 
 
 def _setback(error: Exception) -> Setback:
-    return "unable" if isinstance(error, _Unable | NoChild | OSError | MemoryError) else "crashed"
+    return "unable" if isinstance(error, Unable | OSError | MemoryError) else "crashed"
 
 
-async def _do(
-    job: AnyJob, final: tuple[Setback, ...], session: Session, prover: Prover, folder: Path
-) -> None:
-    match job:
-        case LiveJob():
-            await _run_live(job, final, session, prover.apart, folder)
-        case CheckJob():
-            await _check(job, final, session, prover)
-        case ReproveJob():
-            evidence = [await prover.evidence(job.source, model, note=b"") for model in job.models]
-            await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
-        case AuditJob():
-            await _audit(job, session, prover.apart)
-        case _:
-            assert_never(job)
+async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> int:
+    """Returns the version of the catalog that holds the result."""
+    proofs = [
+        asyncio.ensure_future(
+            prover.evidence(job.source, model, b"", nice=nice)
+            if job.seconds is None
+            else prover.evidence_within(job.source, model, job.seconds, nice)
+        )
+        for model in job.models
+    ]
+    evidence = []
+    try:
+        for proof in asyncio.as_completed(proofs):
+            evidence.append(piece := await proof)
+            if piece.recheck is None or piece.recheck.outcome != "verified":
+                break
+    finally:
+        for proof in proofs:
+            proof.cancel()
+    receipt = await session.write(c.Offer(session.stamp, tuple(evidence), grown=job.grown))
+    proven = receipt.proven and len(evidence) == len(job.models)
+    _log.info(
+        "saved a proof" if proven else "a protocol was not confirmed", extra={"key": evidence[0].verdict.key}
+    )
+    return receipt.version
+
+
+def _resize(job: ResizeJob) -> tuple[Find, ...]:
+    size = job.models[0].n
+    ways = ((way, n) for source, n in job.sources for way in resized(source, n, job.models))
+    return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
 
 
 async def _run_live(
-    job: LiveJob, final: tuple[Setback, ...], session: Session, apart: Apart, folder: Path
+    job: LiveJob, final: tuple[Setback, ...], nice: int, session: Session, offload: Offload, folder: Path
 ) -> None:
-    from rbfoundry.live import prune_runs, run_live_async  # Most workers never need it.
-
     seed = secrets.randbelow(2**31)
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
+
+    def run() -> dict[str, Any]:
+        return run_live(job.source, job.model, seed=seed, folder=folder, blind=True).to_json()
+
     try:
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "protocol.rbp").write_text(job.source, encoding="utf-8")  # A full disk shows at once.
-        result = await run_live_async(
-            job.source, job.model, seed=seed, folder=folder, blind=True, nice=LIVE_NICENESS
-        )
-        report = result.to_json()
-        if result.outcome == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
-            raise _Unable(f"the disk is full, and {result.reason}")
+        report = await offload.in_child("live run", run, dict[str, Any], nice)
+        if report["outcome"] == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
+            raise Unable(f"the disk is full, and {report['reason']}")
+    except asyncio.CancelledError:
+        shutil.rmtree(folder, ignore_errors=True)
+        raise
     except Exception as error:  # Somebody may be waiting, so it must end in a result.
         if _setback(error) == "unable" and "unable" not in final:
             shutil.rmtree(folder, ignore_errors=True)
@@ -115,19 +153,21 @@ async def _run_live(
         _log.exception("a live run failed", extra={"key": job.key})
         report = {"outcome": "unfinished", "reason": str(error)}
     outcome = _LIVE_OUTCOMES.get(report["outcome"], "inconclusive")
-    run = api.LiveRun(outcome, session.stamp.worker, str(folder), time.time(), report)
-    await session.write(c.SaveLive(session.stamp, job.key, job.attempt, run))
-    await apart.on_thread(partial(prune_runs, folder.parent))
+    result = api.LiveRun(outcome, session.stamp.worker, str(folder), time.time(), report)
+    # Once it has a result, which may be a violation, that is saved even if the job is taken away.
+    saving = asyncio.ensure_future(session.write(c.SaveLive(session.stamp, job.key, job.attempt, result)))
+    saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
+    await asyncio.gather(asyncio.shield(saving), offload.on_thread(partial(prune_runs, folder.parent)))
 
 
 async def _check(job: CheckJob, final: tuple[Setback, ...], session: Session, prover: Prover) -> None:
     """Whatever goes wrong, the engineer gets an answer in the end: inconclusive, with the reason."""
-    question = job.question
+    question = (await session.catalog.query(c.GetCheck(job.id))).question  # An order comes without the text.
     source, model = question.source, Model.parse(question.n, question.fault)
     reduce = Reduction(question.reduce or Reduction.FULL)
     try:
         evidence = await prover.evidence(source, model, None, reduce, question.max_states, question.shards)
-        body = await prover.apart.in_child("replay", partial(_for_caller, source, evidence), bytes)
+        body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
         await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
     except (ChildFailed, InputError, OSError, MemoryError) as error:
         if _setback(error) not in final:
@@ -138,7 +178,7 @@ async def _check(job: CheckJob, final: tuple[Setback, ...], session: Session, pr
 
 def _for_caller(source: str, evidence: Evidence) -> bytes:
     """The verdict with the re-checker's word on it, or with its trace replayed in the terms of `source`."""
-    verdict, second = Verdict.from_json(unpack_body(evidence.verdict.body)), evidence.recheck
+    verdict, second = evidence.verdict.result(), evidence.recheck
     if second is not None:
         verdict = judge(
             verdict,
@@ -146,13 +186,14 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
         )
     elif verdict.trace is not None:
         protocol = parse(source, verdict.model)
-        verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
+        if evidence.verdict.source != source:
+            verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
         if flaw := verdict.flaw(protocol):
             verdict = verdict.doubted(Reason.ERROR, flaw)
     return pack_body(verdict.to_json())
 
 
-async def _audit(job: AuditJob, session: Session, apart: Apart) -> None:
+async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
     records: list[tuple[int, VerdictRecord]] = []
     position = job.start
     while position < job.end:
@@ -163,8 +204,8 @@ async def _audit(job: AuditJob, session: Session, apart: Apart) -> None:
     def examine() -> tuple[c.Finding, ...]:
         return tuple(finding for position, record in records if (finding := audit_verdict(position, record)))
 
-    findings = await apart.in_child(
-        "audit", examine, tuple[c.Finding, ...], nice=19 if is_background(job) else 0
+    findings = await offload.in_child(
+        "audit", examine, tuple[c.Finding, ...], nice=SPARE_NICENESS if is_background(job) else 0
     )
     await session.write(c.SaveAudit(session.stamp, job.audit, job.start, job.end, findings))
 

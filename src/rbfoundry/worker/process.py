@@ -1,39 +1,41 @@
 """The worker process: takes a lease, asks the coordinator for orders, and does what they say.
 
 A poll is always waiting at the coordinator, so an order arrives without delay. Without a coordinator, a
-worker goes on with the orders that it has, and saves what it finds all the same.
+worker goes on with the orders that it has, and tells the next coordinator what it has found.
 """
 
 import asyncio
 import contextlib
+import ctypes
 import logging
 import secrets
 import socket
-import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import Join
+from rbfoundry.coordinator import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.messages import JobOrder, JobReport, Orders, Policy, Poll, Polled, Setback
+from rbfoundry.net.messages import JobOrder, JobReport, Orders, Policy, Poll, Polled
 from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.transport import Unreachable
-from rbfoundry.worker import rehearsal
-from rbfoundry.worker.apart import Apart
+from rbfoundry.worker import jobs
+from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.placement import NodeHost
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import Search
+from rbfoundry.worker.searching import CellSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
-POLL_SECONDS = 5.0
 MAX_PAUSED_SEARCHES = 12
-SPEED_SECONDS = 0.5
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 BUILDS = check.build_id(), recheck.build_id()
 _log = logging.getLogger(__name__)
@@ -45,11 +47,11 @@ class Worker:
     def __init__(self, name: str, layout: Layout, folder: Path) -> None:
         self.name, self.layout, self.folder = name, layout, folder
         self.tally: Counter[str] = Counter(
-            dict.fromkeys(("proposed", "checked", "saved", "repeated", "jobs", "leases"), 0)
+            dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
         )
 
     async def run(self, shard_listener: socket.socket, advertise: str, shard_bytes: int) -> None:
-        rehearsal.keep_heap()
+        _keep_heap()
         credentials = Credentials(self.layout.credentials, Role.WORKER)
         catalog, coordinator = (
             CatalogClient(self.layout, credentials),
@@ -59,13 +61,15 @@ class Worker:
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)
-        apart = Apart()
+        offload = Offload()
         while True:
             stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))
             self.name = stamp.worker
             self.tally["leases"] += 1
             _log.info("took a lease", extra={"worker": stamp.worker, "epoch": stamp.epoch})
-            shift = _Shift(Session(stamp, catalog, self.tally), coordinator, host, apart, self.folder, policy)
+            shift = _Shift(
+                Session(stamp, catalog, self.tally), coordinator, host, offload, self.folder, policy
+            )
             try:
                 await shift.run()
             except* LeaseOver:
@@ -77,6 +81,14 @@ class Worker:
             yield Sample(f"worker_{name}_total", f"This worker's count: {name}", value)
 
 
+def _keep_heap() -> None:
+    """Have the C library keep a search step's arrays mapped for the next, whichever thread runs it."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, 4 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+        mallopt(_M_ARENA_MAX, 1)
+
+
 class _Shift:
     """All that a worker does under one lease."""
 
@@ -85,40 +97,28 @@ class _Shift:
         session: Session,
         coordinator: CoordinatorClient,
         host: ShardHost,
-        apart: Apart,
+        offload: Offload,
         folder: Path,
         policy: Policy,
     ) -> None:
         self.policy = policy
         self._session, self._coordinator, self._host, self._folder = session, coordinator, host, folder
-        self._prover = Prover(session.stamp.worker, host, coordinator, apart)
+        self._prover = Prover(session.stamp.worker, host, coordinator, offload)
         self._tasks = asyncio.TaskGroup()
         self._orders, self._number = Orders(), 0
-        self._speed, self._clocks = 1.0, (time.monotonic(), time.process_time())
         self._replica: int | None = None
-        self._searches: dict[int, Search] = {}
-        self._jobs: dict[str, tuple[JobOrder, asyncio.Task[Setback | None]]] = {}
+        self._epoch = 0
+        self._searches: dict[str, CellSearch] = {}
+        self._jobs: dict[str, tuple[JobOrder, asyncio.Task[JobReport]]] = {}
         self._news = asyncio.Event()
 
     async def run(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._session.save_batches())
             self._tasks.create_task(self._follow_takeovers())
-            self._tasks.create_task(self._rehearse())
             while True:
                 with contextlib.suppress(Unreachable):
                     await self._poll()
-
-    async def _rehearse(self) -> None:
-        def is_idle() -> bool:
-            return not (self._searches or self._jobs or self._session.tally["proposed"])
-
-        await asyncio.sleep(rehearsal.IDLE_SECONDS)
-        try:
-            if is_idle():
-                await self._prover.apart.on_thread(lambda: rehearsal.rehearse(self.policy.weights, is_idle))
-        except Exception:
-            _log.exception("the rehearsal failed")
 
     async def _follow_takeovers(self) -> None:
         while True:
@@ -126,10 +126,11 @@ class _Shift:
             self._news.set()
 
     async def _poll(self) -> None:
-        """A finished job, a winner or a new coordinator cuts the wait short."""
+        """A finished job, a find or a new coordinator cuts the wait short."""
         self._news.clear()
+        poll = self._heartbeat()
         call: asyncio.Future[Polled] = asyncio.ensure_future(
-            self._coordinator.call(self._heartbeat(), Polled, POLL_SECONDS)
+            self._coordinator.call(poll, Polled, timing.POLL)
         )
         interrupt = asyncio.ensure_future(self._news.wait())
         either: list[asyncio.Future[Any]] = [call, interrupt]
@@ -146,15 +147,12 @@ class _Shift:
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
                 self._session.catalog.ledger.aim(polled.replica)
-            if self._orders.search is None:
-                self._measure_speed()  # So that the time without a search is left out.
             self._orders, self._number = polled.orders or self._orders, polled.number
-            self._direct_searches(polled.keys)
+            self._note_heard(poll, polled.epoch)
+            self._direct_searches()
             self._direct_jobs()
 
     def _heartbeat(self) -> Poll:
-        keys = dict(self._session.untold)
-        self._session.untold.clear()
         return Poll(
             self._session.stamp,
             BUILDS,
@@ -162,51 +160,50 @@ class _Shift:
             self._number,
             self.policy.digest,
             holding=tuple(self._searches),
-            work={number: work for number, search in self._searches.items() if (work := search.take_work())},
+            work={scope: work for scope, search in self._searches.items() if (work := search.take_work())},
             jobs={
-                job_id: JobReport(order.handed, task.done(), task.result() if task.done() else None)
+                job_id: replace(task.result(), handed=order.handed)
+                if task.done()
+                else JobReport(order.handed, awaited=order.awaited)
                 for job_id, (order, task) in self._jobs.items()
             },
-            proving=tuple(number for number, search in self._searches.items() if search.has_winner),
             has_shard=self._host.busy,
             progress=self._prover.progress,
             stalled=self._session.is_stalled,
-            keys=keys,
-            speed=self._measure_speed(),
         )
 
-    def _measure_speed(self) -> float:
-        (then, used), self._clocks = self._clocks, (time.monotonic(), time.process_time())
-        if self._orders.search and (seconds := self._clocks[0] - then) > 0:
-            latest = min((self._clocks[1] - used) / seconds, 1.0)
-            self._speed += (latest - self._speed) * min(seconds / SPEED_SECONDS, 1.0)
-        return self._speed
+    def _note_heard(self, poll: Poll, epoch: int) -> None:
+        for scope, search in self._searches.items():
+            if scope in poll.work:
+                search.heard(poll.work[scope])
+            if epoch != self._epoch:
+                search.repeat_finds()
+        self._epoch = epoch
 
-    def _direct_searches(self, keys: bytes) -> None:
+    def _direct_searches(self) -> None:
         order = self._orders.search
-        current = self._searches.pop(order.id, None) if order else None
-        kept = [number for number in self._searches if number in self._orders.keep][-MAX_PAUSED_SEARCHES:]
-        for number, search in list(self._searches.items()):
+        current = self._searches.pop(order.scope, None) if order else None
+        for search in self._searches.values():
             search.pause()
-            if number not in kept:
-                self._searches.pop(number).end()
+        for scope in list(self._searches)[:-MAX_PAUSED_SEARCHES]:
+            self._searches.pop(scope).end()
         if order is not None:
-            if current is None:
-                current = Search(order, self._session, self._prover, self.policy, self._news.set)
-                self._tasks.create_task(self._search(order.id, current))
-            current.resume(order.known, self.policy, keys)
-            self._searches[order.id] = current
+            if current is None or current.id != order.id:
+                if current is not None:
+                    current.end()
+                current = CellSearch(order, self._session, self._prover.offload, self._news.set)
+                self._tasks.create_task(self._search(order.scope, current))
+            current.resume(order.advice, self.policy)
+            self._searches[order.scope] = current
 
-    async def _search(self, number: int, search: Search) -> None:
+    async def _search(self, scope: str, search: CellSearch) -> None:
         """The search is not trusted: a bug in it costs this attempt, and the next order starts another."""
         try:
             await search.run()
-        except* LeaseOver:
-            raise
-        except* Exception:
+        except Exception:
             _log.exception("a search failed")
-            if self._searches.get(number) is search:
-                del self._searches[number]
+            if self._searches.get(scope) is search:
+                del self._searches[scope]
 
     def _direct_jobs(self) -> None:
         """A job under way goes on, even if a new coordinator has handed it out again."""
@@ -214,17 +211,16 @@ class _Shift:
         held, self._jobs = self._jobs, {}
         for job_id, (earlier, task) in held.items():
             order = ordered.get(job_id)
-            if order and order.job == earlier.job and (order.handed == earlier.handed or not task.done()):
+            same = order and (order.job, order.awaited) == (earlier.job, earlier.awaited)
+            if order and same and (order.handed == earlier.handed or not task.done()):
                 self._jobs[job_id] = ordered.pop(job_id), task
             else:
                 task.cancel()
         for job_id, order in ordered.items():
             self._jobs[job_id] = order, self._tasks.create_task(self._do(order))
 
-    async def _do(self, order: JobOrder) -> Setback | None:
-        from rbfoundry.worker import jobs as chores  # A first search does not wait for it.
-
-        setback = await chores.do(order.job, order.final, self._session, self._prover, self._folder)
-        self._session.tally["jobs"] += setback is None
+    async def _do(self, order: JobOrder) -> JobReport:
+        report = await jobs.do(order, self._session, self._prover, self._folder)
+        self._session.tally["jobs"] += report.setback is None
         self._news.set()
-        return setback
+        return report

@@ -8,11 +8,11 @@ import contextlib
 from dataclasses import replace
 from typing import Any
 
-from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body, unpack_body
+from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
+from rbfoundry.coordinator import timing
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
@@ -20,15 +20,13 @@ from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.recheck import recheck
-from rbfoundry.worker.apart import Apart
+from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.shards.host import ShardHost
 
 LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 """A check that passes either limit moves to shards."""
 RECHECK_SECONDS = 600.0
-QUICK_SECONDS = 0.1
-"""A find is first re-checked for this long in the worker itself: a fork takes longer than most re-checks."""
 SHARDED_ATTEMPTS = 3
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
@@ -50,60 +48,41 @@ def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> Reche
     )
 
 
-def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
+def evidence_of(
+    source: str, verdict: Verdict, note: bytes | None, seconds: float = RECHECK_SECONDS
+) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record))
+        return Evidence(record, recheck_of(record, seconds))
     form = canonical(parse(source, verdict.model))
+    if not form.readable:  # It is past a limit of the language, though the text is not.
+        return Evidence(record_of(source, verdict, note), None)
     if verdict.trace is not None:
         verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
     return Evidence(record_of(form.text, verdict, note), None)
 
 
-class Witness:
-    """The checker as the search gets it. What it has seen pass need not be checked again for a proof.
-
-    A text is matched by all that it parses to but its name, so nothing rests on the search or on keys.
-    """
-
-    def __init__(self) -> None:
-        self._passes: list[tuple[Protocol, Verdict]] = []
-
-    def check(
-        self, protocol: Protocol, model: Model, *, max_states: int, seconds: float, key: str
-    ) -> Verdict:
-        verdict = check(protocol, model, max_states=max_states, seconds=seconds, key=key)
-        if verdict.outcome is Outcome.VERIFIED:
-            self._passes.append((protocol, verdict))
-        return verdict
-
-    def pass_of(self, source: str, model: Model) -> Verdict | None:
-        read = parse(source, model)
-        for protocol, verdict in self._passes:
-            if verdict.model == model and protocol == replace(read, name=protocol.name):
-                return verdict
-        return None
-
-    def forget(self) -> None:
-        self._passes.clear()
-
-
 class Prover:
     """Proves texts for one worker. `progress` describes the sharded check that it directs, if any."""
 
-    def __init__(self, worker: str, host: ShardHost, coordinator: CoordinatorClient, apart: Apart) -> None:
-        self.apart = apart
+    def __init__(
+        self, worker: str, host: ShardHost, coordinator: CoordinatorClient, offload: Offload
+    ) -> None:
+        self.offload = offload
         self.progress: dict[str, Any] = {}
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
 
-    async def confirm(self, record: VerdictRecord) -> Evidence:
-        """Re-check a pass of the search's. Raises ChildFailed if the re-checker crashes."""
-        second = await self.apart.on_thread(lambda: recheck_of(record, QUICK_SECONDS), urgent=True)
-        if second.outcome == "inconclusive":
-            second = await self.apart.in_child("recheck", lambda: recheck_of(record), RecheckRecord)
-        return Evidence(record, second)
+    async def evidence_within(self, source: str, model: Model, seconds: float, nice: int) -> Evidence:
+        """For a text that is not worth a long proof. Each checker gets `seconds`."""
+
+        def compute() -> Evidence:
+            protocol = parse(source, model)
+            verdict = check(protocol, model, max_states=LOCAL_STATES, max_bytes=LOCAL_BYTES, seconds=seconds)
+            return evidence_of(source, verdict, b"", seconds)
+
+        return await self.offload.in_child("check", compute, Evidence, nice)
 
     async def evidence(
         self,
@@ -113,6 +92,7 @@ class Prover:
         reduce: Reduction = Reduction.FULL,
         max_states: int | None = None,
         shards: int | None = None,
+        nice: int = 0,
     ) -> Evidence:
         """Raises ChildFailed if the checker or the re-checker crashes."""
 
@@ -123,14 +103,14 @@ class Prover:
             return evidence_of(source, verdict, note)
 
         if shards is None:
-            evidence = await self.apart.in_child("check", locally, Evidence)
-            reason = unpack_body(evidence.verdict.body)["reason"]
+            evidence = await self.offload.in_child("check", locally, Evidence, nice)
+            reason = evidence.verdict.result().reason
             capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
             if not capped and reason not in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT):
                 return evidence
         async with self._directing:
             verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
-        return await self.apart.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
+        return await self.offload.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
 
     async def _on_shards(
         self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
@@ -139,7 +119,7 @@ class Prover:
 
         async def renew() -> None:
             while True:
-                await asyncio.sleep(1)
+                await asyncio.sleep(timing.RENEW_LOAN)
                 hosts[:] = await self._borrow(most)
 
         renewing = asyncio.create_task(renew())

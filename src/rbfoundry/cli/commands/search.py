@@ -2,17 +2,17 @@
 
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 
+from rbfoundry import api
 from rbfoundry.cli.asking import finish, out_option, question_options, read_question, wait_for
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.core.errors import InputError
-
-if TYPE_CHECKING:
-    from rbfoundry.api import Request
+from rbfoundry.explain.answers import cost_in_words
+from rbfoundry.language.theorems import impossible_together, lower_bound
 
 
 @click.command()
@@ -34,15 +34,13 @@ def command(
     With several --fault options, each answer is one text that is verified under each of them.
     Exits with 0 if found, 10 if a theorem rules the request out, and 20 if none was found.
     """
-    from rbfoundry import api
-    from rbfoundry.language.theorems import impossible_together
-
     question = read_question(fields)
     if out and out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
     if reason := impossible_together(question.models(), question.budget, question.max_steps):
-        answer = api.Answer("impossible", reason=reason)
-        finish(api.Request("", "", question, "done", submitted=0, answer=answer), as_json)
+        least = lower_bound(question.models(), question.max_steps)
+        answer = api.Answer("impossible", reason=reason, lower_bound=least)
+        finish(api.Request("", "", question, "done", submitted=0, answer=answer, lower_bound=least), as_json)
 
     request_id = api.new_id()
     with connected(cluster, data, workers) as client:
@@ -56,9 +54,7 @@ def command(
         finish(request, as_json, out)
 
 
-def _say_what_is_kept(cancelled: "Request") -> None:
-    from rbfoundry.explain.answers import cost_in_words
-
-    if front := cancelled.answer.protocols if cancelled.answer else cancelled.front:
+def _say_what_is_kept(cancelled: api.Request) -> None:
+    if front := cancelled.front:
         best = cost_in_words(front[0])
         click.echo(f"Interrupted. The best so far is saved ({best}): ask again with --time 0.", err=True)

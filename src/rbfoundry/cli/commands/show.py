@@ -7,6 +7,11 @@ import click
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, heading, listing, print_json
+from rbfoundry.core.model import Model
+from rbfoundry.explain import claims, saved
+from rbfoundry.explain.story import story
+from rbfoundry.explain.words import protocol_in_words
+from rbfoundry.language.parse import parse
 
 
 @click.command()
@@ -20,13 +25,6 @@ def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> 
     """
     with consulted(cluster, data, small=True) as client:
         report = client.show(key.lower())
-
-    from rbfoundry.core.model import Model
-    from rbfoundry.explain import claims, saved
-    from rbfoundry.explain.story import story
-    from rbfoundry.explain.words import protocol_in_words
-    from rbfoundry.language.parse import parse
-
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)
     broken = saved.saved_counterexample(report, protocol, model)

@@ -2,16 +2,15 @@
 
 from collections import Counter
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
+from msgspec.structs import asdict
 
+from rbfoundry.api import Alarm, Status
 from rbfoundry.cli.connect import connected, data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, printable, table
-
-if TYPE_CHECKING:
-    from rbfoundry.api import Alarm, Status
+from rbfoundry.launch import local
 
 ALARMS_SHOWN = 10
 
@@ -25,15 +24,10 @@ def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
 
     It starts nothing, and needs no quorum. Exits with 1 if no cluster is running, or if it cannot save.
     """
-    from msgspec.structs import asdict
-
-    if cluster is None:
-        from rbfoundry.launch import local
-
-        if local.find(data) is None:
-            raise click.ClickException(
-                f"no cluster is running in {local.data_folder(data)}: `rbfoundry up` starts one"
-            )
+    if cluster is None and local.find(data) is None:
+        raise click.ClickException(
+            f"no cluster is running in {local.data_folder(data)}: `rbfoundry up` starts one"
+        )
     with connected(cluster, data) as client:
         client.patience = 5
         status = client.status()
@@ -46,7 +40,7 @@ def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
         raise SystemExit(1)
 
 
-def _show(status: "Status", alarms: list["Alarm"]) -> None:
+def _show(status: Status, alarms: list[Alarm]) -> None:
     click.secho("The cluster is saving." if status.writable else "The cluster cannot save.", bold=True)
     for warning in status.warnings:
         click.secho(printable(warning), fg="yellow")

@@ -18,25 +18,22 @@ class ChildFailed(Exception):
     """The computation raised, crashed or was killed."""
 
 
-class NoChild(ChildFailed):
-    """This machine could not start a process."""
+class Unable(ChildFailed):
+    """The trouble is this machine's, such as a full disk, and says nothing of the computation."""
 
 
-class Apart:
+class Offload:
     """Never forks while one of its threads runs: a lock that the thread held would stay held in the child."""
 
     def __init__(self) -> None:
         self._threads: set[asyncio.Future[Any]] = set()
         self._turn = asyncio.Lock()
 
-    async def on_thread(self, compute: Callable[[], R], urgent: bool = False) -> R:
-        """Nothing else starts while `urgent` work runs."""
+    async def on_thread(self, compute: Callable[[], R]) -> R:
         async with self._turn:
             running = asyncio.get_running_loop().run_in_executor(None, compute)
             self._threads.add(running)
             running.add_done_callback(self._threads.discard)
-            if urgent:
-                await asyncio.wait([running])
         return await asyncio.shield(running)
 
     async def in_child(self, name: str, compute: Callable[[], R], kind: type[R] | Any, nice: int = 0) -> R:
@@ -52,11 +49,13 @@ class Apart:
             os.kill(pid, signal.SIGKILL)
             asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0)
         try:
-            problem, result = msgspec.msgpack.decode(output, type=tuple[str | None, msgspec.Raw])
+            problem, local, result = msgspec.msgpack.decode(output, type=tuple[str | None, bool, msgspec.Raw])
         except msgspec.DecodeError:
-            problem = f"the {name} ended without a result: it crashed, was killed or ran out of memory"
+            raise ChildFailed(
+                f"the {name} ended without a result: it crashed, was killed or ran out of memory"
+            ) from None
         if problem is not None:
-            raise ChildFailed(problem)
+            raise Unable(problem) if local else ChildFailed(problem)
         return msgspec.msgpack.decode(result, type=kind)
 
 
@@ -66,11 +65,11 @@ def _start(name: str, compute: Callable[[], object], nice: int) -> tuple[int, in
 
     def run() -> None:
         os.nice(nice)
-        answer: tuple[str | None, object]
+        answer: tuple[str | None, bool, object]
         try:
-            answer = None, compute()
-        except InputError as error:
-            answer = str(error), None
+            answer = None, False, compute()
+        except (InputError, OSError) as error:
+            answer = str(error), isinstance(error, OSError), None
         with open(writing, "wb") as pipe:
             pipe.write(msgspec.msgpack.encode(answer))
 
@@ -78,7 +77,7 @@ def _start(name: str, compute: Callable[[], object], nice: int) -> tuple[int, in
         return fork(Child(name, run, keep=[writing])), reading
     except OSError as error:
         os.close(reading)
-        raise NoChild(f"the {name} could not start: {error}") from error
+        raise Unable(f"the {name} could not start: {error}") from error
     finally:
         os.close(writing)
 

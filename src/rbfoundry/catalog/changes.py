@@ -1,0 +1,129 @@
+"""What a coordinator must know, a page at a time: first all open work, then whatever has changed since.
+
+A page ends when it has reached `PAGE_BYTES`, however much is open. Each item on it is as it is now, so
+hearing of one twice does no harm.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+from msgspec.structs import replace
+
+from rbfoundry.catalog import audits, cells, jobs
+from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
+from rbfoundry.catalog.fronts import Fronts, scopes_after
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, models_of
+from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
+
+PAGE_BYTES = 1 << 20
+ITEM_BYTES = 1 << 10
+"""Each item counts for at least this much, so that a page is also quick to make."""
+
+
+def read(tables: Tables, query: GetChanges) -> Changes:
+    meta, cursor = tables.meta, query.cursor
+    fresh = cursor is None or not 0 <= meta.version - cursor.version < CHANGES_KEPT
+    if cursor is None or fresh:
+        cursor = Cursor(meta.version, listing=(0, "") if query.leading else None)
+    changes = Changes(
+        cursor,
+        fresh,
+        meta.leader,
+        meta.counts,
+        meta.generation,
+        meta.withdrawn,
+        meta.revoked,
+        meta.restored_at,
+    )
+    page = _Page(tables, changes, query.leading)
+    page.add("audit", BACKGROUND_AUDIT)
+    if fresh and query.leading:
+        changes.recent = tables.recent.get("") or []
+        for audit_id in meta.auditing:
+            page.add("audit", audit_id)
+    for family in query.families:
+        if page.size < PAGE_BYTES // 2:
+            page.add_family(family)
+    for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
+        if page.size >= PAGE_BYTES:
+            changes.cursor = position
+            return changes
+        page.add(subject, name)
+    changes.cursor = Cursor(cursor.version if cursor.listing else meta.version)
+    return changes
+
+
+def _listing(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]]:
+    """Each item comes with the cursor that would start at it."""
+    first, start = cursor.listing or (0, "")
+    listed: list[tuple[str, Table[Any]]] = [
+        ("lease", tables.leases),
+        ("request", tables.open),
+        ("job", tables.jobs),
+    ]
+    for number, (subject, table) in enumerate(listed[first:], first):
+        for key, value in table.items(start=start if number == first else None):
+            yield (
+                Cursor(cursor.version, listing=(number, key)),
+                subject,
+                value if subject == "request" else key,
+            )
+
+
+def _log(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]]:
+    for version in range(cursor.version + 1, tables.meta.version + 1):
+        done = cursor.done if version == cursor.version + 1 else 0
+        for index, (subject, name) in enumerate(tables.changes[place(version)][done:], done):
+            yield Cursor(version - 1, index), subject, name
+
+
+class _Page:
+    def __init__(self, tables: Tables, changes: Changes, leading: bool) -> None:
+        self.size = 0
+        self._tables, self._changes, self._leading = tables, changes, leading
+        self._fronts = Fronts(tables)
+        self._added: set[tuple[str, str]] = set()
+
+    def add_family(self, family: str) -> None:
+        self._changes.families.append(family)
+        self.size += ITEM_BYTES
+        recorded = {scope for scope, _ in self._tables.cells.items(f"{family}/")}
+        for scope in recorded.union(scopes_after(self._tables, f"{family}/")):
+            self.add("cell", scope)
+
+    def add(self, subject: str, name: str) -> None:
+        if (subject, name) not in self._added:
+            self._added.add((subject, name))
+            self.size += max(ITEM_BYTES, len(encode(self._describe(subject, name))))
+
+    def _describe(self, subject: str, name: str) -> object:
+        """Put an item on the page. Returns what had to be read for it."""
+        tables, changes = self._tables, self._changes
+        match subject:
+            case "request":
+                return changes.requests.setdefault(name, tables.requests[name])
+            case "audit":
+                return changes.audits.setdefault(name, audits.load(tables, name))
+            case "job":
+                job = changes.jobs[name] = tables.jobs.get(name)
+                if isinstance(job, CheckJob):
+                    changes.jobs[name] = replace(job, question=replace(job.question, source=""))
+                elif isinstance(job, LiveJob):
+                    self.add("live", job.key)
+                return job
+            case "lease" if not (lease := tables.leases[name]).expired:
+                changes.leases.append(lease.stamp)
+            case "live" if self._leading:
+                changes.attempts[name] = jobs.next_attempt(tables, name)
+            case "cell" if self._leading:
+                return changes.cells.setdefault(name, self._cell(name))
+        return None
+
+    def _cell(self, scope: str) -> CellState:
+        front = []
+        for entry in self._fronts.front(scope):
+            if found := self._fronts.found(entry.digest, models_of(scope)):
+                front.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
+                for proof in found.proofs:
+                    self.add("live", proof.key)
+        return CellState(cells.load(self._tables, scope), tuple(front))

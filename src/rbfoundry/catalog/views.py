@@ -1,0 +1,150 @@
+"""Requests as engineers see them. A stored answer names texts, and each is looked up again at every read."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import cells, requests
+from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
+from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.records import RequestRecord, encode, scope_of
+from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.language.theorems import lower_bound
+
+MOST_SCANNED = 1000
+PAGE_BYTES = 1 << 20
+_RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
+
+
+def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
+    question, models = record.question, record.question.models()
+    least, scope = lower_bound(models, question.max_steps), scope_of(models)
+
+    def shown(text: str | None) -> api.Found | None:
+        found = fronts.found(text, models) if text else None
+        return replace(found, optimal=True) if found and found.messages == least else found
+
+    in_time = [entry for entry in fronts.front(scope) if question.in_time(entry.steps)]
+    request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
+    if not record.closed:
+        cell = cells.load(tables, scope)
+        front = [shown(entry.digest) for entry in in_time if entry.messages <= question.budget]
+        effort = record.effort + (cell.effort - record.searched)
+        failures = tuple(key for key in cell.failures if tables.keys.get(key))
+        return replace(request, front=tuple(filter(None, front)), effort=effort, failures=failures)
+
+    named = {text: shown(text) for text in (*record.texts, record.simplest, record.nearest) if text}
+    retracted = tuple(
+        next(proof.key for proof in tables.texts[text].proofs if proof.model == models[0])
+        for text, protocol in named.items()
+        if protocol is None
+    )
+    protocols = tuple(filter(None, (named[text] for text in record.texts)))
+    nearest, outcome, reason = named.get(record.nearest or ""), record.outcome, record.reason
+    if record.texts and not protocols:
+        outcome, reason = None, _RETRACTED
+    elif outcome in (None, "none-found") and reason is None:
+        reason = _why_none(record, least, nearest)
+    simplest = named.get(record.simplest or "") or min(protocols, key=_lines, default=None)
+    answer = api.Answer(
+        outcome or "none-found",
+        protocols,
+        reason,
+        nearest,
+        retracted,
+        least,
+        simplest if protocols else None,
+        record.searched,
+    )
+    best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
+    improved = in_time and outcome != "impossible" and (best is None or in_time[0].messages < best.messages)
+    return replace(
+        request, front=protocols, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
+    )
+
+
+def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | None) -> str:
+    if record.state == "cancelled":
+        return "the request was cancelled"
+    if record.question.seconds == 0:
+        return "the ledger holds no proven protocol within these bounds, and no search was asked for"
+    known = f", and the nearest known takes {nearest.messages:,} in {nearest.steps} steps" if nearest else ""
+    return (
+        f"{record.searched.proposed:,} candidates in {record.searched.cpu_seconds:,.0f} CPU-seconds gave no "
+        f"protocol within these limits, but one may exist: "
+        f"the lower bound is {least or 0:,} messages{known}"
+    )
+
+
+def _lines(protocol: api.Found) -> int:
+    return len(protocol.source.splitlines())
+
+
+def completed(record: RequestRecord, like: api.Request) -> api.Request:
+    """A request's view, given that of one with the same protocols."""
+    return replace(
+        like,
+        id=record.id,
+        engineer=record.engineer,
+        question=record.question,
+        state=record.state,
+        submitted=record.submitted,
+        finished=record.finished,
+        effort=record.effort if record.closed else like.effort,
+        failures=record.failures if record.closed else like.failures,
+    )
+
+
+def submitted(tables: Tables, fronts: Fronts, results: Sequence[RequestRecord | str]) -> Submitted:
+    numbers: dict[object, int] = {}
+    batch = Submitted([], [])
+    for record in results:
+        if isinstance(record, str):
+            batch.results.append(record)
+            continue
+        question = record.question
+        asked = question.n, question.faults, question.max_steps, question.seconds == 0
+        answer = record.outcome, record.reason, record.texts, record.nearest, record.simplest, record.searched
+        alike = (asked, record.state, answer) if record.closed else record.id
+        if alike not in numbers:
+            numbers[alike] = len(batch.views)
+            batch.views.append(view(tables, fronts, record))
+        batch.results.append((record, numbers[alike]))
+    return batch
+
+
+def listed(tables: Tables, query: ListRequests) -> Listing:
+    fronts, page, size = Fronts(tables), [], 0
+    for scanned, record in enumerate(_newest_first(tables, query), 1):
+        if _matches(record, query):
+            request = view(tables, fronts, record)
+            if query.outcome in (None, _ending(request)):
+                page.append(request)
+            size += len(encode(request))
+        if len(page) >= query.limit or scanned == MOST_SCANNED or size > PAGE_BYTES:
+            return Listing(page[: query.limit], record.id)
+    return Listing(page, None)
+
+
+def _newest_first(tables: Tables, query: ListRequests) -> Iterator[RequestRecord]:
+    below = requests.load(tables, query.before).number if query.before else tables.counts.requests + 1
+    if query.open_only:
+        opened = (tables.requests[request_id] for request_id in tables.open.values())
+        wanted = (r for r in opened if r.number < below and query.engineer in (None, r.engineer))
+        return iter(sorted(wanted, key=lambda record: -record.number))
+    owner = f"{query.engineer or requests.EVERYONE}/"
+    names = tables.numbered.values(owner, owner + place(below - 1), reverse=True)
+    return (tables.requests[request_id] for request_id in names)
+
+
+def _matches(record: RequestRecord, query: ListRequests) -> bool:
+    text = query.text or ""
+    named = record.id.startswith(text) or text.casefold() in record.question.label.casefold()
+    return named and query.n in (None, record.question.n)
+
+
+def _ending(request: api.Request) -> api.Ending | None:
+    if request.state == "cancelled":
+        return "cancelled"
+    return request.answer.outcome if request.answer else None

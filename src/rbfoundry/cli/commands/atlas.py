@@ -1,0 +1,61 @@
+"""`rbfoundry atlas`: the best that is known for each group size and set of fault models."""
+
+from pathlib import Path
+
+import click
+
+from rbfoundry.api import Atlas, Cell
+from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.options import json_option
+from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.core.model import MAX_NODES, Model
+
+PLOT_WIDTH = 24
+
+
+@click.command()
+@click.option("--n", type=int, help="Only this group size.")
+@click.option("--fault", "faults", metavar="MODEL", multiple=True, help="Only this set of fault models.")
+@cluster_options
+@json_option
+def command(
+    n: int | None, faults: tuple[str, ...], cluster: str | None, data: Path | None, as_json: bool
+) -> None:
+    """Show each known front, its lower bound, the gap between them and the effort spent.
+
+    A front is written as messages@steps, cheapest first. In the plot, # is the lower bound and + the gap.
+    """
+    wanted = {Model.parse(MAX_NODES, fault).fault for fault in faults}
+    with consulted(cluster, data, small=True) as client:
+        known = client.atlas().cells
+    cells = [cell for cell in known if n in (None, cell.n) and wanted in (set(), set(cell.faults))]
+    if as_json:
+        print_json(Atlas(tuple(cells)))
+        return
+    dearest = max((_cheapest(cell) for cell in cells), default=0)
+    table(
+        ("Faults", "n", "Front", "Bound", "Gap", "CPU s", "Requests", "State", "Messages"),
+        (
+            (
+                " and ".join(cell.faults),
+                cell.n,
+                " ".join(f"{point.messages}@{point.steps}" for point in cell.front) or None,
+                cell.lower_bound,
+                cell.gap,
+                round(cell.effort.cpu_seconds),
+                cell.requests,
+                cell.state,
+                _bar(cell, max(dearest, 1)),
+            )
+            for cell in cells
+        ),
+    )
+
+
+def _cheapest(cell: Cell) -> int:
+    return cell.front[0].messages if cell.front else cell.lower_bound or 0
+
+
+def _bar(cell: Cell, dearest: int) -> str:
+    bound, whole = (round(PLOT_WIDTH * count / dearest) for count in (cell.lower_bound or 0, _cheapest(cell)))
+    return "#" * bound + "+" * max(whole - bound, bool(cell.gap))

@@ -1,0 +1,101 @@
+"""The unproven protocols that may improve one cell's front, and which of them to prove. Pure.
+
+A search improves on its own finds many times a second, so most are beaten before anyone needs them. Only the
+ones that are `owed` to a request, or due for saving, get a proof, and each gets one.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+from rbfoundry.catalog.carrying import is_beaten
+from rbfoundry.catalog.records import Indexed, text_digest
+from rbfoundry.net.messages import Find
+
+MOST_CANDIDATES = 32
+MOST_PROOFS = 4
+MOST_REJECTED = 64
+BRIEFER = 1.5
+"""A find is worth proving for its brevity alone if all that beat its cost have this many times its lines."""
+
+
+@dataclass(slots=True)
+class Candidate:
+    entry: Indexed
+    source: str
+    checked: bool
+    """The search's own check has passed it, so its proof is all but certain."""
+    carried: bool
+    """It was made from a protocol of another size."""
+    owed: bool = False
+    started: bool = False
+    saved_at: int | None = None
+    """The version of the catalog that shows what came of its proof."""
+
+    def is_beaten_by(self, other: Indexed) -> bool:
+        own = self.entry
+        briefer = self.checked and own.lines * BRIEFER <= other.lines
+        return other.messages <= own.messages and other.steps <= own.steps and not briefer
+
+
+class Candidates:
+    """`rejected` are the digests of those whose proofs failed."""
+
+    def __init__(self) -> None:
+        self.rejected: deque[str] = deque(maxlen=MOST_REJECTED)
+        self._all: dict[str, Candidate] = {}
+
+    def __iter__(self) -> Iterator[Candidate]:
+        return iter(self._all.values())
+
+    def __bool__(self) -> bool:
+        return bool(self._all)
+
+    def add(self, find: Find, front: Sequence[Indexed], carried: bool = False) -> bool:
+        """Returns whether it is news."""
+        lines = len(find.source.splitlines())
+        entry = Indexed(text_digest(find.source), find.messages, find.steps, lines, find.grown)
+        new = Candidate(entry, find.source, find.checked, carried, owed=carried)
+        sure = [*front, *(other.entry for other in self if other.checked and not carried)]
+        if entry.digest in self._all or entry.digest in self.rejected or any(map(new.is_beaten_by, sure)):
+            return False
+        for other in list(self) if new.checked else ():
+            if other.is_beaten_by(entry) and not (other.started or other.carried):
+                new.owed |= self._all.pop(other.entry.digest).owed
+        self._all[entry.digest] = new
+        if len(spare := [one for one in self if not (one.started or one.carried)]) > MOST_CANDIDATES:
+            del self._all[max(spare, key=lambda one: (not one.checked, _cost(one))).entry.digest]
+        return True
+
+    def owe(self, wanted: Callable[[int, int], bool] = lambda messages, steps: True) -> None:
+        for one in self:
+            one.owed |= wanted(one.entry.messages, one.entry.steps)
+
+    def saved(self, digest: str, version: int) -> None:
+        if digest in self._all:
+            self._all[digest].saved_at = version
+
+    def prune(self, front: Sequence[Indexed], version: int) -> None:
+        """Drop what the ledger has or beats, as of `version`, and what it has turned down."""
+        for digest, one in list(self._all.items()):
+            if any(map(one.is_beaten_by, front)):
+                del self._all[digest]
+            elif one.saved_at is not None and one.saved_at <= version:
+                del self._all[digest]
+                if not is_beaten(one.entry.messages, one.entry.steps, front):
+                    self.rejected.append(digest)
+
+    def to_prove(self) -> list[Candidate]:
+        """Those under way, and owed ones that need not wait to see whether a better one passes."""
+        chosen = [one for one in self if one.started]
+        for one in sorted((one for one in self if one.owed and not one.started), key=_cost):
+            rivals = (other.entry for other in chosen if other.checked or not one.checked)
+            if len(chosen) < MOST_PROOFS + one.checked and not any(map(one.is_beaten_by, rivals)):
+                one.started = True
+                chosen.append(one)
+        return [one for one in chosen if one.saved_at is None]
+
+
+def _cost(candidate: Candidate) -> tuple[int, int, bool, int]:
+    entry = candidate.entry
+    return entry.messages, entry.steps, not candidate.checked, entry.lines

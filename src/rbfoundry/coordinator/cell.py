@@ -1,0 +1,244 @@
+"""One cell's search, and what each of its requests still waits for. Pure; knows no worker.
+
+A request waits for four things in turn, and `review` finds out where each stands:
+
+1. Search, until its front is optimal, its own `--time` is up, or the cell has had its share (`Aim`).
+2. The proofs of the candidates that it is owed.
+3. The protocols of other sizes that might do better, each resized and proved.
+4. The live run of its winner.
+"""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from rbfoundry.api import Effort, Question
+from rbfoundry.catalog.carrying import Carry, is_beaten
+from rbfoundry.catalog.cells import bounds, current
+from rbfoundry.catalog.commands import Proven
+from rbfoundry.catalog.jobs import live_job_id
+from rbfoundry.catalog.records import (
+    MOST_STEPS,
+    Aim,
+    CellRecord,
+    Indexed,
+    LiveJob,
+    RequestRecord,
+    ResizeJob,
+    aim_of,
+    models_of,
+)
+from rbfoundry.catalog.requests import needs_live_run
+from rbfoundry.coordinator import timing
+from rbfoundry.coordinator.candidates import Candidates
+from rbfoundry.net.messages import Advice
+
+SLIGHT_GAIN = 0.05
+FAILURES_SHOWN = 5
+
+
+@dataclass(slots=True)
+class Waiter:
+    """An open request."""
+
+    record: RequestRecord
+    began: Effort
+    """The cell's effort when its own search began."""
+    searched: bool = False
+    """It has needed some search."""
+    decided_at: float | None = None
+    """When it stopped needing any."""
+
+
+@dataclass(slots=True)
+class Needs:
+    """What a cell's requests need now."""
+
+    searching: list[Waiter] = field(default_factory=list)
+    closing: list[Waiter] = field(default_factory=list)
+    """Those that need no more search, among them the ones that are `ready` to close."""
+    ready: list[Waiter] = field(default_factory=list)
+    carry: bool = False
+    live: dict[str, LiveJob] = field(default_factory=dict)
+
+
+class Cell:
+    def __init__(self, scope: str) -> None:
+        self.scope, self.models = scope, models_of(scope)
+        self.record, self.unsaved = CellRecord(), False
+        self.front: tuple[Proven, ...] = ()
+        self.entries: list[Indexed] = []
+        self.candidates = Candidates()
+        self.waiters: dict[str, Waiter] = {}
+        self.needs = Needs()
+        self.resizing: tuple[ResizeJob, list[str]] | None = None
+        """The job that is making candidates, with the names of what it carries."""
+        self.carrying: list[str] = []
+        """The names of those whose candidates are being proved."""
+        self.advice, self.advised_at = Advice(), -math.inf
+        self.workers = self.streams = self.losses = 0
+        self.running = False
+        """Whether its clock runs, which it does from its first worker until nobody needs the search."""
+        self.flushed_at, self.reviewed_at = 0.0, -math.inf
+        self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
+        self._bounds = bounds(self.models)
+        self._best: list[tuple[int, int]] = []
+
+    def learn(self, front: tuple[Proven, ...], record: CellRecord | None, generation: int) -> None:
+        """`record` is the ledger's, for a cell that this coordinator has not yet worked on."""
+        self.front, self.entries = front, [proven.entry for proven in front]
+        self.record = current(record or self.record, generation)
+        if record is not None:
+            self._best = self.best()
+
+    def change(self, **fields: object) -> None:
+        self.record, self.unsaved = replace(self.record, **fields), True
+
+    def spend(self, effort: Effort, failure: str = "") -> None:
+        """Idle workers search for the whole front, so their effort counts for every aim."""
+        aims = dict(self.record.aims)
+        for steps in {aim_of(waiter.record.question) for waiter in self.needs.searching} or set(aims):
+            aim = aims.get(steps, Aim())
+            seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
+            aims[steps] = replace(aim, seconds=seconds, cpu_seconds=cpu)
+        failures = (*self.record.failures, failure)[-FAILURES_SHOWN:] if failure else self.record.failures
+        self.change(effort=self.record.effort + effort, aims=aims, failures=failures)
+
+    def best(self) -> list[tuple[int, int]]:
+        """The front as (messages, steps), cheapest first, if every checked candidate is proved."""
+        best: list[tuple[int, int]] = []
+        entries = [*self.entries, *(one.entry for one in self.candidates if one.checked)]
+        for messages, steps in sorted((entry.messages, entry.steps) for entry in entries):
+            if not best or steps < best[-1][1]:
+                best.append((messages, steps))
+        return best
+
+    @property
+    def is_optimal(self) -> bool:
+        return all(is_beaten(*corner, self.entries) for corner in self._bounds)
+
+    @property
+    def barren_seconds(self) -> float:
+        return self.record.effort.seconds - self.record.gained_at
+
+    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int]) -> None:
+        """`untried` might still be carried here, and `attempts` says which keys need a live run."""
+        self._mature()
+        needs = self.needs = Needs()
+        for waiter in self.waiters.values():
+            question = waiter.record.question
+            admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
+            winner = admitted[0] if admitted else None
+            carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
+            left = self._search_left(waiter)
+            # In between, other sizes may gain many times, and their texts reach this search as seeds.
+            needs.carry |= bool(carries) and (not (winner and waiter.searched) or left <= timing.HEAD_START)
+            if left > 0:
+                waiter.searched, waiter.decided_at = True, None
+                needs.searching.append(waiter)
+                if question.first:
+                    self.candidates.owe(question.admits)
+            else:
+                needs.closing.append(waiter)
+            proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
+            runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
+            if winner and runs and left <= timing.HEAD_START:
+                coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
+                rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
+                own = winner.entry.messages, winner.entry.steps
+                if not any(rival < own and question.in_time(rival[1]) for rival in rivals):
+                    needs.live |= {job.id: job for job in runs}
+            if left <= 0 and not (proofs or carries or runs):
+                needs.ready.append(waiter)
+
+    def _search_left(self, waiter: Waiter) -> float:
+        """The seconds for which it should still be searched: 0 for none, and infinite if nobody can tell."""
+        question = waiter.record.question
+        met = any(question.admits(*point) for point in self._best)
+        if question.seconds == 0 or (met and (question.first or self._is_optimal_for(question))):
+            return 0.0
+        if question.seconds is not None:
+            own = self.record.effort - waiter.began
+            tried = own.cpu_seconds >= min(question.seconds, timing.PATIENCE_CPU) / 4
+            return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
+        aim = self.record.aims.get(aim_of(question), Aim())
+        if aim.spent or (aim.ripe and met):
+            return 0.0
+        if met and aim.found_at is not None:
+            return max(aim.found_at + timing.STRETCH - aim.seconds, timing.PULSE)
+        return math.inf
+
+    def _is_optimal_for(self, question: Question) -> bool:
+        return all(corner in self._best for corner in self._bounds if question.admits(*corner))
+
+    def _proofs_awaited(self, waiter: Waiter, winner: Proven | None, now: float) -> list[Indexed]:
+        question = waiter.record.question
+        if question.seconds == 0 or (question.first and winner):
+            return []
+        if waiter.decided_at is None:
+            waiter.decided_at = now
+            if waiter.searched and not question.first:
+                self.candidates.owe()
+        if winner is None:
+            self.candidates.owe(question.admits)
+
+        def grace(entry: Indexed) -> float:
+            if winner is None:
+                return (
+                    timing.PROOF_GRACE
+                    if question.admits(entry.messages, entry.steps)
+                    else timing.SLIGHT_GRACE
+                )
+            if not question.admits(entry.messages, entry.steps):
+                return 0.0
+            slight = entry.messages >= (1 - SLIGHT_GAIN) * winner.entry.messages
+            unhurried = question.seconds is not None or (entry.messages, entry.steps) in self._bounds
+            return timing.SLIGHT_GRACE if slight and not unhurried else timing.GAIN_GRACE
+
+        waited = now - waiter.decided_at
+        return [one.entry for one in self.candidates if one.owed and waited < grace(one.entry)]
+
+    def _runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
+        for key, model in zip(winner.keys, self.models, strict=True):
+            if attempt := attempts.get(key, 1):
+                yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
+
+    def _mature(self) -> None:
+        """Note any gain, and which aims have had enough."""
+        before, self._best = self._best, self.best()
+        if gains := [point for point in self._best if not any(_beats(old, point) for old in before)]:
+            self.change(gained_at=self.record.effort.seconds)
+            self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
+        aims = dict(self.record.aims)
+        for steps in {
+            *aims,
+            *(aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0),
+        }:
+            aim = aims.get(steps, Aim())
+            cheapest = next((point for point in self._best if steps == MOST_STEPS or point[1] <= steps), None)
+            if cheapest in gains:
+                aim = replace(aim, gained_at=aim.cpu_seconds)
+            if cheapest and aim.found_at is None:
+                aim = replace(aim, found_at=aim.seconds)
+            optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
+            aims[steps] = _matured(aim, optimal)
+        if aims != self.record.aims:
+            self.change(aims=aims)
+
+
+def _matured(aim: Aim, optimal: bool) -> Aim:
+    improved = aim.found_at is not None and aim.seconds >= aim.found_at + timing.STRETCH
+    young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
+    gaining = aim.gained_at > aim.cpu_seconds / 2
+    tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
+    return replace(
+        aim,
+        ripe=aim.ripe or optimal or (improved and aim.cpu_seconds >= timing.STRETCH_CPU),
+        spent=aim.spent or optimal or tired or not (young or gaining),
+    )
+
+
+def _beats(one: tuple[int, int], other: tuple[int, int]) -> bool:
+    return one[0] <= other[0] and one[1] <= other[1]

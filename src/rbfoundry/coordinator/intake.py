@@ -1,0 +1,55 @@
+"""Saves new requests in batches: those that arrive while one command is under way share the next.
+
+A lone request goes at once. Under load, each command's cost on five replicas is shared by many.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+
+from rbfoundry import api
+from rbfoundry.catalog.commands import Submit, SubmitAll, Submitted, error_of
+from rbfoundry.catalog.views import completed
+
+MOST_IN_A_BATCH = 64
+MOST_BATCHES = 2
+"""At a time, so that one fills while the other is saved."""
+
+_Waiting = tuple[Submit, "asyncio.Future[api.Request]"]
+
+
+class Intake:
+    def __init__(self, save: Callable[[SubmitAll], Awaitable[Submitted]]) -> None:
+        self._save = save
+        self._queue: deque[_Waiting] = deque()
+        self._senders: set[asyncio.Task[None]] = set()
+
+    def submit(self, command: Submit) -> "asyncio.Future[api.Request]":
+        self._queue.append((command, saved := asyncio.get_running_loop().create_future()))
+        self._senders = {sender for sender in self._senders if not sender.done()}
+        if len(self._senders) < MOST_BATCHES:
+            self._senders.add(asyncio.create_task(self._send()))
+        return saved
+
+    async def _send(self) -> None:
+        while batch := [self._queue.popleft() for _ in range(min(len(self._queue), MOST_IN_A_BATCH))]:
+            try:
+                saved = await self._save(SubmitAll(tuple(command for command, _ in batch)))
+            except Exception as error:
+                # Those behind it have waited as long for the ledger, and may as well hear so now.
+                batch += [
+                    self._queue.popleft()
+                    for _ in range(len(self._queue))
+                    if isinstance(error, api.Unavailable)
+                ]
+                for _, waiting in batch:
+                    if not waiting.done():
+                        waiting.set_exception(error)
+                continue
+            for (_, waiting), result in zip(batch, saved.results, strict=True):
+                if waiting.done():
+                    continue
+                if isinstance(result, str):
+                    waiting.set_exception(error_of(result))
+                else:
+                    waiting.set_result(completed(result[0], saved.views[result[1]]))

@@ -1,0 +1,73 @@
+"""How long the coordinator waits for what, in seconds. The relations are checked when this module loads."""
+
+# Leading
+PULSE = 0.15
+"""How often the active coordinator writes to the ledger, which is also how often it saves the effort."""
+LOOK = 0.1
+"""How often a standby reads the ledger."""
+TAKEOVER = 0.5
+BEACON, MISSED, CONFIRMED = 0.05, 0.15, 0.05
+"""A beacon is missed after three periods. A fourth must pass, in case both coordinators stood still."""
+QUICK_TAKEOVER, QUICK_FOR = 0.25, 1.0
+"""When the beacon has just stopped, less silence in the ledger will do. If writes go on, it is only a cut."""
+MISLED = 10.0
+"""A beacon that was missed and came back shows an overloaded machine, and is not judged by for this long."""
+WARY_TAKEOVER, WARY = 2.0, 30.0
+"""One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
+STRANDED = 10.0
+"""How long workers may find only the standby, and none the active coordinator, before the standby leads."""
+STALL = 1.0
+"""A longer gap between two steps means that this process stood still, which is no fault of the workers."""
+
+# Workers
+SHORTEST_HOLD, HOLD, IDLE_HOLD = 0.1, 0.5, 0.8
+"""How long a poll is held when there is no news: for a worker that searches, has a job, or is idle."""
+POLL = 5.0
+"""A worker gives up on a poll after this."""
+LATE = 0.4
+"""A worker polls again as soon as it is answered. After this, its awaited jobs go to another as well."""
+SILENT = 4.0
+"""After this, all of a worker's work goes to others."""
+LEASE = 10.0
+"""After this, its lease is ended, and what it then sends does not count."""
+RENEW_LOAN, LOAN = 1.0, 2.5
+"""How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
+
+# Requests
+STRETCH, STRETCH_CPU = 2.0, 0.5
+"""How long a cell's first protocol is improved before requests get it, and the least CPU time for that."""
+PATIENCE, PATIENCE_CPU = 24.0, 1.0
+"""The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
+YOUNG, YOUNG_CPU = 5.0, 240.0
+"""After this much of both, it goes on only if the front has gained in the second half of its CPU time."""
+HEAD_START = 0.5
+"""The live run of the winner so far starts this long before a request's search ends."""
+SAVE = 1.0
+"""How often a search's best candidates are proved while nobody needs them yet."""
+SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
+"""How long a request waits for a proof: of a slightly or much cheaper protocol, or of its only one."""
+CARRY_PROOF = 10.0
+"""How long each checker may take on a text from another size. Every answer waits for those."""
+UNSTAFFED = 2.0
+"""Without workers for this long, a request for the ledger alone stops waiting for texts from other sizes."""
+
+# Work that nobody waits for
+CALM = 1.0
+"""It starts once nobody has waited for this long, so that it never slows a command that is about to exit."""
+OVERDUE = 10.0
+"""A live run that was promised starts after this even if there is no calm."""
+FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
+"""Idle workers search a cell until it has gone this long without a gain, and then leave it for a rest. Each
+further round doubles the time without a gain, and is followed by four times the rest."""
+
+_RELATIONS = {
+    "a standby misses two pulses before it takes over": 2 * PULSE + LOOK < TAKEOVER < WARY_TAKEOVER,
+    "a stopped beacon is noticed before the quick takeover": MISSED + CONFIRMED <= QUICK_TAKEOVER < TAKEOVER,
+    "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD and IDLE_HOLD + LATE < SILENT,
+    "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
+    "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
+    "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,
+    "a request with a protocol waits less than one without": STRETCH < YOUNG < PATIENCE,
+}
+if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
+    raise ValueError(f"the coordinator's times no longer ensure that {'; '.join(broken)}")

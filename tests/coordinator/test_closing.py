@@ -1,0 +1,232 @@
+"""When a request closes, with what, and what idle workers do afterwards."""
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.coordinator import timing
+from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.net.messages import Find
+from testbed.known import source
+from tests.catalog.bench import LIAR, committee, evidence, proved
+from tests.coordinator.world import TICK, World
+
+EVERYTHING = ProveJob, ResizeJob, LiveJob
+OPTIMAL = committee(7)
+BRACHA, TWO_STEP = source("bracha"), source("imbs-raynal")  # 90@3 and 48@2
+FAIR = committee(7, core=5)  # 30@2
+
+
+def asked(workers=4, quick=EVERYTHING, **options):
+    world = World(workers, quick)
+    world.submit("r", **options)
+    world.run(0)
+    return world
+
+
+@pytest.mark.parametrize("options", [{}, {"seconds": 600}, {"budget": 18}])
+def test_an_optimal_front_closes_a_request_with_no_wait(options):
+    world = asked(**options)
+    world.find(OPTIMAL)
+    (winner,) = world.request("r").answer.protocols
+    assert (world.now, winner.optimal, winner.proofs[0].live.outcome) == (0, True, "confirmed")
+    assert not world.sizes()
+    assert world.submit("again", budget=19).closed
+
+
+def test_a_front_above_the_bound_is_improved_for_a_short_stretch_once():
+    world = asked()
+    world.find(BRACHA)
+    world.run(timing.STRETCH - TICK)
+    world.find(FAIR)
+    assert world.costs("r") is None
+    world.run(TICK)
+    assert world.costs("r") == [(30, 2)]
+    assert world.submit("another-budget", budget=31).closed
+    assert not world.submit("another-limit", max_steps=2).closed
+
+
+def test_all_budgets_of_a_cell_share_one_search_that_aims_at_the_next_one_to_meet():
+    world = asked(budget=100)
+    for budget in (20, 25, 60):
+        world.submit(f"r{budget}", "bob", budget=budget)
+    world.find(TWO_STEP)
+    world.run(TICK)
+    orders = [orders.search for orders in world.orders.values()]
+    assert len({order.id for order in orders}) == 1
+    assert len({order.stream for order in orders}) == 4
+    assert {(order.advice.targets, order.advice.bars) for order in orders} == {(((25, None),), ((48, 2),))}
+
+
+def test_finds_that_are_beaten_before_anyone_needs_them_are_not_proved_unless_they_are_much_shorter():
+    world = asked()
+    padded = FAIR + "".join(
+        f"at core on INIT from origin and X{i} from origin: send ECHO to others\n" for i in range(3)
+    )
+    for text in (BRACHA, TWO_STEP, padded, padded):
+        world.find(text)
+    world.run(timing.STRETCH)
+    assert {job.source for job in world.finished(ProveJob)} == {TWO_STEP, padded}
+    assert world.request("r").answer.simplest.source == TWO_STEP
+
+
+@pytest.mark.parametrize(("workers", "seconds"), [(2, timing.PATIENCE), (64, timing.YOUNG)])
+def test_an_open_budget_waits_only_while_the_search_is_young(workers, seconds):
+    world = asked(workers, budget=20)
+    world.find(FAIR)
+    world.run(seconds - TICK)
+    assert world.costs("r") is None
+    world.run(2 * TICK)
+    for answer in (world.request("r").answer, world.submit("again", budget=21).answer):
+        assert (answer.outcome, answer.lower_bound, answer.cheapest_over_budget.messages) == (
+            "none-found",
+            18,
+            30,
+        )
+    assert not world.submit("more", budget=21, seconds=5).closed
+
+
+def test_an_open_budget_waits_longer_while_the_search_gains():
+    world = asked(64, budget=20)
+    world.run(timing.YOUNG - 1)
+    world.find(FAIR)
+    world.run(2)
+    assert world.costs("r") is None
+    world.run(timing.YOUNG)
+    assert world.costs("r") == []
+
+
+@pytest.mark.parametrize("options", [{}, {"first": True}, {"seconds": 0}])
+@pytest.mark.parametrize("size", [5, 12])
+def test_a_protocol_of_another_size_is_carried_before_any_answer(size, options):
+    world = World(4, EVERYTHING)
+    world.offer(evidence("bracha"))
+    world.offer(proved(committee(size), Model(size, liars=1)))
+    world.submit("r", **options)
+    world.run(0)
+    assert world.costs("r") == [(18, 2)]
+    assert world.finished(ProveJob)[0].models == (LIAR,)
+
+
+def test_a_protocol_that_cannot_be_carried_is_tried_once():
+    world = World(4, EVERYTHING)
+    world.offer(evidence("bracha", Model(9, liars=1)))
+    world.submit("r", seconds=0)
+    world.run(0)
+    assert world.costs("r") == []
+    assert world.submit("again", seconds=0).closed
+
+
+def test_a_request_for_the_ledger_alone_does_not_wait_long_for_workers():
+    world = World(0)
+    world.stamp = world.do(c.Join("gone", "life"))
+    world.offer(proved(committee(5), Model(5, liars=1)))
+    world.submit("r", seconds=0)
+    world.run(timing.UNSTAFFED + 2 * TICK)
+    assert world.costs("r") == []
+
+
+def test_idle_workers_carry_a_protocol_to_every_larger_size():
+    world = asked()
+    world.find(OPTIMAL)
+    world.run(3 * timing.CALM)
+    cells = world.ask(c.GetAtlas(None)).cells
+    assert [(cell.n, cell.gap) for cell in cells] == [(n, 0) for n in range(7, MAX_NODES + 1)]
+    assert len(world.finished(ProveJob)) == len(cells)
+    assert len(world.finished(LiveJob)) == 1
+
+
+def test_the_winner_is_run_before_the_search_ends_and_the_run_of_a_beaten_one_is_stopped():
+    world = asked(quick=(ProveJob, ResizeJob), seconds=5)
+    world.find(BRACHA)
+    world.run(5 - timing.HEAD_START - TICK)
+    assert not world.holders(LiveJob)
+    world.run(TICK)
+    assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [BRACHA]
+    world.find(FAIR)
+    assert not world.holders(LiveJob)
+    world.run(timing.HEAD_START)
+    assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [FAIR]
+
+
+def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
+    world = asked(quick=(ProveJob, ResizeJob))
+    world.submit("long", "bob", seconds=99)
+    world.find(TWO_STEP)
+    world.run(timing.STRETCH)
+    world.find(FAIR)
+    world.run(3 * timing.SAVE)
+    world.quick = EVERYTHING
+    world.run(TICK)
+    assert world.costs("r") == [(48, 2)]
+    assert world.request("r").cheaper.messages == 30
+
+
+def test_a_find_whose_proof_fails_is_withdrawn_from_the_workers_and_the_search_goes_on():
+    world = asked(first=True)
+    world.find(source("wrong-init-from-anyone"))
+    assert (world.costs("r"), world.sizes()) == (None, {7: 4})
+    world.run(TICK)
+    advice = world.orders["w0"].search.advice
+    assert (advice.bars, len(advice.rejected)) == ((), 1)
+    world.find(source("wrong-init-from-anyone"))
+    assert len(world.finished(ProveJob)) == 1
+
+
+def test_a_dispute_sends_a_closing_request_back_to_its_search():
+    world = asked(quick=(ProveJob, ResizeJob))
+    world.find(OPTIMAL)
+    (runner,) = world.holders(LiveJob)
+    world.live(world.job(runner, LiveJob).key, "violated")
+    world.run(TICK)
+    assert (world.costs("r"), world.sizes()) == (None, {7: 4})
+    assert world.orders["w0"].search.advice.seeds == ()
+
+
+def test_idle_workers_improve_an_open_cell_yield_at_once_and_back_off():
+    world = asked()
+    world.find(TWO_STEP)
+    world.run(timing.STRETCH + 2 * timing.CALM)
+    assert world.request("r").closed
+    assert world.sizes().keys() == {7}
+
+    world.submit("other", faults=("crash:1",), n=9, seconds=1)
+    world.run(0)
+    assert world.sizes().keys() == {9}
+    world.do(c.Cancel("other", api.Engineer("ada")))
+
+    world.run(2 * timing.CALM)
+    world.find(FAIR)
+    busy = [world.run(30)[7] > 15 for _ in range(14)]
+    assert world.request("r").cheaper.messages == 30
+    assert sum(busy) <= 5
+    assert (busy[0], busy[1], any(busy[2:6])) == (True, False, True)
+
+
+def test_effort_is_the_workers_cpu_time_and_stops_with_the_request():
+    world = asked(2, seconds=3)
+    world.run(10)
+    effort = world.request("r").effort
+    assert (effort.seconds, effort.cpu_seconds) == (3, 6)
+    assert world.ask(c.GetAtlas(None)).cells[0].effort.cpu_seconds > 6
+
+
+def test_a_request_waits_for_the_proof_of_its_only_protocol_past_its_time():
+    world = asked(quick=(), seconds=1)
+    world.find(FAIR, checked=False)
+    world.run(10)
+    assert world.costs("r") is None
+    world.quick = EVERYTHING
+    world.run(TICK)
+    assert world.costs("r") == [(30, 2)]
+
+
+def test_a_slow_proof_of_a_slight_gain_does_not_hold_up_an_answer():
+    world = asked()
+    world.find(committee(7, core=5))
+    world.run(timing.SAVE)
+    world.quick = (LiveJob,)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3),)
+    world.run(timing.STRETCH - timing.SAVE + timing.SLIGHT_GRACE)
+    assert world.costs("r") == [(30, 2)]

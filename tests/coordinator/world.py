@@ -1,0 +1,118 @@
+"""The scheduler as a pure machine, on a real catalog and a made-up clock, with scripted workers."""
+
+from collections import Counter
+from functools import cache
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import CheckJob, LiveJob, ProveJob, ResizeJob, scope_of
+from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.language.cost import cost
+from rbfoundry.language.parse import parse
+from rbfoundry.net.messages import Find, JobReport, Orders, Poll, Work
+from rbfoundry.worker.jobs import _resize
+from tests.catalog.bench import LIAR, Bench, proved
+
+TICK = 0.25
+proved, _resize = cache(proved), cache(_resize)
+
+
+class World(Bench):
+    """A searching worker finds only what `find` tells it to. Jobs of the kinds in `quick` take one round."""
+
+    def __init__(self, workers, quick=(ProveJob, ResizeJob)):
+        super().__init__()
+        self.now, self.silent, self.quorum, self.unsaved, self.quick = 0.0, set(), True, None, quick
+        self.stalled, self.setbacks, self.tries, self.finds, self.done = set(), {}, [], {}, {}
+        self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
+        self.do(c.Report(self.epoch, (self.stamp,)))
+        self.stamp = self.stamps.get("w0")
+        self.scheduler, self.cursor, self.orders = Scheduler(self.epoch, self.now), None, {}
+        self.run(0)
+
+    def run(self, seconds):
+        """Returns the worker-seconds that each group size got."""
+        spent = Counter()
+        for step in range(round(seconds / TICK) + 1):
+            self.now += TICK if step else 0
+            spent.update({n: TICK * count * bool(step) for n, count in self.sizes().items()})
+            self.round(TICK if step else 0)
+            while self.round(0):
+                pass
+        return spent
+
+    def round(self, cpu_seconds):
+        """Returns whether anything has happened."""
+        before = self.cursor, len(self.done), dict(self.orders)
+        while True:
+            changes = self.ask(c.GetChanges(self.cursor, self.scheduler.searches.wanted()))
+            self.scheduler.update(changes, self.now)
+            if (changes.cursor, self.scheduler.searches.wanted()) == (self.cursor, ()):
+                break
+            self.cursor = changes.cursor
+        for name in sorted(self.stamps.keys() - self.silent, reverse=True):
+            self.scheduler.heard(self.poll(name, cpu_seconds), self.now)
+        self.orders |= {seat.stamp.worker: seat.orders for seat in self.scheduler.plan(self.now)}
+        if not self.unsaved and self.scheduler.has_news(self.now):
+            self.unsaved = self.scheduler.news(self.now)
+        if self.unsaved and self.quorum:
+            self.do(self.unsaved)
+            self.scheduler.saved(self.unsaved)
+            self.unsaved = None
+        return before != (self.cursor, len(self.done), self.orders)
+
+    def poll(self, name, cpu_seconds=0):
+        orders, work = self.orders.get(name, Orders()), {}
+        if search := orders.search:
+            work[search.scope] = Work(api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.scope, ()))
+        jobs = {order.job.id: self.report(name, order) for order in orders.jobs}
+        address, stalled = f"m{int(name[1:]) // 2}:1", name in self.stalled
+        return Poll(self.stamps[name], ("build",), address, 0, work=work, jobs=jobs, stalled=stalled)
+
+    def report(self, name, order):
+        job, setback = order.job, self.setbacks.get(name)
+        if setback and (name, order) not in self.tries:
+            self.tries.append((name, order))
+        if setback or not isinstance(job, self.quick) or name in self.stalled:
+            return JobReport(
+                order.handed, False, None if setback in order.final else setback, awaited=order.awaited
+            )
+        if order not in self.done:
+            version, finds = 0, _resize(job) if isinstance(job, ResizeJob) else ()
+            if isinstance(job, ProveJob):
+                version = self.offer(*(proved(job.source, m) for m in job.models), grown=job.grown).version
+            elif isinstance(job, LiveJob):
+                self.live(job.key, "confirmed", job.attempt)
+            self.done[order] = JobReport(order.handed, True, None, version, finds)
+        return self.done[order]
+
+    def find(self, text, model=LIAR, checked=True):
+        messages, steps = cost(parse(text, model), model)
+        scope = scope_of((model,))
+        self.finds[scope] = (*self.finds.get(scope, ()), Find(text, messages, steps or 1, checked))
+        self.run(0)
+
+    def sizes(self):
+        """The workers that each group size has."""
+        return Counter(int(orders.search.scope[-2:]) for orders in self.orders.values() if orders.search)
+
+    def finished(self, kind):
+        return [order.job for order in self.done if isinstance(order.job, kind)]
+
+    def holders(self, kind):
+        return [name for name in self.orders if self.job(name, kind)]
+
+    def job(self, name, kind):
+        return next((order.job for order in self.orders[name].jobs if isinstance(order.job, kind)), None)
+
+    def fail_over(self):
+        self.epoch = self.do(c.TakeLead(2, self.ask(c.GetChanges(None)).leader)).epoch
+        self.scheduler, self.cursor = Scheduler(self.epoch, self.now), None
+
+    def check(self, check_id, engineer="ada"):
+        self.do(c.SubmitCheck(CheckJob(check_id, engineer, api.CheckQuestion("text", 7, "crash:1"))))
+
+    def costs(self, request_id):
+        """Of its answer, or None while it has none."""
+        answer = self.request(request_id).answer
+        return answer and [(protocol.messages, protocol.steps) for protocol in answer.protocols]
