@@ -24,7 +24,6 @@ MAX_NAMED = 8192
 MAX_ANONYMOUS_BYTES = 64 << 10
 """Reading stops with the piece that passes this, and the event loop's pieces have at most 256 KiB."""
 
-_ACCEPTS_A_TURN = 64
 _log = logging.getLogger(__name__)
 
 
@@ -32,7 +31,7 @@ class _Pool:
     """Connections by their owner, oldest first. A pool takes at most a quarter of the process's files."""
 
     def __init__(self, most: int) -> None:
-        self._most = min(most, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+        self.most = min(most, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
         self._owners: dict[Entrant, str] = {}
         self._held: dict[str, dict[Entrant, None]] = {}
 
@@ -51,7 +50,7 @@ class _Pool:
 
     def next_to_go(self) -> "Entrant | None":
         """The connection that must go before another is added, if the pool is full."""
-        if len(self._owners) < self._most:
+        if len(self._owners) < self.most:
             return None
         largest = max(self._held.values(), key=len)
         return next(iter(largest))
@@ -83,7 +82,8 @@ class Gate:
             entrant.drop()
 
     def _accept(self) -> None:
-        for _ in range(_ACCEPTS_A_TURN):
+        # A dropped connection keeps its file for a few turns of the loop, so each turn admits only a few.
+        for _ in range(1 + self.anonymous.most // 32):
             oldest = self.anonymous.next_to_go()
             if oldest and (grace := oldest.arrived + timeouts.EVICTION_GRACE - self._loop.time()) > 0:
                 self._pause(grace)  # A burst of honest callers must not push each other out.
