@@ -8,7 +8,7 @@ import pytest
 import rbfoundry
 from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude
-from rbfoundry.check.orders import ORDERS, Order
+from rbfoundry.check.orders import ORDERS, Order, everywhere
 from rbfoundry.check.relevance import relevant
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
@@ -79,7 +79,9 @@ def test_relays_that_wait_for_each_other_give_no_run():
 def test_every_violating_state_has_a_run(fault):
     rng, found = random.Random(fault), 0
     for _ in range(100):
-        space = Space(tiny_protocol(rng, 4, 2), Model.parse(4, fault), order=ORDERS[found % len(ORDERS)])
+        space = Space(
+            tiny_protocol(rng, 4, 2), Model.parse(4, fault), orders=everywhere(ORDERS[found % len(ORDERS)])
+        )
         for state in search_on(space, 2000)[1]:
             found += 1
             verdict = conclude(

@@ -78,3 +78,14 @@ def test_too_many_placements_are_refused():
     model = Model(32, 0, 15)
     with pytest.raises(InputError, match="past the limit"):
         cost(parse(source("ring"), model), model)
+
+
+def test_a_flood_that_takes_too_long_to_rule_out_is_refused():
+    """Each node is in four of eight tests, so 13 liars fall just short of 8 * 7, in very many ways."""
+    tests_of = random.Random(0).sample(list(itertools.combinations(range(8), 4)), 31)
+    sets = ["+".join(f"r{rank}" for rank in range(31) if test in tests_of[rank]) for test in range(8)]
+    trigger = " and ".join(f"T{test} from 7 of {senders}" for test, senders in enumerate(sets))
+    roles = "".join(f"role r{rank} = 1\n" for rank in range(31))
+    model = Model(32, 13)
+    with pytest.raises(InputError, match="100,000 tries"):
+        floodable(parse(f"protocol p\n{roles}on {trigger}: relay T0 to all", model), model)

@@ -13,6 +13,7 @@ import pytest
 import uvloop
 
 from rbfoundry.check import check
+from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -22,6 +23,7 @@ from rbfoundry.shard.messages import Timing
 from rbfoundry.worker.shards.host import ShardHost
 from rbfoundry.worker.shards.local import check_sharded
 from rbfoundry.worker.shards.pool import local_pool
+from testbed.check.sharp import hard_case
 from testbed.known import DATA, source
 from testbed.shard.spaces import hasty
 from testbed.shard.storm import totals
@@ -47,6 +49,16 @@ def test_any_number_of_processes_counts_the_same(shards):
     assert verdict.outcome is Outcome.VERIFIED, verdict.detail
     assert totals(verdict.accounts) == totals(alone.accounts)
     assert verdict.flaw(bracha(SMALL)) is None
+
+
+@pytest.mark.parametrize("shards", [1, 3])
+def test_shards_ask_in_the_order_that_one_process_chooses(shards):
+    model = Model.parse(16, "byzantine:2")
+    protocol = parse(hard_case("irregular-n16"), model)
+    assert any(Space(protocol, model).orders)
+    verdict = check_sharded(protocol, model, shards=shards)
+    assert verdict.outcome is Outcome.VERIFIED, verdict.detail
+    assert totals(verdict.accounts) == totals(check(protocol, model).accounts)
 
 
 def test_a_rare_violation_gives_a_trace_that_replays_on_the_callers_protocol(monkeypatch):

@@ -4,6 +4,7 @@ from functools import partial
 from typing import NamedTuple
 
 from rbfoundry.check.identity import build_id
+from rbfoundry.check.orders import Order, everywhere
 from rbfoundry.check.space import Space
 from rbfoundry.check.witness import trace_to
 from rbfoundry.core.accounts import Accounts, Reduction, imbalance
@@ -62,7 +63,8 @@ def conclude(
             return verdict(Reason.ERROR, detail="the search found nothing, yet silent nodes stop a delivery")
         return verdict(Reason.EXHAUSTED, accounts=ending)
     try:
-        trace = trace_to(space or Space(protocol, model, reduce), ending)
+        # A violating state has no open question, so it means the same in every order.
+        trace = trace_to(space or Space(protocol, model, reduce, everywhere(Order.PLAIN)), ending)
         shown = replay(protocol, model, trace)
     except TraceError as error:
         return verdict(Reason.ERROR, detail=f"the counterexample does not replay: {error}")

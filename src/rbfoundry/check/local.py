@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.conclude import Ending, Stopped, conclude
-from rbfoundry.check.orders import Order
+from rbfoundry.check.orders import Order, everywhere
 from rbfoundry.check.space import Space, TooLargeError
 from rbfoundry.check.store import Room, Store, StoreFullError
 from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction
@@ -38,13 +38,16 @@ def check(
     progress: Progress | None = None,
     order: Order | None = None,
 ) -> Verdict:
-    """The explicit-state checker's verdict alone. Only `rbfoundry.proof.prove` makes one fit to hand over."""
+    """The explicit-state checker's verdict alone. Only `rbfoundry.proof.prove` makes one fit to hand over.
+
+    `order` is for tests and measurements. Without it the checker chooses the order of its questions.
+    """
     # Either may refuse, so they go before the search.
     cost, key = cost or cost_of(protocol, model), key or canonical(protocol).key(model)
     space, states = None, 0
     ending: Ending
     try:
-        space = Space(protocol, model, reduce, order)
+        space = Space(protocol, model, reduce, () if order is None else everywhere(order))
         store = Store(space, Room(max_bytes), max_states)
         ending = explore(store, seconds, progress)
         states = len(store)

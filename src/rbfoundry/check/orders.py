@@ -25,15 +25,24 @@ ORDERS = (Order.PLAIN, Order.RIVALRY, Order.INFLUENCE, Order.INFLUENCE | Order.H
 FEW_STATES = 4000  # a branch that is estimated at fewer keeps the plain order
 FIRST_BEAM = 16  # states followed at each depth; such an estimate is often wrong by a factor of 3
 STATES_PER_BEAM = 200  # a beam goes about 30 deep, so wider ones cost about 15% of the search
+MAX_BEAM_RULES = 16_000  # a beam times the rules, so that a sample stays near a tenth of a second
 HOPELESS = 6  # an order that is estimated at this many times the best is not tried again
 
-
-def choose_orders(space: Any) -> None:
-    for branch in range(lib.BRANCHES):
-        lib.space_set_order(space, branch, _best_order(space, branch))
+Orders = tuple[Order, ...]
+"""One for each `Branch` of native/api.h."""
 
 
-def _best_order(space: Any, branch: int) -> Order:
+def everywhere(order: Order) -> Orders:
+    return (order,) * int(lib.BRANCHES)
+
+
+def best_orders(space: Any, rules: int) -> Orders:
+    """Leaves the kernel's space in some other order."""
+    widest = min(MAX_BEAM_RULES // max(rules, 1), lib.MAX_BEAM)
+    return tuple(_best_order(space, branch, widest) for branch in range(lib.BRANCHES))
+
+
+def _best_order(space: Any, branch: int, widest: int) -> Order:
     beam = FIRST_BEAM
     plain = _estimate(space, branch, Order.PLAIN, beam)
     if plain < FEW_STATES:
@@ -42,7 +51,7 @@ def _best_order(space: Any, branch: int) -> Order:
     while True:
         least = min(sizes.values())
         hopeful = [order for order, size in sizes.items() if size <= HOPELESS * least]
-        wider = min(least // (STATES_PER_BEAM * len(hopeful)), lib.MAX_BEAM)
+        wider = min(least // (STATES_PER_BEAM * len(hopeful)), widest)
         if len(hopeful) == 1 or wider < 2 * beam:
             return min(sizes, key=sizes.__getitem__)
         beam = wider

@@ -5,7 +5,7 @@ depend only on the protocol, the model and the reductions, so every process that
 """
 
 from rbfoundry.check._native import ffi, lib
-from rbfoundry.check.orders import Order, choose_orders
+from rbfoundry.check.orders import Orders, best_orders
 from rbfoundry.check.placements import TooLargeError, placements
 from rbfoundry.check.relevance import merged, relevant, upstream_first
 from rbfoundry.core.accounts import Reduction, weight
@@ -24,11 +24,11 @@ _WEIGHTS = ffi.new("uint64_t[]", [weight(r, lies=lies) for r in range(MAX_NODES)
 class Space:
     """Raises TooLargeError if there are too many placements, or states would be too wide.
 
-    `order` is for tests of the full reduction, which otherwise chooses its own.
+    The full reduction chooses its own `orders` unless it is given some.
     """
 
     def __init__(
-        self, protocol: Protocol, model: Model, reduce: Reduction = Reduction.FULL, order: Order | None = None
+        self, protocol: Protocol, model: Model, reduce: Reduction = Reduction.FULL, orders: Orders = ()
     ) -> None:
         _require_in_bounds(protocol, model)
         self.protocol = protocol
@@ -64,11 +64,11 @@ class Space:
                 f"{len(self._placements):,} initial states of {self.width} bytes: "
                 f"the limit is {MAX_INITIAL_BYTES >> 20} MiB in all"
             )
-        if order is not None and reduce is Reduction.FULL:
-            for branch in range(lib.BRANCHES):
+        self.orders: Orders = ()
+        if reduce is Reduction.FULL:
+            self.orders = orders or best_orders(native, len(self.rules))
+            for branch, order in zip(range(lib.BRANCHES), self.orders, strict=True):
                 lib.space_set_order(native, branch, order)
-        elif reduce is Reduction.FULL:
-            choose_orders(native)
 
 
 def _require_in_bounds(protocol: Protocol, model: Model) -> None:

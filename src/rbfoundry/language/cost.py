@@ -4,6 +4,7 @@
 bit (a lane) of a Python integer.
 """
 
+import itertools
 from collections.abc import Iterator
 from functools import lru_cache
 from math import comb
@@ -14,6 +15,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Action, Protocol, Rule, Test, ranks
 
 MAX_PLACEMENTS = 1_000_000
+MAX_FLOOD_TRIES = 100_000
 
 
 class Cost(NamedTuple):
@@ -34,22 +36,31 @@ def cost(protocol: Protocol, model: Model) -> Cost:
 
 
 def floodable(protocol: Protocol, model: Model) -> bool:
-    """Whether messages from the liars alone can make a `relay` rule hold at some other node."""
+    """Whether messages from the liars alone can make a `relay` rule hold at some other node.
+
+    Raises InputError if that takes more than MAX_FLOOD_TRIES.
+    """
+    tries = itertools.count()
     return any(
-        _can_satisfy(rule.tests, ~(1 << rank), model.liars)
+        _can_satisfy(rule.tests, ~(1 << rank), model.liars, tries)
         for rule in protocol.rules
         if rule.action is Action.RELAY and rule.tests
         for rank in ranks(rule.at)
     )
 
 
-def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int) -> bool:
+def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator[int]) -> bool:
     """Whether `liars` more senders, chosen from `free`, can supply what `tests` still count."""
     wanting = [test for test in tests if test.count > 0]
     if not wanting:
         return True
     if any(test.count > min(liars, (test.senders & free).bit_count()) for test in wanting):
         return False
+    if next(tries) > MAX_FLOOD_TRIES:
+        raise InputError(
+            f"telling whether liars can flood this protocol takes more than the limit of {MAX_FLOOD_TRIES:,} "
+            "tries: use fewer tests in its `relay` rules"
+        )
     # One more liar must come from the first test's set. Nodes in the same tests are interchangeable.
     choices = {
         tuple(test.senders >> rank & 1 for test in wanting): rank for rank in ranks(wanting[0].senders & free)
@@ -58,7 +69,7 @@ def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int) -> bool:
         rest = tuple(
             test._replace(count=test.count - help) for test, help in zip(wanting, helps, strict=True)
         )
-        if _can_satisfy(rest, free & ~(1 << rank), liars - 1):
+        if _can_satisfy(rest, free & ~(1 << rank), liars - 1, tries):
             return True
         for twin in ranks(wanting[0].senders & free):
             if all(test.senders >> twin & 1 == help for test, help in zip(wanting, helps, strict=True)):

@@ -5,10 +5,14 @@ A job travels as text, so a worker builds its state space only from what its own
 
 from __future__ import annotations
 
+from contextlib import suppress
 from dataclasses import replace
+
+from msgspec import structs
 
 from rbfoundry.check import build_id
 from rbfoundry.check.conclude import Stopped, conclude
+from rbfoundry.check.orders import Order
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Accounts, Reduction
 from rbfoundry.core.errors import InputError
@@ -25,13 +29,16 @@ from rbfoundry.shard.plan import Split
 def job_for(protocol: Protocol, model: Model, reduce: Reduction) -> Job:
     """One rule a line: `render` would regroup them, and the count of states depends on their order."""
     lines = [f"{trigger_text(protocol, r.at, r.tests)}: {action_text(protocol, r)}\n" for r in protocol.rules]
-    return Job(render(replace(protocol, rules=())) + "".join(lines), model, reduce, build_id())
+    job = Job(render(replace(protocol, rules=())) + "".join(lines), model, reduce, build_id())
+    with suppress(InputError):  # the workers will say what is wrong with it
+        job = structs.replace(job, orders=tuple(map(int, open_space(job).orders)))
+    return job
 
 
 def open_space(job: Job) -> Space:
     if job.build != build_id():
         raise InputError(f"its checker is build {build_id()}: expected {job.build}")
-    return Space(parse(job.source, job.model), job.model, job.reduce)
+    return Space(parse(job.source, job.model), job.model, job.reduce, tuple(map(Order, job.orders)))
 
 
 def split_for(job: Job, shards: int) -> Split:

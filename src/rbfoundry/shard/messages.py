@@ -38,6 +38,8 @@ class Job(msgspec.Struct, frozen=True):
     model: Model
     reduce: Reduction
     build: str
+    orders: tuple[int, ...] = ()
+    """As the director's sample chose them, which spares each shard a sample of its own."""
 
     @property
     def name(self) -> str:

@@ -7,21 +7,29 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 
+from rbfoundry import api
+from rbfoundry.check import check
+from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.cli.connect import connected
+from rbfoundry.cli.files import read_protocol
 from rbfoundry.cli.options import fault_option, json_option, n_option
 from rbfoundry.cli.terminal import bullets, paragraph, printable, status_line
+from rbfoundry.client import Client
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
-
-if TYPE_CHECKING:
-    from rbfoundry.client import Client
-    from rbfoundry.core.verdict import Verdict
+from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.explain import claims, facts
+from rbfoundry.explain.story import story
+from rbfoundry.explain.words import counted, faults_in_words
+from rbfoundry.language.lint import slips
+from rbfoundry.proof.prove import confirm
+from rbfoundry.shard.progress import Progress
 
 EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
 _COLOURS = {"verified": "green", "failed": "red", "inconclusive": "yellow"}
@@ -68,9 +76,6 @@ def command(
 
     Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive).
     """
-    from rbfoundry.cli.files import read_protocol
-    from rbfoundry.language.lint import slips
-
     model = Model.parse(n, fault)
     if options["seconds"] is not None and math.isnan(options["seconds"]):
         raise InputError("--time is nan: expected a number of seconds")
@@ -98,24 +103,19 @@ def command(
     sys.exit(min(codes - {0}, default=0))
 
 
-def _decide_here(
-    text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show
-) -> "Verdict":
+def _decide_here(text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show) -> Verdict:
     seconds = options["seconds"] or _LOCAL_SECONDS
     limits = {"reduce": Reduction(options["reduce"]), "max_states": options["max_states"], "seconds": seconds}
     limits["max_bytes"] = (options["memory"] or _LOCAL_MIB) << 20
     if options["shards"]:
+        # With numpy and the transport, this import would double the time of a small check.
         from rbfoundry.worker.shards.local import check_sharded
 
         verdict = check_sharded(protocol, model, shards=options["shards"], progress=show, **limits)
     else:
-        from rbfoundry.check import check
-
         verdict = check(protocol, model, progress=lambda *counts: show(_in_words(*counts)), **limits)
     if options["no_recheck"]:
         return verdict
-    from rbfoundry.proof.prove import confirm
-
     show("re-checking")
     return confirm(text, verdict, seconds=seconds)
 
@@ -125,12 +125,8 @@ def _in_words(states: int, frontier: int) -> str:
 
 
 def _decide_on_cluster(
-    client: "Client", text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show
-) -> "Verdict":
-    from rbfoundry import api
-    from rbfoundry.core.verdict import Reason, Verdict
-    from rbfoundry.shard.progress import Progress
-
+    client: Client, text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show
+) -> Verdict:
     question = api.CheckQuestion(
         text, model.n, model.fault, options["reduce"], options["max_states"], options["shards"]
     )
@@ -147,8 +143,6 @@ def _decide_on_cluster(
             client.cancel_check(check_id)
         raise
     if check.verdict is None:
-        from rbfoundry.check.conclude import Stopped, conclude
-
         stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
         return conclude(protocol, model, Reduction(options["reduce"]), stopped)
     verdict = Verdict.from_json(check.verdict)
@@ -159,11 +153,7 @@ def _decide_on_cluster(
     return verdict
 
 
-def _print_verdict(path: Path, protocol: Protocol, verdict: "Verdict") -> None:
-    from rbfoundry.explain import claims, facts
-    from rbfoundry.explain.story import story
-    from rbfoundry.explain.words import counted, faults_in_words
-
+def _print_verdict(path: Path, protocol: Protocol, verdict: Verdict) -> None:
     model = verdict.model
     cost = f"{counted(verdict.messages, 'message')}, {counted(verdict.steps or 0, 'step')}"
     if remark := facts.idle_uniform(model):

@@ -2,19 +2,19 @@
 
 import sys
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 
 from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.files import read_failure, read_protocol
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, listing, print_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-
-if TYPE_CHECKING:
-    from rbfoundry.core.protocol import Protocol
-    from rbfoundry.explain.saved import Counterexample
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.explain.saved import Counterexample, replayed, saved_counterexample
+from rbfoundry.explain.story import step_in_words, story
+from rbfoundry.language.parse import parse
 
 VIOLATED = 10
 
@@ -44,8 +44,6 @@ def command(
     Takes the KEY of a saved failure, or a protocol FILE with --trace. Exits with 10 when the run shows its
     violation, as `check` does, and with 2 when it does not replay.
     """
-    from rbfoundry.explain.story import step_in_words, story
-
     if trace_file:
         source, protocol, model, broken = _from_file(subject, trace_file)
     elif subject.lower().endswith(".rbp"):
@@ -69,22 +67,16 @@ def command(
     sys.exit(VIOLATED)
 
 
-Replayed = tuple[str, "Protocol", Model, "Counterexample"]
+Replayed = tuple[str, Protocol, Model, Counterexample]
 
 
 def _from_file(path: str, trace_file: Path) -> Replayed:
-    from rbfoundry.cli.files import read_failure, read_protocol
-    from rbfoundry.explain.saved import replayed
-
     model, trace, violation = read_failure(trace_file)
     source, protocol = read_protocol(path, model)
     return source, protocol, model, replayed(protocol, model, trace, violation)
 
 
 def _from_ledger(key: str, cluster: str | None, data: Path | None) -> Replayed:
-    from rbfoundry.explain.saved import saved_counterexample
-    from rbfoundry.language.parse import parse
-
     with consulted(cluster, data, small=True) as client:
         report = client.show(key)
     model = Model.parse(report.n, report.fault)

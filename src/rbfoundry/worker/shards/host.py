@@ -12,7 +12,6 @@ import secrets
 import socket
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TYPE_CHECKING
 
 from rbfoundry.check import check
 from rbfoundry.core.accounts import Reduction
@@ -22,14 +21,13 @@ from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.transport import Channel, Peer, Refused, Server
+from rbfoundry.shard.director import Director
 from rbfoundry.shard.host import Host
+from rbfoundry.shard.job import job_for, open_space, split_for, verdict_of
 from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
+from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
 from rbfoundry.worker.placement import LiveCall, NodeHost
-
-if TYPE_CHECKING:
-    from rbfoundry.shard.director import Director
-    from rbfoundry.shard.progress import Progress
 
 DEFAULT_MAX_BYTES = 2 << 30
 FIRST_LOOK_STATES = 200_000
@@ -100,16 +98,12 @@ class ShardHost:
         `workers` may be a function, which is asked again as the check runs. If this call is cancelled,
         the shards wait for another director for `Timing.abandon` seconds.
         """
-        from rbfoundry.shard.director import Director
-        from rbfoundry.shard.job import job_for, split_for, verdict_of
-        from rbfoundry.shard.progress import Progress
-
         # Depth first, nearly every violation comes at once. In the shards' order it may lie millions away.
         most = FIRST_LOOK_STATES if max_states is None else min(max_states, FIRST_LOOK_STATES)
         look = await asyncio.to_thread(check, protocol, model, reduce=reduce, max_states=most, seconds=1)
         if look.outcome is Outcome.FAILED:
             return look
-        job = job_for(protocol, model, reduce)
+        job = await asyncio.to_thread(job_for, protocol, model, reduce)
         current = workers if callable(workers) else lambda: workers
         identity = time.time_ns()
         split = await asyncio.to_thread(split_for, job, len(current()))
@@ -142,8 +136,6 @@ class ShardHost:
         return await asyncio.to_thread(verdict_of, job, director.ending, latest.states)
 
     def _open_shard(self, job: Job) -> Shard:
-        from rbfoundry.shard.job import open_space
-
         return Shard.within(self._max_bytes, job.name, secrets.randbits(63), open_space(job), self._timing)
 
     def _dispatch(self, message: Message | LiveCall, peer: Peer) -> Awaitable[bytes] | None:

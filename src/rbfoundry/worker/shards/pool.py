@@ -1,6 +1,6 @@
 """Shard hosts on this machine, one process each, that last as long as their caller.
 
-A launcher process imports the code once and forks the hosts. It ends them when its standard input
+A launcher process imports the code once and forks the hosts. It ends them when its socket to the caller
 closes, so they never outlive the caller. A fresh launcher is safe to fork, where the caller may not be.
 """
 
@@ -12,12 +12,10 @@ import os
 import shutil
 import signal
 import socket
-import subprocess
-import sys
 import tempfile
-import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +28,7 @@ from rbfoundry.core.verdict import Verdict
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.shard.messages import Timing
+from rbfoundry.system.processes import Child, fork, spawn
 from rbfoundry.worker.shards.host import ShardHost
 
 LOOPBACK = "127.0.0.1"
@@ -56,7 +55,7 @@ class Pool:
         return uvloop.run(direct())
 
 
-class _Order(msgspec.Struct):
+class _Settings(msgspec.Struct):
     folder: str
     hosts: int
     max_bytes: int
@@ -66,19 +65,16 @@ class _Order(msgspec.Struct):
 @contextlib.contextmanager
 def local_pool(hosts: int, max_bytes: int, timing: Timing) -> Iterator[Pool]:
     """Start `hosts` processes on loopback, with credentials that nobody else has. Raises OSError."""
-    with tempfile.TemporaryDirectory(prefix="rbfoundry-shards-") as scratch:
+    ours, theirs = socket.socketpair()
+    with ours, theirs, tempfile.TemporaryDirectory(prefix="rbfoundry-shards-") as scratch:
         folder = Path(scratch) / "credentials"
         ensure_credentials(folder)
-        order = msgspec.json.encode(_Order(str(folder), hosts, max_bytes, timing)).decode()
-        with subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, order],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-            process_group=0,
-        ) as launcher:
+        settings = msgspec.json.encode(_Settings(str(folder), hosts, max_bytes, timing)).decode()
+        with spawn(_launch, settings, str(theirs.fileno()), keep=[theirs.fileno()]) as launcher:
             try:
-                answer = launcher.stdout.readline() if launcher.stdout else b""
+                theirs.close()
+                with ours.makefile("rb") as answers:
+                    answer = answers.readline()
                 if not answer:
                     raise OSError(f"{hosts} shard processes could not be started")
                 pids = msgspec.json.decode(answer, type=dict[str, int])
@@ -87,31 +83,25 @@ def local_pool(hosts: int, max_bytes: int, timing: Timing) -> Iterator[Pool]:
                 os.killpg(launcher.pid, signal.SIGKILL)
 
 
-async def _serve(listener: socket.socket, order: _Order) -> None:
-    credentials = Credentials(Path(order.folder), Role.WORKER)
-    host = ShardHost(credentials, max_bytes=order.max_bytes, timing=order.timing)
-    await host.serve(listener, LOOPBACK)
-    await asyncio.Event().wait()
+def _serve(listener: socket.socket, settings: _Settings) -> None:
+    async def serve() -> None:
+        credentials = Credentials(Path(settings.folder), Role.WORKER)
+        host = ShardHost(credentials, max_bytes=settings.max_bytes, timing=settings.timing)
+        await host.serve(listener, LOOPBACK)
+        await asyncio.Event().wait()
+
+    uvloop.run(serve())
 
 
-def _launch(order: _Order) -> None:
+def _launch(encoded: str, descriptor: str) -> None:
+    settings = msgspec.json.decode(encoded, type=_Settings)
     pids = {}
-    for _ in range(order.hosts):
+    for _ in range(settings.hosts):
         with listen(Address(LOOPBACK, 0)) as listener:
-            address = str(Address.of(listener))
-            if (pid := os.fork()) == 0:
-                try:
-                    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-                    uvloop.run(_serve(listener, order))
-                finally:
-                    traceback.print_exc()
-                    os._exit(1)
-        pids[address] = pid
-    print(msgspec.json.encode(pids).decode(), flush=True)
-    sys.stdin.read()
-    shutil.rmtree(Path(order.folder).parent, ignore_errors=True)
-    os.killpg(0, signal.SIGKILL)
-
-
-if __name__ == "__main__":
-    _launch(msgspec.json.decode(sys.argv[1], type=_Order))
+            child = Child("shard", partial(_serve, listener, settings), keep=[listener.fileno()])
+            pids[str(Address.of(listener))] = fork(child)
+    with socket.socket(fileno=int(descriptor)) as caller, contextlib.suppress(ConnectionError):
+        caller.sendall(msgspec.json.encode(pids) + b"\n")
+        caller.recv(1)
+    # The caller has died, and could not remove the credentials.
+    shutil.rmtree(Path(settings.folder).parent, ignore_errors=True)
