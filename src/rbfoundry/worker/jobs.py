@@ -114,12 +114,7 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     finally:
         for proof in proofs:
             proof.cancel()
-    receipt = await session.write(c.Offer(session.stamp, tuple(evidence), grown=job.grown))
-    proven = receipt.proven and len(evidence) == len(job.models)
-    _log.info(
-        "saved a proof" if proven else "a protocol was not confirmed", extra={"key": evidence[0].verdict.key}
-    )
-    return receipt.version
+    return (await session.write(c.Offer(session.stamp, tuple(evidence), grown=job.grown))).version
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:

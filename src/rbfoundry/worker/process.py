@@ -10,6 +10,7 @@ import ctypes
 import logging
 import secrets
 import socket
+import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -220,7 +221,14 @@ class _Shift:
             self._jobs[job_id] = order, self._tasks.create_task(self._do(order))
 
     async def _do(self, order: JobOrder) -> JobReport:
-        report = await jobs.do(order, self._session, self._prover, self._folder)
+        began, ending = time.monotonic(), "was stopped"
+        try:
+            report = await jobs.do(order, self._session, self._prover, self._folder)
+            ending = "was handed back" if report.setback else "is done"
+        finally:
+            _log.info(
+                f"a job {ending}", extra={"job": order.job.id, "seconds": round(time.monotonic() - began, 3)}
+            )
         self._session.tally["jobs"] += report.setback is None
         self._news.set()
         return report
