@@ -32,19 +32,28 @@ def solved(groups, offer, later=lambda request: request):
 
 def test_groups_share_the_best_protocol_that_fits_their_own_budget():
     groups = [group(budget) for budget in (11, 12, 20, 40, 50)] + [group(40, "a problem")]
-    results, asked = solved(groups, lambda question: {50: FLOODING, 20: RING}[question.budget])
+    results, asked = solved(groups, lambda question: RING)
     assert (RING.messages, FLOODING.messages) == (12, 36)
     assert [result.winner for result in results] == [None, RING, RING, RING, RING, None]
     assert [results[0].outcome, results[-1].outcome] == ["impossible", "unreadable"]
-    assert [question.budget for question in asked] == [50, 20]
+    assert [question.budget for question in asked] == [50]
 
 
-def test_budgets_below_a_fruitless_search_are_not_searched_again():
-    groups = [group(budget) for budget in (12, 13, 20, 40)]
-    results, asked = solved(groups, lambda question: FLOODING if question.budget == 40 else None)
+def test_a_budget_that_is_not_met_is_told_the_nearest_miss():
+    results, _ = solved([group(budget) for budget in (12, 13, 20, 40)], lambda question: FLOODING)
     assert [result.outcome for result in results] == ["none-found"] * 3 + ["found"]
-    assert "does not prove that none exists" in results[0].why_not
-    assert [question.budget for question in asked] == [40, 20]
+    assert "budget 13" in results[1].why_not
+    assert "takes 36 messages" in results[1].why_not
+
+
+def test_a_report_is_no_dearer_than_what_the_ledger_has_come_to_hold():
+    offers = iter([FLOODING, RING])
+
+    def improve(request):
+        return replace(request, cheaper=RING if request.answer.protocols == (FLOODING,) else None)
+
+    results, _ = solved([group(12), group(40)], lambda question: next(offers), improve)
+    assert [result.winner for result in results] == [RING, RING]
 
 
 def test_a_bound_on_steps_is_asked_for_and_not_shared():

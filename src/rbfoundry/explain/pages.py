@@ -11,7 +11,6 @@ _HELPERS = (
     answers.against_textbook,
     answers.cost_in_words,
     answers.explain,
-    answers.final_answer,
     answers.live_result,
     answers.moment,
     answers.none_found,

@@ -17,6 +17,8 @@ from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.textbook import Textbook, textbook
 from rbfoundry.fleet.inventory import Inventory
 from rbfoundry.fleet.solve import Result
+from rbfoundry.language.theorems import lower_bound
+from rbfoundry.system.durable import write_file
 
 Cell = str | int | None
 
@@ -42,7 +44,8 @@ def protocol_id(found: Found) -> str:
 def row(result: Result) -> dict[str, Cell]:
     """A group's line in the table, by the columns' titles."""
     group, winner = result.group, result.winner
-    published = _cheapest_published(result.request.question) if result.request else None
+    question = result.request.question if result.request else None
+    published = _cheapest_published(question) if question else None
     return {
         "Group": group.name,
         "Controllers": group.n,
@@ -59,6 +62,7 @@ def row(result: Result) -> dict[str, Cell]:
         "Keys": " ".join(proof.key for proof in winner.proofs) if winner else None,
         "Why not": result.why_not,
         "Most steps": group.max_steps,
+        "Lower bound": lower_bound(question.models(), group.max_steps) if question else None,
     }
 
 
@@ -73,11 +77,10 @@ def write_report(
     """Replaces the files of an earlier report in `folder`, each in one step. Returns the table's rows."""
     rows = [row(result) for result in results]
     deployments = _deployments(results)
-    (folder / "protocols").mkdir(parents=True, exist_ok=True)
     for name, deployment in deployments.items():
-        _save(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
-    _save(folder / "answers.csv", _csv(rows))
-    _save(folder / "answers.xlsx", _xlsx(rows))
+        write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
+    write_file(folder / "answers.csv", _csv(rows))
+    write_file(folder / "answers.xlsx", _xlsx(rows))
     html = (
         environment("rbfoundry.fleet")
         .get_template("report.html")
@@ -92,7 +95,7 @@ def write_report(
             protocol_id=protocol_id,
         )
     )
-    _save(folder / "report.html", html.encode(errors="replace"))
+    write_file(folder / "report.html", html.encode(errors="replace"))
     return rows
 
 
@@ -138,9 +141,3 @@ def _xlsx(rows: list[dict[str, Cell]]) -> bytes:
         sheet.freeze_panes(1, 1)
         sheet.autofilter(0, 0, len(rows), len(rows[0]) - 1)
     return data.getvalue()
-
-
-def _save(path: Path, content: bytes) -> None:
-    staged = path.with_name(f".{path.name}.tmp")
-    staged.write_bytes(content)
-    staged.replace(path)

@@ -1,12 +1,12 @@
 """Answers an inventory's groups on a cluster. Groups that differ only in budget share their requests.
 
-They are asked for at their loosest budget, since the cheapest protocol found there often fits them all. The
-next request has the loosest budget that is still unmet.
+A request improves its whole cell whatever its budget, so each shape is asked for once, at its loosest budget.
+When all have had their time, each is asked again, to get what has been found for the other sizes since.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -18,7 +18,11 @@ from rbfoundry.fleet.inventory import Group
 from rbfoundry.language.theorems import impossible_together
 
 MOST_OPEN = 256  # requests at a time: enough to fill a cluster, and far below an engineer's limit
+DEFAULT_SECONDS = 40.0
+"""Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
 _SWEEP_SECONDS = 0.5
+_AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
+_MOST_REPEATS = 5
 
 
 @dataclass(frozen=True)
@@ -30,7 +34,7 @@ class Result:
 
     @property
     def answer(self) -> api.Answer | None:
-        return answers.final_answer(self.request) if self.request else None
+        return self.request.answer if self.request else None
 
     @cached_property
     def front(self) -> tuple[api.Found, ...]:
@@ -54,32 +58,12 @@ class Result:
             return self.group.problem
         if self.outcome != "none-found":
             return None if self.winner else self.answer.reason
-        if self.answer.protocols:
-            return "What was found for it has since been disputed or withdrawn. Ask again."
-        asked = answers.question_in_words(replace(self.request.question, budget=_budget(self.group)))
-        return " ".join([f"Nothing was found for {asked}.", *answers.none_found(self.request)])
-
-
-@dataclass
-class _Shape:
-    """Groups that differ only in budget. `asked` holds the requests so far, each tighter than the last."""
-
-    question: api.Question
-    groups: list[Group] = field(default_factory=list)
-    asked: list[str] = field(default_factory=list)
-
-    def next_question(self, last: api.Request | None = None) -> api.Question | None:
-        unmet = self.groups
-        if last is not None:
-            # If nothing was found, a search within a tighter budget has no more to find.
-            answer = answers.final_answer(last)
-            cheapest = answer.protocols[0].messages if answer and answer.protocols else 0
-            unmet = [group for group in unmet if _budget(group) < cheapest]
-        if not unmet:
-            return None
-        more = f" and {len(unmet) - 1:,} more" if len(unmet) > 1 else ""
-        label = f"fleet: {unmet[0].name[:100]}{more}"
-        return replace(self.question, budget=max(map(_budget, unmet)), label=label)
+        # The request may have had a looser budget, and what it found is then the nearest miss.
+        question = replace(self.request.question, budget=_budget(self.group))
+        nearest = next(iter(self.answer.protocols), self.answer.cheapest_over_budget)
+        answer = replace(self.answer, outcome="none-found", protocols=(), cheapest_over_budget=nearest)
+        details = answers.none_found(replace(self.request, question=question, answer=answer))
+        return " ".join([f"Nothing was found for {answers.question_in_words(question)}.", *details])
 
 
 def solve(
@@ -91,7 +75,8 @@ def solve(
 ) -> list[Result]:
     """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
     results = {group: Result(group, None) for group in groups}
-    shapes: dict[api.Question, _Shape] = {}
+    seconds = DEFAULT_SECONDS if seconds is None else seconds
+    shapes: dict[api.Question, list[Group]] = {}
     for group in groups:
         if group.problem or group.n is None:
             continue
@@ -101,58 +86,61 @@ def solve(
             answer = api.Answer("impossible", reason=reason)
             results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:
-            unbudgeted = replace(question, budget=0)
-            shapes.setdefault(unbudgeted, _Shape(unbudgeted)).groups.append(group)
-    _ask(client, list(shapes.values()), on_progress)
-    for shape in shapes.values():
-        # Read last, so that a protocol that was disputed while the others were searched is not reported.
-        requests = [client.request(request_id) for request_id in shape.asked]
-        results |= {group: _best_result(group, requests) for group in shape.groups}
+            shapes.setdefault(replace(question, budget=0), []).append(group)
+    members = {_question(shape, some): some for shape, some in shapes.items()}
+
+    def ask(questions: Iterable[api.Question], seconds: float) -> dict[api.Question, str]:
+        return _ask(client, questions, seconds, lambda left: on_progress(sum(len(members[q]) for q in left)))
+
+    ids = ask(members, seconds)
+    stale = list(members) if seconds and len(members) > 1 else []
+    for _ in range(_MOST_REPEATS):
+        ids |= ask(stale, min(seconds, _AGAIN_SECONDS))
+        # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
+        requests = {question: client.request(request_id) for question, request_id in ids.items()}
+        if not (stale := [question for question, request in requests.items() if request.cheaper]):
+            break
+    results |= {
+        group: Result(group, requests[question]) for question in members for group in members[question]
+    }
     return [results[group] for group in groups]
 
 
-def _ask(client: Client, shapes: list[_Shape], on_progress: Callable[[int], None]) -> None:
-    # Small groups go first, since what is proven for them seeds the search for larger ones.
-    waiting = sorted(shapes, key=lambda shape: -shape.question.n)
-    pending: dict[str, _Shape] = {}
+def _question(shape: api.Question, groups: list[Group]) -> api.Question:
+    more = f" and {len(groups) - 1:,} more" if len(groups) > 1 else ""
+    return replace(shape, budget=max(map(_budget, groups)), label=f"fleet: {groups[0].name[:100]}{more}")
 
-    def advance(shape: _Shape, last: api.Request | None) -> None:
-        while (last is None or last.closed) and (question := shape.next_question(last)):
-            shape.asked.append(request_id := api.new_id())
-            pending[request_id] = shape
-            last = client.submit(question, request_id)
-            if last.closed:
-                del pending[request_id]
 
+def _ask(
+    client: Client,
+    questions: Iterable[api.Question],
+    seconds: float,
+    on_progress: Callable[[list[api.Question]], None],
+) -> dict[api.Question, str]:
+    """Returns the id of a closed request for each."""
+    # Small groups go first, since what is proven for them is carried to larger ones.
+    waiting = sorted(questions, key=lambda question: -question.n)
+    ids = {question: api.new_id() for question in waiting}
+    pending: list[api.Question] = []
     try:
         while waiting or pending:
             while waiting and len(pending) < MOST_OPEN:
-                advance(waiting.pop(), None)
-            on_progress(sum(len(shape.groups) for shape in (*waiting, *pending.values())))
-            for index, request_id in enumerate(list(pending)):
-                request = client.request(request_id, 0 if index else _SWEEP_SECONDS)
-                if request.closed:
-                    advance(pending.pop(request_id), request)
+                pending.append(question := waiting.pop())
+                if client.submit(replace(question, seconds=seconds), ids[question]).closed:
+                    pending.pop()
+            on_progress(waiting + pending)
+            pending = [
+                question
+                for index, question in enumerate(pending)
+                if not client.request(ids[question], 0 if index else _SWEEP_SECONDS).closed
+            ]
     except KeyboardInterrupt:
         client.patience = 0
         with suppress(api.NotFound, api.Unavailable):
-            for request_id in pending:
-                client.cancel(request_id)
+            for question in pending:
+                client.cancel(ids[question])
         raise
-
-
-def _best_result(group: Group, requests: list[api.Request]) -> Result:
-    """The cheapest protocol that fits, a confirmed one first; else the search nearest to its budget."""
-    results = [Result(group, request) for request in requests]
-    ranked = [
-        (answers.live_result(winner) != "confirmed", winner.messages, winner.steps, index)
-        for index, result in enumerate(results)
-        if (winner := result.winner)
-    ]
-    if ranked:
-        return results[min(ranked)[-1]]
-    covering = [request for request in requests if request.question.budget >= _budget(group)]
-    return Result(group, covering[-1])
+    return ids
 
 
 def _budget(group: Group) -> int:

@@ -52,10 +52,6 @@ def impossible_together(
     return reason
 
 
-def impossible(model: Model, budget: int | None = None, max_steps: int | None = None) -> str | None:
-    return impossible_together([model], budget, max_steps)
-
-
 def _impossibilities(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
     n, (f, liars) = models[0].n, _largest(models)
     uniform = [model for model in models if _is_uniform(model)]

@@ -11,7 +11,7 @@ import click
 from msgspec.structs import asdict
 
 from rbfoundry.api import Found, NotFound
-from rbfoundry.cli.asking import EXIT_CODES, seconds_option, seed_option
+from rbfoundry.cli.asking import EXIT_CODES, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.proofs import prove_bundle
@@ -27,7 +27,8 @@ from rbfoundry.fleet.inactive import Inactive
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.report import Cell, protocol_id, write_report
 from rbfoundry.fleet.rollout import Change, Rollout
-from rbfoundry.fleet.solve import Result, solve
+from rbfoundry.fleet.solve import DEFAULT_SECONDS, Result, solve
+from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import make_folder
 
 _NOTES_SHOWN = 12
@@ -97,7 +98,13 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
 @click.option(
     "--renew", metavar="GROUP", multiple=True, help="Give this group new keys and its cheapest protocol."
 )
-@seconds_option
+@click.option(
+    "--time",
+    "seconds",
+    metavar="SECONDS",
+    type=float,
+    help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
+)
 @seed_option
 @cluster_options
 @workers_option
@@ -234,6 +241,8 @@ def _to_json(result: Result) -> dict[str, object]:
     return result.group.to_json() | {
         "outcome": result.outcome,
         "reason": result.why_not,
+        "lower_bound": result.request
+        and lower_bound(result.request.question.models(), result.group.max_steps),
         "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": live_result(winner)} if winner else None,
     }

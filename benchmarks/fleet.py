@@ -1,0 +1,65 @@
+"""The example fleet from an empty ledger: its time, its costs against the records, and its rollout."""
+
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import click
+
+from rbfoundry.core.model import Model
+from rbfoundry.language.resize import resized
+from rbfoundry.proof.prove import prove
+from testbed.records import RECORDS
+from testbed.rollout import exchange, fleet
+
+EXAMPLE = Path(__file__).parents[1] / "examples" / "fleet.csv"
+
+
+def reference(models: list[Model]) -> int | None:
+    """The cheapest record at this size, or grown to it from a smaller one."""
+    n, costs = models[0].n, []
+    for record in RECORDS:
+        size = record.models[0].n
+        if size <= n and {replace(model, n=n) for model in record.models} == set(models):
+            grown = resized(record.source, size, models) if size < n else [record]
+            costs.append(grown[0].messages)
+    return min(costs, default=None)
+
+
+@click.command()
+@click.option("--command", default=str(Path(sys.executable).with_name("rbfoundry")), help="What to time.")
+@click.option("--groups", default=0, help="Then roll out, and start this many groups from their folders.")
+def main(command: str, groups: int) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        folder, started = Path(name), time.monotonic()
+        places = ["--data", folder / "ledger", "--out", folder / "report"]
+        done = subprocess.run([command, "fleet", EXAMPLE, "--json", *places], stdout=subprocess.PIPE)
+        seconds, answers = time.monotonic() - started, json.loads(done.stdout)["groups"]
+        ratios = {}
+        for group in answers:
+            models, found = [Model.parse(group["n"], fault) for fault in group["faults"]], group["protocol"]
+            if found and (shape := (group["fault"], group["n"], found["messages"])) not in ratios:
+                if any(prove(found["source"], model).outcome != "verified" for model in models):
+                    raise click.ClickException(f"{group['name']} got a protocol that is not verified")
+                ratios[shape] = found["messages"] / (
+                    reference(models) or group.get("lower_bound") or shape[2]
+                )
+        for (fault, n, messages), ratio in sorted(ratios.items()):
+            if ratio != 1:
+                click.echo(f"{fault}, n={n}: {messages} ({ratio - 1:+.1%})")
+        if groups:
+            changes = fleet(EXAMPLE, folder, "--time", "0")[:groups]
+            deliveries = sum(exchange(change["folder"], folder / "states") for change in changes)
+            click.echo(f"{len(changes)} groups started from their folders, and made {deliveries} deliveries")
+    confirmed = sum(bool(group["protocol"]) and group["protocol"]["live"] == "confirmed" for group in answers)
+    click.echo(
+        f"{confirmed} of {len(answers)} confirmed, at worst {max(ratios.values()) - 1:+.1%}, {seconds:.1f} s"
+    )
+
+
+if __name__ == "__main__":
+    main()
