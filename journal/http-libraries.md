@@ -57,3 +57,6 @@ My first cap was 512 everywhere. Then one slow process opened 1,500 honest TLS c
 
 A client that does not read is left to the kernel's `TCP_USER_TIMEOUT`. A timer of ours could not tell it from one on a slow link.
 A call without a valid token ends its connection. That bounds pipelining before sign-in, and costs a browser a few handshakes for the console's shell.
+
+I also accepted 64 connections in a turn of the loop, and forgot that a dropped one keeps its file for a few turns. Under a limit of 256 files, the flood test
+caught a replica running out. A turn now admits a thirty-second of the cap. The same replica has 65 files at rest and peaks at 205, which set the least limit that roles accept.

@@ -24,7 +24,8 @@ from setproctitle import setproctitle
 from rbfoundry.core.errors import InputError
 
 OPEN_FILES = 65536
-LEAST_FILES, FILES_A_WORKER = 128, 2
+LEAST_FILES, FILES_A_WORKER = 192, 4
+"""Anonymous connections may take half of them. A replica needs about 65, and 2 for each worker."""
 FAILED = 1
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 
