@@ -47,7 +47,7 @@ TRAINING = [
 ]
 MOMENTS = (0.3, 0.6, 1.0, 1.0)  # as shares of a run
 VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
-SHARES = ("again", "twins", "fresh_share", "reuse", "role_share")
+SHARES = ("again", "twins", "fresh_share")
 FIXED = ("values", "odds", "blocks", "seeded")
 
 Changes = dict[str, float]

@@ -6,6 +6,7 @@ ones. Time is counted in work and not read from a clock, so a seed gives the sam
 
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from random import Random
 
 from rbfoundry.check import check
@@ -16,7 +17,6 @@ from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal, Harvest, Target
 from rbfoundry.search.lessons import Weights, family_of
-from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.search import NodeSearch
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.referee import Referee
@@ -29,6 +29,14 @@ _ROLE_SECONDS = 3.5e-6  # about what one candidate of the role search takes
 _NODE_SECONDS = 0.5e-6  # and one unit of the walk's work
 _HEAD_START = 0.01  # seconds for the role search, after its first start, in which it ends an easy search
 _SEEDS_REMEMBERED = 1024
+
+
+@dataclass
+class _Part:
+    step: Callable[[], int]  # returns the number of candidates
+    seconds: float  # for each
+    share: float  # of the time, against the per-node search's
+    used: float = 0.0
 
 
 class Searcher:
@@ -51,8 +59,11 @@ class Searcher:
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
         # Against crashes alone, a ring is optimal, and only the role search makes rings.
         rings_suffice = not any(model.liars or model.uniform for model in goal.models)
-        self._role_share = 0.9 if rings_suffice else tactics.role_share
-        self._owed_to_roles = _HEAD_START
+        self._parts = [
+            _Part(self._roles.step, _ROLE_SECONDS, 10 if rings_suffice else tactics.role_share, -_HEAD_START),
+            _Part(self._roles.scout.step, _ROLE_SECONDS, tactics.scout_share, -tactics.scout_start),
+            _Part(self._nodes.step, _NODE_SECONDS, 1),
+        ]
         self._seeds: dict[tuple[str, int], None] = {}
         if weights:
             self.set_weights(weights)
@@ -117,14 +128,10 @@ class Searcher:
         return harvest
 
     def _step(self) -> int:
+        """The role search has all the time until there is a start. Then the part furthest behind goes on."""
         shared = self._nodes.ready
-        if shared and self._owed_to_roles <= 0:
-            self._nodes.step()
-            proposed, seconds = SLICE, SLICE * _NODE_SECONDS
-            self._owed_to_roles += seconds * self._role_share
-        else:
-            proposed = self._roles.step()
-            seconds = proposed * _ROLE_SECONDS
-            self._owed_to_roles -= seconds * (1 - self._role_share) * shared
-        self._referee.clock += seconds
+        part = min(self._parts, key=lambda part: part.used / part.share) if shared else self._parts[0]
+        proposed = part.step()
+        part.used += proposed * part.seconds * shared
+        self._referee.clock += proposed * part.seconds
         return proposed

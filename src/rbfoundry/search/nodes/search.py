@@ -1,12 +1,12 @@
 """Decides what the per-node walks try: which line goes on, and where and with what values a new one starts.
 
-New lines start in pairs, from one net and with opposite perturbations of the values. Which of the two gets
-further is the learner's reward. Old lines go on in turn, the cheaper and the less tried ones more often.
+Two new lines from one kind of start get opposite perturbations of the values. Which of them ends its trial
+cheaper is the learner's reward. Old lines go on in turn, the cheaper and the less tried ones more often.
 """
 
 import math
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Iterator
 from functools import cache, partial
 from random import Random
 
@@ -17,18 +17,14 @@ from rbfoundry.search.goal import Goal
 from rbfoundry.search.lessons import Lessons, Race, perturbed
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
-from rbfoundry.search.nodes.line import Line
-from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.line import SLICE, Line
+from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts, kind_of
+from rbfoundry.search.nodes.tactics import Tactics, Values
 from rbfoundry.search.nodes.walk import MOST_NODES, Group, Proved, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
 _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search sees to the rest of the front
 _LINES = 16  # kept, at a third of a megabyte each
-_STARTS = 24  # kept, of each source
-
-Start = tuple[int, Callable[[], Net | None]]
-"""Its steps, and its net, which is worked out only if it is chosen."""
 
 
 class NodeSearch:
@@ -38,8 +34,11 @@ class NodeSearch:
         self._smallest = cache(goal.smallest_group)
         self.lessons = Lessons()
         self._lines: list[Line] = []
-        self._from_roles: deque[Start] = deque(maxlen=_STARTS)
-        self._from_ledger: deque[Start] = deque(maxlen=_STARTS)
+        self._starts = Starts(tactics, random)
+        self._visits: Counter[tuple[int | None, int]] = Counter()  # excursions, by limit and cost
+        self._half_races: dict[
+            tuple[int | None, str], tuple[int, int]
+        ] = {}  # signs and end, by limit and kind
         self._slices: Counter[tuple[int | None, bool]] = (
             Counter()
         )  # by limit on steps, and whether in a trial
@@ -47,16 +46,19 @@ class NodeSearch:
 
     @property
     def ready(self) -> bool:
-        return bool(self._from_roles or self._from_ledger) and bool(self._sizes(None))
+        return bool(self._starts) and bool(self._sizes(None))
 
     def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
         """A protocol for these faults in a group of any size."""
-        starts = self._from_ledger if from_ledger else self._from_roles
-        starts.append((steps, cache(partial(to_net, protocol))))
+        if from_ledger:
+            self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
+        elif self._sizes(None) and (net := to_net(protocol)):
+            self._starts.add(kind_of(net, self._smallest(None)), Start(steps, lambda: net))
 
-    def step(self) -> None:
-        """One slice of one walk, or one try at a start."""
+    def step(self) -> int:
+        """One slice of one walk, or one try at a start. Returns its work."""
         next(self._steps)
+        return SLICE
 
     def near_miss(self) -> Protocol | None:
         """A recent net that passed a pool and was then refuted."""
@@ -70,9 +72,12 @@ class NodeSearch:
             lines = [line for line in self._lines if line.steps == limit]
             trials, others = self._slices[limit, True], self._slices[limit, False]
             if lines and trials > self._tactics.fresh_share * (trials + others):
-                yield from self._follow(min(lines, key=self._staleness), in_trial=False)
+                before = _messages(line := min(lines, key=self._staleness))
+                yield from self._follow(line, in_trial=False)
+                if _messages(line) < before:
+                    self._share(line)
             else:
-                yield from self._race(limit)
+                yield from self._try_start(limit)
 
     def _follow(self, line: Line, *, in_trial: bool) -> Iterator[None]:
         for found in line.excursion():
@@ -83,73 +88,66 @@ class NodeSearch:
             yield
             if line.refuted:
                 return
+        self._visits[line.steps, _messages(line)] += 1
 
     def _drop(self, line: Line) -> None:
         line.refuted = True
         self._lines = [other for other in self._lines if other is not line]
 
+    def _best(self, limit: int | None) -> int:
+        return min((_messages(line) for line in self._lines if line.steps == limit), default=0)
+
     def _staleness(self, line: Line) -> float:
-        excess = _messages(line) - min(_messages(other) for other in self._lines if other.steps == line.steps)
-        return math.log(line.idle + 1) + excess / self._tactics.tolerance
+        """Lines of one cost are often in one place, so each shares in the others' idle excursions."""
+        tactics, messages = self._tactics, _messages(line)
+        idle = line.idle + tactics.shared_idleness * self._visits[line.steps, messages]
+        return math.log(idle + 1) + (messages - self._best(line.steps)) / tactics.tolerance
 
-    def _race(self, limit: int | None) -> Iterator[None]:
-        start = self._choose_start(limit)
-        yield
-        if start is None:
-            return
-        signs, runners = self._random.getrandbits(32), []
-        for direction in (1, -1):
-            tactics = replace(
-                self._tactics, values=perturbed(self._tactics.values, self.lessons, signs, direction)
-            )
-            walk = Walk(Group(self._goal.models, start.size), tactics, limit, self._random.getrandbits(64))
-            if not walk.start(start):
-                return
-            for attack in self.lessons.attacks:
-                walk.remember(attack)
-            line = Line(walk, tactics, limit, self._random)
-            while walk.progress.moves < tactics.trial:
-                yield from self._follow(line, in_trial=True)
-                if line.refuted or not line.best:
-                    return
-            runners.append(line)
-            self._lines.append(line)
-            if len(self._lines) > _LINES:
-                self._lines.remove(max(self._lines, key=self._staleness))
-        self._referee.races.append(
-            Race(signs, max(-2, min(_messages(runners[1]) - _messages(runners[0]), 2)))
+    def _try_start(self, limit: int | None) -> Iterator[None]:
+        """A new line's trial. It races the last line from the same kind of start, or waits for the next."""
+        kind, start = self._starts.choose(limit, self._best(limit))
+        signs, rival = self._half_races.get((limit, kind), (self._random.getrandbits(32), 0))
+        line = self._new_line(
+            start, limit, perturbed(self._tactics.values, self.lessons, signs, -1 if rival else 1)
         )
+        yield
+        while line and line.walk.progress.moves < self._tactics.trial:
+            yield from self._follow(line, in_trial=True)
+            if line.refuted or not line.best:
+                line = None
+        self._starts.record(kind, limit, line and _messages(line))
+        if not line or not line.best:
+            return
+        if self._half_races.pop((limit, kind), None):
+            self._referee.races.append(Race(signs, max(-2, min(line.best.messages - rival, 2))))
+        else:
+            self._half_races[limit, kind] = signs, line.best.messages
+        self._lines.append(line)
+        self._share(line)
+        if len(self._lines) > _LINES:
+            self._lines.remove(max(self._lines, key=self._staleness))
 
-    def _choose_start(self, limit: int | None) -> Net | None:
-        tactics, random = self._tactics, self._random
-        own: list[Start] = [
-            (line.best.steps, line.best.net)
-            for line in sorted(self._lines, key=self._staleness)[:4]
-            if line.best
-        ]
-        sources = [
-            (own, tactics.reuse),
-            ([*self._from_ledger], tactics.seeded),
-            ([*self._from_roles], 1 - tactics.reuse - tactics.seeded),
-        ]
-        # Each step over the limit has to be repaired, and the newest starts are the likeliest to be good.
-        starts, odds = [], []
-        for source, share in sources:
-            for age, (steps, start) in enumerate(reversed(source)):
-                starts.append(start)
-                odds.append(
-                    max(share, 0.01) / len(source) * 0.2 ** max(steps - (limit or steps), 0) / (1 + age / 8)
-                )
-        net, sizes = random.choices(starts, odds)[0](), self._sizes(limit)
+    def _share(self, line: Line) -> None:
+        """A line as good as any becomes a start for other sizes and limits."""
+        if line.best and line.best.messages <= self._best(line.steps):
+            self._starts.add(OWN, Start(line.best.steps, line.best.net))
+
+    def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
+        net, sizes, random = start.net(), self._sizes(limit), self._random
         if net is None or not sizes:
             return None
+        tactics = replace(self._tactics, values=values)
         whole = self._whole
         wanted = sizes[0] + round(2 * random.random() * tactics.spare_nodes * whole.faults)
         size = min(max(wanted, len(net.senders()) + 1), sizes[-1], sizes[0] + 3 * whole.faults)
         core = Group(self._goal.models, size).core
         if len(net.senders()) > core:
             net = net.resized(core, whole.degree, whole.liars, random)
-        return net.resized(size, whole.degree, whole.liars, random)
+        walk = Walk(Group(self._goal.models, size), tactics, limit, random.getrandbits(64))
+        for attack in self.lessons.attacks:
+            walk.remember(attack)
+        started = walk.start(net.resized(size, whole.degree, whole.liars, random))
+        return Line(walk, tactics, limit, random) if started else None
 
     def _sizes(self, limit: int | None) -> list[int]:
         """Of the walks that can stand for the whole group."""

@@ -72,14 +72,14 @@ class Tactics(Struct, frozen=True):
     odds: Odds = Odds()
 
     # The native walk; native/walk.h describes each.
-    heat: float = 0.14
-    again: float = 0.09
-    twins: float = 0.28
-    weight: float = 1.52
+    heat: float = 0.18
+    again: float = 0.15
+    twins: float = 0.35
+    weight: float = 0.7
     raise_: float = 0.98
     decay: float = 0.0044
-    slack: float = 1.75
-    proof_gap: float = 494
+    slack: float = 4.0
+    proof_gap: float = 250
     patience: float = 1_400
     memory: float = 45
     drift_pull: float = 0.44
@@ -87,16 +87,24 @@ class Tactics(Struct, frozen=True):
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 14_600  # for a start to become right
-    drift: float = 14_000
+    drift: float = 25_000
     kick: float = 8.72  # the most messages that a drift adds
-    stall: float = 37_600
+    stall: float = 50_000
     keep: float = 0.89  # how much dearer than its line's best an excursion may end, and be gone on from
 
     # The choice of a line, and of a new line's start.
-    trial: float = 144_000  # that a new line is given
+    trial: float = 100_000  # that a new line is given
     fresh_share: float = 0.37  # of the work, for such trials
     tolerance: float = 1.29  # a line that is this much dearer than the best gets 1/e as many excursions
-    reuse: float = 0.29  # the share of starts that are another line's best, at a new size or limit
-    seeded: float = 0.25  # and that come from the ledger
+    shared_idleness: float = 0.3  # what an excursion of another line of the same cost counts for
+
+    # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.
+    reuse: float = 0.5  # the first odds of another line's best, at a new size or limit
+    seeded: float = 1.0  # and of the ledger's, against 1 for each kind of start from the role search
+    start_tolerance: float = 2.0
     spare_nodes: float = 1.01  # in a walk, beyond the fewest and one listener, for each fault
-    role_share: float = 0.09  # of the time, for the role search
+
+    # Time for the role search, and for its scout, against 1 for the walks.
+    role_share: float = 0.1
+    scout_share: float = 0.1
+    scout_start: float = 0.03  # seconds that the scout has before the first walk

@@ -16,6 +16,7 @@ from rbfoundry.search.roles.courses import Course, Planner
 from rbfoundry.search.roles.descent import Descent
 from rbfoundry.search.roles.polish import polish
 from rbfoundry.search.roles.rows import Entries
+from rbfoundry.search.roles.scout import Scout
 from rbfoundry.search.roles.settings import Settings
 from rbfoundry.search.roles.workshop import Workshop
 
@@ -37,6 +38,7 @@ class RoleSearch:
         self._front, self._random, self._on_start = referee.front, random, on_start
         self._shop = Workshop(goal, random.getrandbits(63), settings)
         self._planner = Planner(self._shop)
+        self.scout = Scout(self._shop, self._front, random, on_start)
         self._climb: Climb | None = None
         self._descent: Descent | None = None
         self._descended = False

@@ -14,6 +14,7 @@ class Settings(Struct, frozen=True):
     first_ceiling: float = (
         1.0  # the most that a candidate may cost at first, as a multiple of the lower bound
     )
+    scout_ceiling: float = 1.5  # the same for a scout, in rounds of all to all
     ceiling_growth: float = 1.1  # in each generation
     haste: float = 0.25  # the share of later climbs that must end in few steps, which leads to other families
 
