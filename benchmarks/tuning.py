@@ -39,13 +39,14 @@ TRAINING = [
     Request(9, "byzantine:1,crash:1"),
     Request(7, "byzantine:1,crash:1", 4),
     Request(9, "byzantine:1,crash:2"),
+    Request(11, "byzantine:3"),
     Request(9, "byzantine:2 crash:3"),
     Request(9, "byzantine:2 crash:3", 4),
     Request(13, "byzantine:2 crash:3"),
     Request(8, "crash:3,uniform"),
     Request(9, "crash:3,uniform", 3),
 ]
-MOMENTS = (0.3, 0.6, 1.0, 1.0)  # as shares of a run
+MOMENTS = (0.5, 1.0, 1.0)  # as shares of a run
 VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
 SHARES = ("again", "twins", "fresh_share")
 FIXED = ("values", "odds", "blocks", "seeded")

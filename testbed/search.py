@@ -11,20 +11,20 @@ from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.referee import FAILURE_SECONDS, Referee
 
 _START = """protocol start
-on broadcast: send A to others, deliver
-at others on A from origin: send B to others
-at others on B from 4 of others: send C to others
-at others on C from 2 of others: send C to others
-at others on C from 3 of others: deliver
+on broadcast: send A to all
+on A from origin: send B to all
+on B from 5 of all: send C to all
+on C from 3 of all: send C to all
+on C from 5 of all: deliver
 """
 
 
 def saved_failures(count: int, seed: int = 0) -> list[Checked]:
-    """Near misses under one liar, with different keys. Each has its trace, and a note that tells of races."""
-    model, random = Model(6, liars=1), Random(seed)
+    """Near misses under two liars, with different keys. Each has its trace, and a note that tells of races."""
+    model, random = Model(7, liars=2), Random(seed)
     goal = Goal(model.n, (model,))
     referee = Referee(goal, check, random)
-    search = NodeSearch(goal, referee, Tactics(trial=1, drift=1, stall=1, fresh_share=1), random)
+    search = NodeSearch(goal, referee, Tactics(trial=1, stall=1, calm=0, fresh_share=1), random)
     search.add_start(parse(_START, model), 3)
     failures: dict[str, Checked] = {}
     while len(failures) < count:

@@ -23,11 +23,6 @@ from testbed.search import saved_failures
 from tests.search.support import gather, goal_for
 
 DATA = Path(__file__).parents[1] / "data"
-NO_AMPLIFICATION = """protocol p
-on broadcast: send A to others, deliver
-at others on A from origin: send B to others
-at others on B from 4 of others: deliver
-"""
 
 
 @pytest.fixture(scope="module")
@@ -47,7 +42,7 @@ def trained(feed, saved=None):
     return learner
 
 
-def lessons_from(feed, family="byzantine:1"):
+def lessons_from(feed, family="byzantine:2"):
     return Weights.from_bytes(trained(feed).weights()).lessons_for(family)
 
 
@@ -75,7 +70,7 @@ def test_a_checkpoint_carries_on_exactly(feed):
 def test_races_move_the_value_that_wins_them_and_no_other():
     """The side whose first value was raised always wins."""
     races = [Race(signs, 1 if signs & 1 else -1) for signs in range(64)]
-    lessons = lessons_from([(Note(3, "byzantine:1", False, races).to_bytes(), True, None)])
+    lessons = lessons_from([(Note(3, "byzantine:2", False, races).to_bytes(), True, None)])
     learned, untrained = (perturbed(Values(), one, 0, 0) for one in (lessons, Lessons()))
     assert learned.signal_terms > untrained.signal_terms
     assert msgspec.structs.replace(learned, signal_terms=untrained.signal_terms) == untrained == Values()
@@ -83,7 +78,7 @@ def test_races_move_the_value_that_wins_them_and_no_other():
 
 def test_races_carry_over_to_like_families_and_attacks_do_not(feed):
     own, like, unlike = (
-        lessons_from(feed, name) for name in ("byzantine:1", "byzantine:2", "crash:2,uniform")
+        lessons_from(feed, name) for name in ("byzantine:2", "byzantine:1", "crash:2,uniform")
     )
     assert own.attacks
     assert own.races > like.races > 0
@@ -91,18 +86,18 @@ def test_races_carry_over_to_like_families_and_attacks_do_not(feed):
     assert unlike == Lessons()
 
 
-def test_a_saved_trace_spares_a_walk_its_own_refutation():
-    model = Model(7, liars=2)
-    protocol = parse(NO_AMPLIFICATION, model)
-    refutations = []
-    for attacks in ([], [Attack.of(check(protocol, model).trace, False)]):
-        walk = Walk(Group((model,), 7), Tactics(), None, 0)
+def test_a_saved_trace_beats_its_net_in_the_pool_with_no_probe(failures):
+    def probes(one, attacks):
+        walk = Walk(Group((one.model,), one.model.n), Tactics(), None, 0)
         for attack in attacks:
             walk.remember(attack)
-        walk.start(to_net(protocol))
+        walk.start(to_net(parse(one.source, one.model)))
         walk.run(1)
-        refutations.append(walk.progress.refutations)
-    assert refutations == [1, 0]
+        return walk.progress.probes
+
+    subtle = [one for one in failures if probes(one, [])]
+    caught = [one for one in subtle if not probes(one, [Attack.of(one.verdict.trace, False)])]
+    assert len(caught) > len(subtle) / 2 > 1
 
 
 def test_some_searches_ignore_the_weights():

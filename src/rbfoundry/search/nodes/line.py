@@ -29,14 +29,11 @@ class Line:
             for _ in range(self._slices(tactics.drift)):
                 yield self._slice()
             walk.drift_to(0)
-        given_up = walk.progress.moves + tactics.repair
-        while not self.best and walk.progress.moves < given_up:
+        lows, gained = walk.lows, walk.progress.moves
+        while walk.progress.moves - gained < (tactics.stall if lows[0] else tactics.repair):
             yield self._slice()
-        left, fewest = self._slices(tactics.stall) if self.best else 0, walk.fewest
-        while left:
-            yield self._slice()
-            left = left - 1 if walk.fewest == fewest else self._slices(tactics.stall)
-            fewest = walk.fewest
+            if walk.lows != lows:
+                lows, gained = walk.lows, walk.progress.moves
         if self.best:
             ended = walk.last()
             self._base = ended if ended.price <= self.best.price + tactics.keep else self.best

@@ -115,7 +115,7 @@ class NodeSearch:
             yield from self._follow(line, in_trial=True)
             if line.refuted or not line.best:
                 line = None
-        self._starts.record(kind, limit, line and _messages(line))
+        self._starts.record(kind, limit, _messages(line) if line else None)
         if not line or not line.best:
             return
         if self._half_races.pop((limit, kind), None):

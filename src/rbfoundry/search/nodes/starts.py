@@ -66,4 +66,4 @@ class Starts:
             for end in ends
         ]
         first = {OWN: tactics.reuse, LEDGER: tactics.seeded}.get(kind, 1.0)
-        return first * (1 + sum(merits)) / (1 + len(ends)) ** 1.3
+        return first * (1 + sum(merits)) / math.pow(1 + len(ends), 1.3)

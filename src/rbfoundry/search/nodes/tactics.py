@@ -79,8 +79,14 @@ class Tactics(Struct, frozen=True):
     raise_: float = 0.98
     decay: float = 0.0044
     slack: float = 4.0
-    proof_gap: float = 250
-    patience: float = 1_400
+    probe_gap: float = 40
+    anchor_gap: float = 300
+    probes: float = 12
+    patience: float = 1500
+    calm: float = 3000
+    proof_gap: float = 3000
+    proof_rest: float = 1.0
+    doubts: float = 10
     memory: float = 45
     drift_pull: float = 0.44
     blocks: float = 1
@@ -105,6 +111,6 @@ class Tactics(Struct, frozen=True):
     spare_nodes: float = 1.01  # in a walk, beyond the fewest and one listener, for each fault
 
     # Time for the role search, and for its scout, against 1 for the walks.
-    role_share: float = 0.1
-    scout_share: float = 0.1
-    scout_start: float = 0.03  # seconds that the scout has before the first walk
+    role_share: float = 0.05
+    scout_share: float = 0.03
+    scout_start: float = 0.015  # seconds that the scout has before the first walk

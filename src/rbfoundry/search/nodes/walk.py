@@ -55,7 +55,7 @@ class Group(NamedTuple):
     @property
     def walkable(self) -> bool:
         placements = sum(comb(self.core, model.f) * comb(model.f, model.liars) for model in self.models)
-        roomy = self.core >= self.faults + 2 and self.degree < self.size <= MOST_NODES
+        roomy = 0 < self.faults <= self.core - 2 and self.degree < self.size <= MOST_NODES
         return roomy and placements <= _MOST_PLACEMENTS
 
     def slots_of(self, nodes: Any) -> int:
@@ -139,15 +139,15 @@ class Walk:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
         self._tactics.drift_to = messages
         if not messages:
-            self.progress.fewest = 0
+            self.progress.fewest = self.progress.lowest = 0
 
     def run(self, work: int) -> None:
         lib.walk_run(self._walk, work)
 
     @property
-    def fewest(self) -> int:
-        """The least messages proved in this descent, or 0."""
-        return int(self.progress.fewest)
+    def lows(self) -> tuple[int, int]:
+        """The least messages in this descent of a net that survived the probes, and of a proved one; or 0."""
+        return self.progress.lowest, self.progress.fewest
 
     def last(self) -> Proved:
         return Proved(self.group, self.progress.last)
@@ -160,7 +160,8 @@ class Walk:
         return taken
 
     def last_refuted(self) -> Net | None:
-        return _read(self.group, self.progress.refuted) if self.progress.refutations else None
+        progress = self.progress
+        return _read(self.group, progress.refuted) if progress.refutations or progress.probe_hits else None
 
     def _begin(self, gates: Any) -> None:
         lib.walk_start(self._walk, gates)
@@ -226,9 +227,9 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
         "moves": [move for move in range(lib.MOVE_KINDS) for _ in range(ends[move], ends[move + 1])],
         **{
             name: getattr(tactics, name)
-            for name in ("heat", "again", "twins", "weight", "decay", "drift_pull")
+            for name in ("heat", "again", "twins", "weight", "decay", "drift_pull", "proof_rest")
         },
-        **{name: round(getattr(tactics, name)) for name in ("slack", "proof_gap", "patience", "memory")},
+        **{name: round(getattr(tactics, name)) for name in ("slack", "probe_gap", "anchor_gap", "probes", "patience", "calm", "proof_gap", "doubts", "memory")},
         "raise": tactics.raise_,
         "steps": steps or 0,
         "gate_value": astuple(value)[: lib.GATE_TRAITS],

@@ -57,6 +57,27 @@ static void store_scenario(Block *block, int lane, const Net *net, const Scenari
     }
 }
 
+static inline Slots lane_of(const Lanes *lanes, int lane) {
+    return (*lanes)[lane / 64] >> lane % 64 & 1;
+}
+
+static Scenario scenario_in(const Block *block, int lane, const Net *net) {
+    Scenario scenario = {0};
+    Placement *at = &scenario.placement;
+    int slots = net->group.size * net->group.stride;
+    for (int slot = 0; slot < slots; slot++)
+        scenario.kept |= lane_of(&block->kept[slot], lane) << slot;
+    for (int node = 0; node < net->group.size; node++) {
+        if (lane_of(&block->liar[node], lane))
+            at->liars |= net->own[node];
+        else if (!lane_of(&block->correct[node], lane))
+            at->crashers |= net->own[node], at->uniform = lane_of(&block->counted[node], lane);
+        for (int slot = 0; slot < slots; slot++)
+            scenario.helps[node] |= lane_of(&block->helps[node][slot], lane) << slot;
+    }
+    return scenario;
+}
+
 /* Keeps in `holds` the lanes in which `count` of `from` arrive. With no `helps`, all that is sent arrives.
    Each lane has a counter of four bits, which starts at 16 - count and so overflows at count. */
 static inline void count_arrivals(Lanes *holds, int count, Slots from, const Lanes *fired,
@@ -120,6 +141,15 @@ static inline void spread_value(const Block *block, const Net *net, const uint8_
     }
     EACH_SLOT (slot, net->deliveries)
         deliver_at(block, net, replay, slot, value);
+}
+
+static inline void replay_block(const Block *block, const Net *net, const uint8_t *order, Replay *replay) {
+    if (net->group.liars)
+        spread_value(block, net, order, replay, 1);
+    else
+        EACH_SLOT (slot, net->wiring.live)
+            replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
+    spread_value(block, net, order, replay, 0);
 }
 
 /* The lanes whose deliveries break a property. */

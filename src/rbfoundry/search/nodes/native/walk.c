@@ -4,6 +4,7 @@
 
 #include <math.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -21,14 +22,30 @@ enum {
     REWEIGH_PERIOD = 200, /* moves */
     MOST_STATES = 20000,  /* for one placement. Past that it is taken to pass, and the checker will tell */
     STATES_A_MOVE = 2,    /* that take as long, so that work is a measure of time */
+    FIRST_SCENARIOS = 128,
+    ANCHORS = 12,
+    ANCHOR_SPACING = 4, /* messages */
+    PROBE_WORK = 5,
+    DENSITIES = 3,
+    NOISE_BYTES = 1024,
     EVICTION_DRAWS = 8,
     NOT_PROVING = -1,
 };
+
+/* A net that survived many probes, and so is likely to be right. */
+typedef struct {
+    Gate gate[SLOTS];
+    int messages;
+} Anchor;
 
 struct Walk {
     Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2];         /* by the edit on trial, at the signals that it touched */
+    Block mutants;
+    uint8_t noise[DENSITIES]
+                 [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
+    Anchor anchors[ANCHORS]; /* the first is the last proved net, or the start; `depth` is the newest */
     Net net;
     Dice dice;
     Refuter refuter;
@@ -36,11 +53,12 @@ struct Walk {
     Placement *placements; /* those with a faulty origin come first */
     int hostile, pinned, filled, current;
     uint8_t order[SLOTS]; /* the signals as they fire without faults, which makes fixed points quick */
-    int messages, anchor; /* anchor: those of the last proved net, or of the start */
+    int messages, depth;
     float price, penalty;
-    int64_t clock, proof_ended, last_proved, trusted; /* the clock counts work */
-    int proving, steps;                               /* the next placement, and the most steps so far */
-    bool unproved, has_proof;
+    int64_t clock, probed, proof_began, proof_ended, anchored, gained, trusted; /* the clock counts work */
+    int proving, steps; /* the next placement, and the most steps so far */
+    int doubts;         /* refutations since the last proof */
+    bool unprobed;
     Block blocks[];
 };
 
@@ -120,12 +138,7 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
                 for (int value = 0; value < 2; value++)
                     deliver_at(block, net, replay, slot, value);
         } else {
-            if (net->group.liars)
-                spread_value(block, net, order, replay, 1);
-            else
-                EACH_SLOT (slot, net->wiring.live)
-                    replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
-            spread_value(block, net, order, replay, 0);
+            replay_block(block, net, order, replay);
         }
         judge(block, net, replay, &block->trial);
         float weight = weigh(walk, block, &block->trial, limit - sum);
@@ -140,7 +153,7 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
 
 static inline float price_of(const Walk *walk, int messages) {
     const Tactics *tactics = walk->net.tactics;
-    int floor = walk->anchor - tactics->slack;
+    int floor = walk->anchors[walk->depth].messages - tactics->slack;
     float cost = tactics->drift_to  ? tactics->drift_pull * abs(messages - tactics->drift_to)
                  : messages > floor ? messages
                                     : floor;
@@ -205,7 +218,7 @@ static inline void try_move(Walk *walk) {
     }
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     adopt(walk, messages, price, penalty);
-    walk->unproved = true, walk->progress->accepted++;
+    walk->unprobed = true, walk->progress->accepted++;
 }
 
 /* Scenarios gain weight while they beat the net, so that it must answer them in the end. */
@@ -237,18 +250,80 @@ void walk_remember(Walk *walk, const Scenario *scenario) {
     block->weight[lane % LANES] = walk->net.tactics->weight, block->useful[lane % LANES] = walk->clock;
 }
 
+/* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
+   the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
+WIDE static bool probe(Walk *walk) {
+    const Net *net = &walk->net;
+    const Block *block = &walk->blocks[roll_below(&walk->dice, (walk->filled + LANES - 1) / LANES)];
+    Block *mutants = &walk->mutants;
+    Lanes flips, broken;
+    int density = roll_below(&walk->dice, DENSITIES);
+    memcpy(mutants, block, offsetof(Block, kept));
+    EACH_SLOT (slot, signals_of(net)) {
+        memcpy(&flips, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof flips);
+        mutants->kept[slot] = block->kept[slot] ^ (flips & ~block->honest);
+    }
+    for (int node = 0; node < net->group.size; node++)
+        EACH_SLOT (slot, net->wiring.hears[node]) {
+            memcpy(&flips, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof flips);
+            flips &= ~block->honest & block->correct[node] & ~block->correct[net->owner[slot]];
+            mutants->helps[node][slot] = block->helps[node][slot] ^ flips;
+        }
+    Replay *replay = &walk->replays[!walk->current];
+    replay_block(mutants, net, walk->order, replay);
+    judge(mutants, net, replay, &broken);
+    walk->clock += PROBE_WORK, walk->progress->probes++;
+    int lane = 0, hits = 0;
+    EACH_LANE (hit, broken)
+        if (!roll_below(&walk->dice, ++hits)) lane = hit;
+    if (!hits) return false;
+
+    Scenario scenario = scenario_in(block, lane, net), mutant = scenario_in(mutants, lane, net);
+    scenario.kept ^= (scenario.kept ^ mutant.kept) & signals_of(net);
+    for (int node = 0; node < net->group.size; node++)
+        scenario.helps[node] ^= (scenario.helps[node] ^ mutant.helps[node]) & net->wiring.hears[node];
+    walk_remember(walk, &scenario);
+    reassess(walk);
+    memcpy(walk->progress->refuted, net->gate, sizeof net->gate);
+    walk->progress->probe_hits++;
+    return true;
+}
+
 static void record_proof(Walk *walk) {
     Progress *progress = walk->progress;
     Proved *last = &progress->last, *cheapest = &progress->cheapest[smaller(walk->steps, MOST_STEPS)];
     memcpy(last->gate, walk->net.gate, sizeof last->gate);
-    last->messages = walk->anchor = walk->messages, last->steps = walk->steps,
-    last->worth = shape_value(&walk->net);
+    last->messages = walk->messages, last->steps = walk->steps, last->worth = shape_value(&walk->net);
     if (!cheapest->messages || last->messages < cheapest->messages ||
         (last->messages == cheapest->messages && last->worth <= cheapest->worth))
         *cheapest = *last;
     if (!progress->fewest || last->messages < progress->fewest) progress->fewest = last->messages;
-    walk->price = price_of(walk, walk->messages);
-    walk->has_proof = true, walk->last_proved = progress->moves, progress->proofs++;
+    walk->anchors[0] = walk->anchors[walk->depth], walk->depth = walk->doubts = 0, progress->proofs++;
+}
+
+static bool survives(Walk *walk, int probes) {
+    while (walk->penalty == 0 && probes-- && !probe(walk))
+        ;
+    return walk->penalty == 0;
+}
+
+/* Makes the net the newest anchor. The one before is kept too if that is the first, or has led well down. */
+static void drop_anchor(Walk *walk) {
+    Anchor *top = &walk->anchors[walk->depth];
+    if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + ANCHOR_SPACING <= top[-1].messages))
+        walk->depth++, top++;
+    memcpy(top->gate, walk->net.gate, sizeof top->gate);
+    top->messages = walk->messages;
+}
+
+/* To the newest anchor that has not been refuted since, or else the first. */
+static void go_back(Walk *walk) {
+    for (;; walk->depth--) {
+        load(walk, walk->anchors[walk->depth].gate);
+        reassess(walk);
+        if (!walk->depth || survives(walk, 2 * walk->net.tactics->probes)) break;
+    }
+    walk->anchored = walk->clock, walk->unprobed = false;
 }
 
 /* Tries the next placement. One that refutes a net moves to the front, since it is likely to refute more. */
@@ -268,10 +343,29 @@ static void continue_proof(Walk *walk) {
         walk->progress->refutations++;
         walk_remember(walk, &refuter->found);
         reassess(walk);
+        if (++walk->doubts > walk->net.tactics->doubts) walk->depth /= 2, walk->doubts = 0, go_back(walk);
     } else {
         record_proof(walk);
     }
-    walk->proving = NOT_PROVING, walk->unproved = false, walk->proof_ended = walk->clock;
+    walk->proving = NOT_PROVING, walk->anchored = walk->proof_ended = walk->clock;
+}
+
+/* An anchor is proved only once the descent has
+   paused, since a proof of a dense net takes longer than the whole descent from it. */
+static void try_anchor(Walk *walk) {
+    const Tactics *tactics = walk->net.tactics;
+    Progress *progress = walk->progress;
+    if (!survives(walk, tactics->probes)) return;
+    drop_anchor(walk);
+    walk->anchored = walk->clock, walk->unprobed = false;
+    walk->price = price_of(walk, walk->messages);
+    if (!progress->lowest || walk->messages < progress->lowest)
+        progress->lowest = walk->messages, walk->gained = walk->clock;
+    bool is_best = !progress->fewest || walk->messages < progress->fewest;
+    int64_t rest =
+        tactics->proof_rest * (walk->proof_ended - walk->proof_began) + (is_best ? 0 : tactics->proof_gap);
+    if (walk->clock - walk->gained >= tactics->calm && walk->clock - walk->proof_ended >= rest)
+        walk->proving = walk->steps = 0, walk->proof_began = walk->clock;
 }
 
 void walk_run(Walk *walk, int work) {
@@ -282,15 +376,16 @@ void walk_run(Walk *walk, int work) {
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
+        bool hopeful = walk->unprobed && walk->penalty == 0;
         if (walk->proving != NOT_PROVING) {
             continue_proof(walk);
-        } else if (walk->unproved && walk->penalty == 0 &&
-                   (!progress->fewest || walk->messages < progress->fewest ||
-                    walk->clock - walk->proof_ended > tactics->proof_gap)) {
-            walk->proving = walk->steps = 0;
-        } else if (walk->has_proof && progress->moves - walk->last_proved > tactics->patience) {
-            load(walk, progress->last.gate), reassess(walk);
-            walk->last_proved = progress->moves, walk->unproved = false;
+        } else if (hopeful && (!progress->lowest || walk->messages < walk->anchors[walk->depth].messages ||
+                               walk->clock - walk->anchored > tactics->anchor_gap)) {
+            try_anchor(walk);
+        } else if (hopeful && walk->clock - walk->probed > tactics->probe_gap) {
+            probe(walk), walk->probed = walk->clock;
+        } else if (progress->lowest && walk->clock - walk->anchored > tactics->patience) {
+            go_back(walk);
         } else {
             try_move(walk), walk->clock++;
             if (++progress->moves % REWEIGH_PERIOD == 0) reweigh(walk);
@@ -301,8 +396,10 @@ void walk_run(Walk *walk, int work) {
 /* Every delivery must have a term, and every signal that is read must have one. */
 void walk_start(Walk *walk, const Gate *gates) {
     load(walk, gates);
-    walk->anchor = messages_of(&walk->net), walk->proving = NOT_PROVING;
-    walk->unproved = true, walk->has_proof = false;
+    memcpy(walk->anchors->gate, walk->net.gate, sizeof walk->net.gate);
+    walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING,
+    walk->proof_began = walk->proof_ended;
+    walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
@@ -322,6 +419,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         EACH_SLOT (slot, net->own[node])
             net->owner[slot] = node;
     }
+    for (int density = 0; density < DENSITIES; density++)
+        for (size_t byte = 0; byte < sizeof *walk->noise; byte++)
+            walk->noise[density][byte] =
+                (density ? walk->noise[density - 1][byte] : roll(&walk->dice)) & roll(&walk->dice);
     walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
     for (const Placement *placement = walk->placements; placement < walk->placements + count; placement++) {
         Scenario scenario = silence(*placement);
@@ -329,6 +430,15 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
             walk->hostile++;
         else if (walk->filled < LANES / 2)
             walk_remember(walk, &scenario), walk->pinned++;
+    }
+    /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
+    for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
+        Scenario scenario = silence(walk->placements[drawn % walk->hostile]);
+        scenario.kept = roll(&walk->dice) | roll(&walk->dice);
+        for (int node = 0; node < group->size; node++)
+            scenario.helps[node] |=
+                scenario.placement.crashers & net->own[node] || roll_coin(&walk->dice) ? ~(Slots)0 : 0;
+        walk_remember(walk, &scenario);
     }
     return walk;
 }

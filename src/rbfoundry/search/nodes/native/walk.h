@@ -47,8 +47,13 @@ typedef struct {
     uint8_t moves[ODDS_TABLE];  /* a move is drawn evenly from this table */
     float heat, again, twins;   /* again: the odds of one more edit; twins: that like gates follow an edit */
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
-    int slack;                  /* savings beyond this, from the last proved net, earn nothing */
-    int proof_gap, patience;    /* work between proofs, and without one before going back */
+    int slack;                  /* savings beyond this, from the anchor, earn nothing */
+    int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
+    int probes;                 /* that an anchor must survive */
+    int patience;               /* work without a new anchor, before going back to the last */
+    int calm, proof_gap;        /* work before a proof: since the last gain, and since the last proof */
+    float proof_rest;           /* and more work since that proof, as a multiple of its own */
+    int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
     int steps;                  /* the limit, or 0 */
     int drift_to;               /* if not 0, the walk seeks this many messages instead of the fewest */
@@ -68,9 +73,9 @@ typedef struct {
 
 typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
-    Gate refuted[SLOTS];                   /* the last net that passed the pool and not the proof */
-    int fewest;                            /* the least `messages` in `cheapest`, or 0 */
-    int64_t moves, replays, accepted, proofs, refutations, states;
+    Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
+    int fewest, lowest; /* the least messages in this descent of a proved net, and of an anchor; or 0 */
+    int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
 
 typedef struct Walk Walk;
