@@ -6,9 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse

@@ -229,7 +229,20 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
             name: getattr(tactics, name)
             for name in ("heat", "again", "twins", "weight", "decay", "drift_pull", "proof_rest")
         },
-        **{name: round(getattr(tactics, name)) for name in ("slack", "probe_gap", "anchor_gap", "probes", "patience", "calm", "proof_gap", "doubts", "memory")},
+        **{
+            name: round(getattr(tactics, name))
+            for name in (
+                "slack",
+                "probe_gap",
+                "anchor_gap",
+                "probes",
+                "patience",
+                "calm",
+                "proof_gap",
+                "doubts",
+                "memory",
+            )
+        },
         "raise": tactics.raise_,
         "steps": steps or 0,
         "gate_value": astuple(value)[: lib.GATE_TRAITS],
