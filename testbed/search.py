@@ -20,7 +20,7 @@ on C from 5 of all: deliver
 
 
 def saved_failures(count: int, seed: int = 0) -> list[Checked]:
-    """Near misses under two liars, with different keys. Each has its trace, and a note that tells of races."""
+    """Near misses under two liars, with different keys. Each has its trace, and a note on races."""
     model, random = Model(7, liars=2), Random(seed)
     goal = Goal(model.n, (model,))
     referee = Referee(goal, check, random)

@@ -36,7 +36,7 @@ class _Part:
     step: Callable[[], int]  # returns the number of candidates
     seconds: float  # for each
     share: float  # of the time, against the per-node search's
-    used: float = 0.0
+    used: float = 0.0  # below 0 during a head start; those are taken in order
 
 
 class Searcher:
@@ -60,7 +60,9 @@ class Searcher:
         # Against crashes alone, a ring is optimal, and only the role search makes rings.
         rings_suffice = not any(model.liars or model.uniform for model in goal.models)
         self._parts = [
-            _Part(self._roles.step, _ROLE_SECONDS, 10 if rings_suffice else tactics.role_share, -_HEAD_START),
+            _Part(
+                self._roles.step, _ROLE_SECONDS, 100 if rings_suffice else tactics.role_share, -_HEAD_START
+            ),
             _Part(self._roles.scout.step, _ROLE_SECONDS, tactics.scout_share, -tactics.scout_start),
             _Part(self._nodes.step, _NODE_SECONDS, 1),
         ]
@@ -130,7 +132,11 @@ class Searcher:
     def _step(self) -> int:
         """The role search has all the time until there is a start. Then the part furthest behind goes on."""
         shared = self._nodes.ready
-        part = min(self._parts, key=lambda part: part.used / part.share) if shared else self._parts[0]
+        part = (
+            min(self._parts, key=lambda part: max(part.used / part.share, -1e-9))
+            if shared
+            else self._parts[0]
+        )
         proposed = part.step()
         part.used += proposed * part.seconds * shared
         self._referee.clock += proposed * part.seconds
