@@ -306,9 +306,7 @@ def hits(bench: Bench) -> None:
     waits = sorted(wait for part in parts for wait in part)
     figures = {"rate": len(waits) / HIT_SECONDS} | {f"p{p}": waits[len(waits) * p // 100] for p in (50, 99)}
     bench.results["hits"] = figures
-    click.echo(
-        f"hits: {figures['rate']:.0f} a second, p50={figures['p50'] * 1e3:.1f} p99={figures['p99'] * 1e3:.1f} ms"
-    )
+    click.echo(f"hits: {figures['rate']:.0f} a second, p50={figures['p50']:.4f} p99={figures['p99']:.4f} s")
 
 
 def send_hits(address: str, token: str, bodies: Sequence[bytes]) -> list[float]:

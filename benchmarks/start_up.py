@@ -25,7 +25,7 @@ MILESTONES = {
     "ledger has a leader": ("replica", "is leader"),
     "request saved": ("coordinator", "saved a request"),
     "first lease": ("worker", "took a lease"),
-    "first winner": ("worker", "proving a protocol"),
+    "first proof": ("worker", "a job is done"),
     "stopping": ("supervisor", "stopping"),
     "stopped": ("supervisor", "stopped"),
 }

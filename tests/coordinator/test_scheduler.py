@@ -8,7 +8,7 @@ from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob
 from rbfoundry.coordinator import retries, shares, timing
 from rbfoundry.core.model import Model
 from rbfoundry.net.messages import Poll
-from tests.catalog.bench import committee, evidence
+from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
 
 
@@ -63,17 +63,12 @@ def test_a_flood_of_unstarted_searches_does_not_go_before_anothers_old_one():
 
 
 def test_a_flood_of_live_runs_does_not_go_before_anothers():
-    world = World(2)
-    for n in range(8, 20):
-        world.submit(f"flood-{n}", "ada", n=n)
+    world = World(4)
+    for n in range(8, 21):
+        world.offer(proved(committee(n), Model(n, liars=1)))
+        world.submit(f"r{n}", "ada" if n < 20 else "bob", n=n)
     world.run(0)
-    first = min(world.sizes())
-    world.find(committee(first), Model(first, liars=1))
-    world.submit("lone", "bob", ("byzantine:1",), n=20)
-    world.run(2 * timing.STRETCH + 3)
-    assert 20 in [
-        o.job.model.n for orders in world.orders.values() for o in orders.jobs if isinstance(o.job, LiveJob)
-    ]
+    assert sorted(world.job(name, LiveJob).model.n for name in world.holders(LiveJob)) == [8, 20]
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])
@@ -99,7 +94,7 @@ def test_a_proof_whose_worker_is_late_or_cut_off_from_the_ledger_goes_to_another
     (holder,) = world.holders(ProveJob)
     setattr(world, trouble, {holder})
     world.scheduler.seats[holder].answered, world.quick = world.now, (ProveJob,)
-    world.run(0.5)
+    world.run(timing.OVERDUE_POLL)
     assert world.request("r").closed
 
 

@@ -123,8 +123,11 @@ class Cell:
     def barren_seconds(self) -> float:
         return self.record.effort.seconds - self.record.gained_at
 
-    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int]) -> None:
-        """`untried` might still be carried here, and `attempts` says which keys need a live run."""
+    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int], early: bool) -> None:
+        """`untried` might still be carried here, and `attempts` says which keys need a live run.
+
+        With `early`, a winner is run a moment before its search ends.
+        """
         self._mature()
         needs = self.needs = Needs()
         for waiter in self.waiters.values():
@@ -144,7 +147,7 @@ class Cell:
                 needs.closing.append(waiter)
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
             runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
-            if winner and runs and left <= timing.HEAD_START:
+            if winner and runs and left <= early * timing.HEAD_START:
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
                 rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
                 own = winner.entry.messages, winner.entry.steps

@@ -164,7 +164,7 @@ class Scheduler:
         self._drop_the_absent()
         usable = self._usable()
         self._staffed_at = now if usable else self._staffed_at
-        self.searches.review()
+        self.searches.review(len(usable))
         claims = self.searches.claims()
         self.backlog.derive(self.searches.jobs())
         if self.backlog.owners or any(claim.used < timing.STRETCH for claim in claims):
@@ -299,7 +299,7 @@ class Scheduler:
                     is_background(order.job) and (searching or self.backlog.jobs or seat.lent_to)
                 ):  # It runs at the lowest priority.
                     self._take_job(seat, job_id)
-                elif not awaited or seat.is_ready(self._now) or copies[job_id] > 1:
+                elif not awaited or seat.is_ready(self._now, timing.OVERDUE_POLL) or copies[job_id] > 1:
                     running[job_id] = order.job
         if self._now < self._began + timing.SILENT and not all(seat.poll for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.
@@ -320,7 +320,7 @@ class Scheduler:
             return now >= seat.job_at + SLOW_JOB_SECONDS or not any(o.awaited for o in seat.jobs.values())
 
         free = {seat.stamp.worker: seat.machine for seat in ready if is_free(seat)}
-        for job in self.backlog.awaited(running, most_each=2 * len(usable)) if free else ():
+        for job in self.backlog.awaited(running, len(usable)) if free else ():
             if free and (seat := self._hand_out(job, free, usable, awaited=True)):
                 seat.job_at, running[job.id] = now, job
         free = {worker: machine for worker, machine in free.items() if not self.seats[worker].jobs}

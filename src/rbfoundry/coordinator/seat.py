@@ -51,6 +51,6 @@ class Seat:
     def progress(self) -> dict[str, Any]:
         return self.poll.progress if self.poll else {}
 
-    def is_ready(self, now: float) -> bool:
+    def is_ready(self, now: float, lateness: float = timing.LATE) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""
-        return self.poll is not None and not self.poll.stalled and now - self.answered < timing.LATE
+        return self.poll is not None and not self.poll.stalled and now - self.answered < lateness

@@ -25,7 +25,9 @@ SHORTEST_HOLD, HOLD, IDLE_HOLD = 0.1, 0.5, 0.8
 POLL = 5.0
 """A worker gives up on a poll after this."""
 LATE = 0.4
-"""A worker polls again as soon as it is answered. After this, its awaited jobs go to another as well."""
+"""A worker polls again as soon as it is answered. After this, its search gets another as well."""
+OVERDUE_POLL = 1.0
+"""After this, or once a result has waited as long for the ledger, so do the jobs that requests wait for."""
 SILENT = 4.0
 """After this, all of a worker's work goes to others."""
 LEASE = 10.0
@@ -63,7 +65,8 @@ further round doubles the time without a gain, and is followed by four times the
 _RELATIONS = {
     "a standby misses two pulses before it takes over": 2 * PULSE + LOOK < TAKEOVER < WARY_TAKEOVER,
     "a stopped beacon is noticed before the quick takeover": MISSED + CONFIRMED <= QUICK_TAKEOVER < TAKEOVER,
-    "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD and IDLE_HOLD + LATE < SILENT,
+    "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD and IDLE_HOLD + OVERDUE_POLL < SILENT,
+    "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,

@@ -49,7 +49,7 @@ class Session:
     @property
     def is_stalled(self) -> bool:
         """Whether a result has waited so long that this worker may be cut off from the ledger."""
-        return any(time.monotonic() - since > timing.LATE for since in self._writing_since)
+        return any(time.monotonic() - since > timing.OVERDUE_POLL for since in self._writing_since)
 
     async def write(self, command: Write) -> Receipt:
         self._writing_since.append(since := time.monotonic())
