@@ -16,7 +16,7 @@ from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encod
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 
 PAGE_BYTES = 1 << 20
-ITEM_BYTES = 1 << 10
+ITEM_BYTES = 4 << 10
 """Each item counts for at least this much, so that a page is also quick to make."""
 
 

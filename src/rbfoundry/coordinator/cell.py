@@ -11,6 +11,7 @@ A request waits for four things in turn, and `review` finds out where each stand
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -57,6 +58,8 @@ class Needs:
     """What a cell's requests need now."""
 
     searching: list[Waiter] = field(default_factory=list)
+    aims: set[int] = field(default_factory=set)
+    """Theirs."""
     closing: list[Waiter] = field(default_factory=list)
     """Those that need no more search, among them the ones that are `ready` to close."""
     ready: list[Waiter] = field(default_factory=list)
@@ -83,7 +86,6 @@ class Cell:
         """Whether its clock runs, which it does from its first worker until nobody needs the search."""
         self.flushed_at, self.reviewed_at = 0.0, -math.inf
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
-        self._bounds = bounds(self.models)
         self._best: list[tuple[int, int]] = []
 
     def learn(self, front: tuple[Proven, ...], record: CellRecord | None, generation: int) -> None:
@@ -99,7 +101,7 @@ class Cell:
     def spend(self, effort: Effort, failure: str = "") -> None:
         """Idle workers search for the whole front, so their effort counts for every aim."""
         aims = dict(self.record.aims)
-        for steps in {aim_of(waiter.record.question) for waiter in self.needs.searching} or set(aims):
+        for steps in self.needs.aims or set(aims):
             aim = aims.get(steps, Aim())
             seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
             aims[steps] = replace(aim, seconds=seconds, cpu_seconds=cpu)
@@ -114,6 +116,10 @@ class Cell:
             if not best or steps < best[-1][1]:
                 best.append((messages, steps))
         return best
+
+    @cached_property
+    def _bounds(self) -> list[tuple[int, int]]:
+        return bounds(self.models)
 
     @property
     def is_optimal(self) -> bool:
@@ -141,6 +147,7 @@ class Cell:
             if left > 0:
                 waiter.searched, waiter.decided_at = True, None
                 needs.searching.append(waiter)
+                needs.aims.add(aim_of(question))
                 if question.first:
                     self.candidates.owe(question.admits)
             else:

@@ -35,7 +35,7 @@ MOST_REPORTED = 128
 MOST_WANTED = 64
 MOST_IMPROVED = 16
 """Cells that idle workers search at a time."""
-MOST_REVIEWED = 256
+MOST_REVIEWED = 128
 """Cells in one plan, besides those that have workers."""
 WORKERS_FOR_AN_EARLY_RUN = 8
 """With fewer for each cell, a run of a winner that may yet be beaten would hold up runs that count."""

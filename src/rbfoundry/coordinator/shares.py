@@ -64,18 +64,31 @@ def divide(
             1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
         )
 
+    queues = {name: sorted((need(claim), claim) for claim in own) for name, own in owned.items()}
+
+    def neediest(queue: list[tuple[tuple[float, int, str], Claim]]) -> Claim | None:
+        """A need only grows as its cell gets workers, so a heap's entries are brought up to date lazily."""
+        while queue:
+            key, claim = queue[0]
+            if not has_room(claim):
+                heapq.heappop(queue)
+            elif key == need(claim):
+                return claim
+            else:
+                heapq.heapreplace(queue, (need(claim), claim))
+        return None
+
     price = {engineer: _price(own) for engineer, own in owned.items()}
-    turns = []
-    for name, own in owned.items():
-        owned[name] = heapq.nsmallest(workers, own, key=need)  # No others could get one.
-        staying = STAYING * any(claim.workers for claim in own)
-        turns.append(((recent.get(name, 0.0) + 1 - staying) * price[name], name))
+    turns = [
+        ((recent.get(name, 0.0) + 1 - STAYING * any(claim.workers for claim in own)) * price[name], name)
+        for name, own in owned.items()
+    ]
     heapq.heapify(turns)
     free = workers
     while free > 0 and turns:
         turn, engineer = heapq.heappop(turns)
-        if hungry := min(filter(has_room, owned[engineer]), key=need, default=None):
-            given[hungry.scope] += 1
+        if chosen := neediest(queues[engineer]):
+            given[chosen.scope] += 1
             charged[engineer] += 1
             free -= 1
             heapq.heappush(turns, (turn + price[engineer], engineer))
