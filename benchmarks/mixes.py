@@ -311,6 +311,7 @@ def hits(bench: Bench) -> None:
 
 def send_hits(address: str, token: str, bodies: Sequence[bytes]) -> list[float]:
     """The client takes more CPU for a call than the coordinator does, so this writes HTTP itself."""
+    address = address.removeprefix("http://")
     host, _, port = address.rpartition(":")
     head = f"POST /api/v1/requests?wait=5 HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n"
     waits, end = [], time.perf_counter() + HIT_SECONDS

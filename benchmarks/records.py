@@ -18,7 +18,7 @@ from rbfoundry import api
 @click.option("--limit", default=600.0, help="Seconds after which a record counts as missed.")
 @click.option("--workers", type=int, help="The local cluster's size.  [default: one a core]")
 def main(limit: float, workers: int | None) -> None:
-    bench, missed = Bench(0, 0, workers, limit, 0, None), 0
+    bench, missed = Bench(0, 0, workers, limit), 0
     for record in RECORDS:
         question = api.Question(record.n, (record.models[0].fault,), record.budget)
         wait, found = bench.timed_command(

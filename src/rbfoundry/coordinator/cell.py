@@ -135,6 +135,7 @@ class Cell:
         With `early`, a winner is run a moment before its search ends.
         """
         self._mature()
+        self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
         for waiter in self.waiters.values():
             question = waiter.record.question
@@ -148,7 +149,7 @@ class Cell:
                 waiter.searched, waiter.decided_at = True, None
                 needs.searching.append(waiter)
                 needs.aims.add(aim_of(question))
-                if question.first:
+                if question.first or left == math.inf:
                     self.candidates.owe(question.admits)
             else:
                 needs.closing.append(waiter)
