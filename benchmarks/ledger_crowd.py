@@ -79,7 +79,7 @@ def learn(layout: Layout, position: int, until: float) -> int:
         student = Student()
         while time.monotonic() < until:
             starts = range(position, max(end, position + 1), PAGE)[:8]
-            asked = (client.query(commands.ReadPacked(at, PAGE, "feed", lineage), 0.5) for at in starts)
+            asked = (client.query(commands.ReadVerdicts(at, PAGE, "feed", lineage), 0.5) for at in starts)
             for page in await asyncio.gather(*asked):
                 if page.start == position:
                     student.lineage, student.position, student.learned = page.lineage, position, 0
@@ -145,7 +145,7 @@ async def strike(rig: Rig, fault: str, leader: int) -> float:
 
 
 def cpu_seconds(rig: Rig, leader: int) -> list[float]:
-    """Used so far by the leader's event loop, by all five replicas, and by their assistants."""
+    """Used so far by the leader's event loop, by all five replicas, and by their vetting processes."""
     replicas = {number: psutil.Process(process.pid) for number, process in rig.processes.items()}
     loop = next(thread for thread in replicas[leader].threads() if thread.id == replicas[leader].pid)
     groups = replicas.values(), [one for r in replicas.values() for one in r.children(recursive=True)]
@@ -153,9 +153,7 @@ def cpu_seconds(rig: Rig, leader: int) -> list[float]:
 
 
 @click.command(help=__doc__)
-@click.option(
-    "--rate", "rates", default=[0, 16_700, 40_000], multiple=True, help="Verdicts a second, in turn."
-)
+@click.option("--rate", "rates", default=[0, 10_000], multiple=True, help="Verdicts a second, in turn.")
 @click.option("--workers", default=500, show_default=True)
 @click.option("--every", default=1.0, show_default=True, help="Mean seconds between a worker's batches.")
 @click.option("--seconds", default=10, show_default=True, help="Time at each rate.")
@@ -207,9 +205,7 @@ def main(
             costs = (
                 1e6 * (now - then) / saved for now, then in zip(cpu_seconds(rig, leader), used, strict=True)
             )
-            print(
-                "  µs a verdict: leader's loop {:.0f}, five replicas {:.0f}, assistants {:.0f}".format(*costs)
-            )
+            print("  µs a verdict: leader's loop {:.0f}, five replicas {:.0f}, vetting {:.0f}".format(*costs))
         for name, times in waits.items():
             print(f"  {name}: {percentiles(times)}", flush=True)
         client.ledger.close()

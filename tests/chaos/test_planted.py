@@ -15,7 +15,6 @@ class Bug(NamedTuple):
     fault: str
     promise: int
     symptom: str
-    options: tuple[str, ...] = ()
 
 
 BUGS = {
@@ -40,9 +39,8 @@ BUGS = {
         "            segment.rewrite(floor)\n",
         "",
         "failed-syncs",
-        12,
-        "disks hold its data",
-        ("--patience", "20"),
+        2,
+        "was acknowledged",
     ),
     "voting before recovery": Bug(
         "ledger/machine.py",
@@ -67,6 +65,6 @@ BUGS = {
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     bug = BUGS[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, *bug.options, source=source)
+    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report

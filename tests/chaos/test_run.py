@@ -116,6 +116,26 @@ def a_request_that_opens_again(history: h.History) -> None:
     call.got = replace(call.got, state="searching", answer=None)
 
 
+@shows_as(6, "had ended as")
+def an_effort_that_grows_after_the_end(history: h.History) -> None:
+    call = last_answer(history)
+    call.got = replace(call.got, effort=replace(call.got.effort, proposed=call.got.effort.proposed + 1))
+
+
+@shows_as(8, "against a bound of")
+def a_false_claim_to_be_optimal(history: h.History) -> None:
+    call = last_answer(history)
+    protocols = tuple(replace(found, optimal=not found.optimal) for found in call.got.answer.protocols)
+    call.got = replace(call.got, answer=replace(call.got.answer, protocols=protocols))
+
+
+@shows_as(8, "of its search")
+def a_search_cut_short(history: h.History) -> None:
+    calls = [call for call in history.of(h.RequestCall) if call.got and call.got.state == "done"]
+    call = [c for c in calls if c.got.question.seconds and c.got.answer.outcome == "none-found"][-1]
+    call.got = replace(call.got, effort=replace(call.got.effort, seconds=0.0))
+
+
 @shows_as(7, "is saved 2 times")
 def a_verdict_saved_twice(history: h.History) -> None:
     history.events.append(h.Stored(10**9, written(history).record))

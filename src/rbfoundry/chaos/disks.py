@@ -1,8 +1,8 @@
 """What can happen to a stopped process's folder: losing what was never synced, and damage.
 
 A process that runs under `note_syncs` leaves a line for each sync, with the file and its length. A
-power cut takes each file back to its last such length. RocksDB syncs in native code, out of this module's
-sight, so subfolders are left as they are.
+power cut takes each file back to its last such length, and a tiny one to its content. RocksDB syncs in native
+code, out of this module's sight, so subfolders are left as they are.
 
 A sync that fails does as Linux does. The bytes stay readable, and no later sync saves them unless they are
 written again.
@@ -23,6 +23,8 @@ import msgspec
 
 from rbfoundry.chaos.conditions import Conditions, set_conditions
 
+_TINY_BYTES = 64
+
 
 class _Sync(msgspec.Struct, array_like=True):
     path: str
@@ -31,6 +33,8 @@ class _Sync(msgspec.Struct, array_like=True):
     written_from: int | None = None
     """The lowest offset that `os.pwrite` wrote since the last sync."""
     failed: bool = False
+    content: bytes | None = None
+    """Of a tiny file, which may be overwritten in place."""
 
 
 def note_syncs(notes: Path, conditions: Conditions) -> None:
@@ -48,6 +52,7 @@ def note_syncs(notes: Path, conditions: Conditions) -> None:
         with one_at_a_time:
             before, path = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
             note = _Sync(path, before.st_ino, before.st_size, written_from.pop(before.st_ino, None))
+            note.content = _tiny_content(Path(f"/proc/self/fd/{descriptor}"))
             conditions.wait_for_disk()
             note.failed = conditions.failing_syncs
             if not note.failed:
@@ -58,6 +63,10 @@ def note_syncs(notes: Path, conditions: Conditions) -> None:
 
     os.fsync, os.fdatasync = partial(noted, os.fsync), partial(noted, os.fdatasync)
     os.pwrite = watched_pwrite
+
+
+def _tiny_content(path: Path) -> bytes | None:
+    return path.read_bytes() if path.is_file() and path.stat().st_size <= _TINY_BYTES else None
 
 
 def _add(notes: Path, note: _Sync) -> None:
@@ -77,10 +86,11 @@ class Disk:
     def lose_unsynced(self, spared: int = 0) -> None:
         """The first `spared` bytes of each unsynced tail stay, so that a log may end inside a record."""
         synced: dict[int, int] = {}
+        contents: dict[int, bytes | None] = {}
         holes: dict[str, int] = {}  # Where the bytes begin that a failed sync dropped.
         for note in msgspec.json.Decoder(_Sync).decode_lines(self.notes.read_bytes()):
             if not note.failed:
-                synced[note.inode] = note.size
+                synced[note.inode], contents[note.inode] = note.size, note.content
                 whole_to = note.size if note.written_from is None else min(note.size, note.written_from)
                 if whole_to <= holes.get(note.path, -1):
                     del holes[note.path]
@@ -90,6 +100,8 @@ class Disk:
             file = path.stat()
             kept = holes.get(str(path.resolve()), synced.get(file.st_ino, 0) + spared)
             os.truncate(path, min(file.st_size, kept))
+            if not spared and (content := contents.get(file.st_ino)) and len(content) == file.st_size <= kept:
+                path.write_bytes(content)
         self._count_as_synced()
 
     def empty(self) -> None:
@@ -144,4 +156,6 @@ class Disk:
         self.notes.write_text("")
         for path in self._top_files():
             file = path.stat()
-            _add(self.notes, _Sync(str(path.resolve()), file.st_ino, file.st_size))
+            _add(
+                self.notes, _Sync(str(path.resolve()), file.st_ino, file.st_size, content=_tiny_content(path))
+            )

@@ -22,8 +22,6 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import admin as ledger_admin
 
-__all__ = ["CLOCK_JUMPS", "LEDGER_FAULTS", "NotRecovering", "Striker"]
-
 RIVAL_SECONDS = (4.5, 7.0)
 """A silent worker's job has gone to another by then, but its own lease still runs."""
 LEASE_SECONDS = (10.5, 13.0)
@@ -130,13 +128,14 @@ class Striker(Steps):
         await self._stop("kill", order[:1])  # In case another had taken the lead, and made the copies.
 
     async def failed_syncs(self, order: list[str]) -> None:
-        """Syncs fail at three to five, and some of those are killed. Later writes then meet a power loss."""
-        failing = self._struck("failed syncs", self._random.sample(order, self._random.randint(3, 5)))
-        with self._rig.under(failing, failing_syncs=True):
-            await self._outage()
-            await self._stop("kill", self._random.sample(failing, self._random.randint(1, len(failing) - 1)))
-        self._rig.start(REPLICAS)
-        await self._recovered()
+        """Syncs fail at some, then at all, and some of those are killed. Later writes meet a power loss."""
+        for count in (self._random.randint(2, 4), len(order)):
+            failing = self._struck("failed syncs", self._random.sample(order, count))
+            with self._rig.under(failing, failing_syncs=True):
+                await self._outage()
+                await self._stop("kill", self._random.sample(failing, self._random.randint(1, count - 1)))
+            self._rig.start(REPLICAS)
+            await self._recovered()
         await self._acknowledged()
         await self._lose_power(order)
 

@@ -31,6 +31,8 @@ _WRONG = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f")
 _SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
 """The first two are trees. In the last, most states that reach a shard are duplicates."""
 _SHAPES_IN_A_BURST = 3
+_HOPELESS_BUDGET = 45
+"""For ten nodes and two liars. No theorem refuses it, and no protocol is known that meets it."""
 
 
 def question(random: Random) -> api.Question:
@@ -63,7 +65,7 @@ def burst(random: Random, size: int) -> list[api.Question]:
         fault, budget = random.choice(list(budgets.items()))
         tight += [api.Question(n, (fault,), budget, first=True, seed=seed) for seed in (None, 1)]
     hopeless = [
-        api.Question(10, ("byzantine:2",), 35, seconds=0.1, seed=random.randrange(2**31))
+        api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=0.1, seed=random.randrange(2**31))
         for _ in range(size // 2)
     ]
     return random.sample(hopeless + random.choices(tight, k=size - len(hopeless)), size)
@@ -71,7 +73,7 @@ def burst(random: Random, size: int) -> list[api.Question]:
 
 def endless_question() -> api.Question:
     """One that stays open until it is cancelled."""
-    return api.Question(10, ("byzantine:2",), 35, seconds=api.MAX_SECONDS)
+    return api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
 
 
 def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:

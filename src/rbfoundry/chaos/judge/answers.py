@@ -14,6 +14,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
+from rbfoundry.language.theorems import lower_bound
 
 
 def answers_are_right(facts: Facts, finding: Finding) -> None:
@@ -37,7 +38,7 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
         }
         known_before = [cost for cost, at in fitting.items() if at < asked_at[name]]
         problem = _problem(question, answer, bool(known_before), bool(fitting))
-        problem = problem or _shortfall(request, answer, known_before)
+        problem = problem or _false_claim(question, answer) or _shortfall(request, answer, known_before)
         finding.demand(problem is None, f"request {name} was answered {answer.outcome}, but {problem}")
     for (source, model), shown in facts.handed_out().items():
         finding.demand(not floodable(parse(source, model), model), f"{shown[0][0].key[:16]} is floodable")
@@ -73,8 +74,6 @@ def _problem(question: api.Question, answer: api.Answer, known_before: bool, eve
         return "another answer holds a protocol that fits it"
     if answer.outcome == "none-found" and known_before:
         return "a protocol that fits it was proven before it was asked"
-    if answer.outcome != "found" and question.first:
-        return "the recorder asks for the first protocol only where one is easy to find"
     if not all(_fits(question, found.messages, found.steps) for found in answer.protocols):
         return "a protocol is over its bounds"
     if any(a.messages >= b.messages or a.steps <= b.steps for a, b in pairwise(answer.protocols)):
@@ -89,12 +88,31 @@ def _problem(question: api.Question, answer: api.Answer, known_before: bool, eve
     return None
 
 
+def _false_claim(question: api.Question, answer: api.Answer) -> str | None:
+    least = lower_bound(question.models(), question.max_steps)
+    if answer.lower_bound != least:
+        return f"it states a lower bound of {answer.lower_bound}, and the theorems give {least}"
+    if answer.outcome == "impossible" and least is not None and least <= question.budget:
+        return f"the theorems allow {least} messages"
+    for found in answer.protocols:
+        if least is None or found.messages < least or found.optimal != (found.messages == least):
+            return f"it holds {found.messages} messages (optimal: {found.optimal}) against a bound of {least}"
+    if answer.simplest and not _fits(question, answer.simplest.messages, answer.simplest.steps):
+        return "its simplest protocol is over its bounds"
+    return None
+
+
 def _shortfall(request: api.Request, answer: api.Answer, known_before: list[tuple[int, int]]) -> str | None:
     """An answer may be true, and still less than a calm cluster owes."""
     for messages, steps in known_before:
         if not any(found.messages <= messages and found.steps <= steps for found in answer.protocols):
             return f"it lacks {messages} messages in {steps} steps, which was proven before it was asked"
-    if answer.outcome != "impossible" and request.effort.seconds < (request.question.seconds or 0):
+    if request.state == "cancelled":  # It holds what was known by then, and is owed no search.
+        return None
+    if answer.outcome != "found" and request.question.first:
+        return "the recorder asks for the first protocol only where one is easy to find"
+    settled = answer.outcome == "impossible" or any(found.optimal for found in answer.protocols)
+    if not settled and request.effort.seconds < (request.question.seconds or 0):
         return f"it had only {request.effort.seconds:.2f} s of its search"
     return None
 

@@ -80,8 +80,9 @@ class Facts:
         """Each text that an engineer was shown as proven, by the model that it was proven under."""
         texts = defaultdict(list)
         for request in self.requests:
-            nearest = request.answer and request.answer.cheapest_over_budget
-            for found in (*request.front, *([nearest] if nearest else [])):
+            answer = request.answer
+            others = (*answer.protocols, answer.cheapest_over_budget, answer.simplest) if answer else ()
+            for found in filter(None, (*request.front, request.cheaper, *others)):
                 for proof in found.proofs:
                     texts[found.source, Model.parse(request.question.n, proof.fault)].append((found, proof))
         return texts

@@ -88,8 +88,11 @@ def _result(job: api.Request | api.Check | api.Audit) -> tuple[object, ...] | No
         return None
     if isinstance(job, api.Check):
         return job.state, job.verdict and [job.verdict[field] for field in ("verdict", "key", "states")]
-    answer = job.answer and (job.answer.outcome, [found.key for found in job.answer.protocols])
-    return job.state, job.submitted, job.finished, answer
+    held = None
+    if answer := job.answer:
+        shown = *answer.protocols, answer.cheapest_over_budget, answer.simplest
+        held = answer.outcome, answer.reason, [found and found.key for found in shown]
+    return job.state, job.submitted, job.finished, job.effort, held
 
 
 def service_returns(facts: Facts, finding: Finding) -> None:

@@ -1,0 +1,45 @@
+"""A restored cluster, with the credentials of the old one."""
+
+import json
+import shutil
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.client import Client
+from tests.chaos.runs import rbfoundry_command
+
+
+def run(*arguments: object) -> str:
+    done = rbfoundry_command(*arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.strip()
+
+
+def up(data) -> list[str]:
+    return json.loads(run("up", "--data", data, "--port", 0, "--workers", 1, "--json"))["addresses"]
+
+
+def test_no_token_from_before_a_restore_opens_the_ledger(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    old, new = tmp_path / "old", tmp_path / "new"
+    try:
+        addresses = up(old)
+        revoked, kept = (run("token", name, "--data", old) for name in ("ada", "bob"))
+        with Client(addresses, revoked) as client:
+            client.submit(api.Question(4, ("crash:1",), 1), "asked")
+        run("ledger", "backup", tmp_path / "backup", "--data", old)
+        run("token", "--revoke", revoked, "--data", old)
+        run("down", "--data", old)
+
+        run("ledger", "restore", tmp_path / "backup", "--data", new)
+        shutil.copytree(old / "credentials", new / "credentials")
+        addresses = up(new)
+        for token in (revoked, kept):
+            with Client(addresses, token) as client, pytest.raises(api.Unauthorized, match="restored"):
+                client.requests()
+        with Client(addresses, run("token", "ada", "--data", new)) as client:
+            assert [request.id for request in client.requests()] == ["asked"]
+    finally:
+        for data in (old, new):
+            rbfoundry_command("down", "--data", data)
