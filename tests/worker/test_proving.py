@@ -4,11 +4,15 @@ import asyncio
 
 import pytest
 
+from rbfoundry.catalog.admission import require_sound
+from rbfoundry.catalog.records import unpack_verdict
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.worker import proving
-from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.jobs import _for_caller
+from rbfoundry.worker.offload import ChildFailed, Offload
+from testbed.check.sharp import hard_case
 from testbed.known import source
 
 
@@ -48,3 +52,20 @@ def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monke
     monkeypatch.setattr(proving, "LOCAL_STATES", 2)
     assert outcome(Shards()) == "verified"
     assert outcome(Shards(), max_states=2) == "inconclusive"
+
+
+def test_a_child_ends_when_it_has_used_up_its_cpu_time():
+    with pytest.raises(ChildFailed, match="killed"):
+        asyncio.run(Offload().in_child("loop", lambda: any(iter(int, 1)), bool, cpu_seconds=1))
+
+
+@pytest.mark.parametrize("readable", [True, False])
+def test_a_failure_with_a_very_wide_canonical_form_is_saved_and_told(readable):
+    text, model = hard_case("wide-n17"), Model(17, crashes=1)
+    if not readable:
+        head, rules = text.split("on broadcast: send A to all\n")
+        text = head + "".join(rules.replace("A from origin", f"A from r{rank}") for rank in range(1, 5))
+    evidence = proving.evidence_of(text, check(parse(text, model), model), None)
+    require_sound(evidence)
+    verdict = unpack_verdict(_for_caller(text, evidence))
+    assert (verdict.outcome, verdict.flaw(parse(text, model))) == ("failed", None)

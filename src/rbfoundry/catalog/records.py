@@ -230,12 +230,12 @@ class AuditJob(Job, frozen=True):
 
 
 class ProveJob(Job, frozen=True):
-    """Prove a candidate for a cell's front, giving up after `seconds` if they are set. None is stored."""
+    """Prove a candidate for a cell's front, giving up after `cpu_seconds` if they are set. None is stored."""
 
     source: str
     models: Models
     grown: bool
-    seconds: float | None
+    cpu_seconds: int | None
 
 
 class ResizeJob(Job, frozen=True):

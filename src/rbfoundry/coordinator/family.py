@@ -81,7 +81,7 @@ class Family:
         for one in cell.candidates.to_prove():
             job_id, seconds = (
                 f"prove/{cell.scope}/{one.entry.digest}",
-                timing.CARRY_PROOF if one.carried else None,
+                timing.CARRY_CPU if one.carried else None,
             )
             jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds))
         return [*jobs, *cell.needs.live.values()]

@@ -30,6 +30,7 @@ from rbfoundry.catalog.records import (
     pack_body,
 )
 from rbfoundry.check import build_id
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.backlog import is_background
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
@@ -68,7 +69,7 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 return structs.replace(done, version=await _prove(job, nice, session, prover))
             case ResizeJob():
                 finds = await prover.offload.in_child(
-                    "resizing", partial(_resize, job), tuple[Find, ...], nice
+                    "resizing", partial(_resize, job), tuple[Find, ...], nice, timing.CARRY_CPU
                 )
                 return structs.replace(done, finds=finds)
             case LiveJob():
@@ -98,11 +99,7 @@ def _setback(error: Exception) -> Setback:
 async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> int:
     """Returns the version of the catalog that holds the result."""
     proofs = [
-        asyncio.ensure_future(
-            prover.evidence(job.source, model, b"", nice=nice)
-            if job.seconds is None
-            else prover.evidence_within(job.source, model, job.seconds, nice)
-        )
+        asyncio.ensure_future(prover.evidence(job.source, model, b"", nice=nice, cpu_seconds=job.cpu_seconds))
         for model in job.models
     ]
     evidence = []

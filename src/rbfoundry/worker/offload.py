@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import signal
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -36,12 +37,22 @@ class Offload:
             running.add_done_callback(self._threads.discard)
         return await asyncio.shield(running)
 
-    async def in_child(self, name: str, compute: Callable[[], R], kind: type[R] | Any, nice: int = 0) -> R:
-        """The result of `compute`, which msgspec carries as a `kind`. Cancelling kills the child."""
+    async def in_child(
+        self,
+        name: str,
+        compute: Callable[[], R],
+        kind: type[R] | Any,
+        nice: int = 0,
+        cpu_seconds: int | None = None,
+    ) -> R:
+        """The result of `compute`, which msgspec carries as a `kind`. Cancelling kills the child.
+
+        So does using up its `cpu_seconds`, which a busy machine does not shorten as it would a deadline.
+        """
         async with self._turn:
             if self._threads:
                 await asyncio.wait(self._threads)
-            pid, reading = _start(name, compute, nice)
+            pid, reading = _start(name, compute, nice, cpu_seconds)
         try:
             output = await _read_all(reading)
         finally:
@@ -59,12 +70,14 @@ class Offload:
         return msgspec.msgpack.decode(result, type=kind)
 
 
-def _start(name: str, compute: Callable[[], object], nice: int) -> tuple[int, int]:
+def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: int | None) -> tuple[int, int]:
     """Returns the child's process id, and the pipe on which its answer comes."""
     reading, writing = os.pipe()
 
     def run() -> None:
         os.nice(nice)
+        if cpu_seconds is not None:
+            resource.setrlimit(resource.RLIMIT_CPU, (cpu_seconds, cpu_seconds))
         answer: tuple[str | None, bool, object]
         try:
             answer = None, False, compute()

@@ -48,13 +48,11 @@ def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> Reche
     )
 
 
-def evidence_of(
-    source: str, verdict: Verdict, note: bytes | None, seconds: float = RECHECK_SECONDS
-) -> Evidence:
+def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record, seconds))
+        return Evidence(record, recheck_of(record))
     form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
@@ -74,16 +72,6 @@ class Prover:
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
 
-    async def evidence_within(self, source: str, model: Model, seconds: float, nice: int) -> Evidence:
-        """For a text that is not worth a long proof. Each checker gets `seconds`."""
-
-        def compute() -> Evidence:
-            protocol = parse(source, model)
-            verdict = check(protocol, model, max_states=LOCAL_STATES, max_bytes=LOCAL_BYTES, seconds=seconds)
-            return evidence_of(source, verdict, b"", seconds)
-
-        return await self.offload.in_child("check", compute, Evidence, nice)
-
     async def evidence(
         self,
         source: str,
@@ -93,8 +81,9 @@ class Prover:
         max_states: int | None = None,
         shards: int | None = None,
         nice: int = 0,
+        cpu_seconds: int | None = None,
     ) -> Evidence:
-        """Raises ChildFailed if the checker or the re-checker crashes."""
+        """Raises ChildFailed if a checker crashes. With a limit of `cpu_seconds`, it uses no shards."""
 
         def locally() -> Evidence:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
@@ -103,10 +92,10 @@ class Prover:
             return evidence_of(source, verdict, note)
 
         if shards is None:
-            evidence = await self.offload.in_child("check", locally, Evidence, nice)
+            evidence = await self.offload.in_child("check", locally, Evidence, nice, cpu_seconds)
             reason = evidence.verdict.result().reason
             capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
-            if not capped and reason not in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT):
+            if cpu_seconds or not (capped or reason in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT)):
                 return evidence
         async with self._directing:
             verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
