@@ -9,6 +9,7 @@ from rbfoundry.catalog.records import unpack_verdict
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
+from rbfoundry.language.parse import parse
 from rbfoundry.worker import proving
 from rbfoundry.worker.jobs import _for_caller
 from rbfoundry.worker.offload import ChildFailed, Offload
