@@ -17,21 +17,32 @@ from pathlib import Path
 import click
 
 from rbfoundry.recheck import Recheck, build_id
-from testbed.differential import Case, Limits, answer_again, compare, make_cases, shortfalls, shrink
+from testbed.differential import (
+    Case,
+    Limits,
+    answer_again,
+    compare,
+    make_cases,
+    shortfalls,
+    shrink,
+    with_neighbours,
+)
+
+WALKED_PERCENT = 36  # of the cases; the others are neighbours of these
 
 
 def _load_or_make(path: Path | None, seed: int, total: int, jobs: int) -> list[Case]:
     if path and path.exists():
         with path.open() as lines:
             cases = [Case(*row[:-1], Recheck(*row[-1])) for row in map(json.loads, lines)]
-        stale = [index for index, case in enumerate(cases[:total]) if case.answer.build != build_id()]
-        if not stale:
-            return cases[:total]
-        with Pool(jobs) as pool:
-            for index, case in zip(stale, pool.map(answer_again, [cases[i] for i in stale], 20), strict=True):
-                cases[index] = case
     else:
-        cases = make_cases(seed, total, jobs)
+        cases = make_cases(seed, total * WALKED_PERCENT // 100, jobs)
+    if len(cases) < total:
+        cases = with_neighbours(cases, total, jobs)
+    stale = [index for index, case in enumerate(cases[:total]) if case.answer.build != build_id()]
+    with Pool(jobs) as pool:
+        for index, case in zip(stale, pool.map(answer_again, [cases[i] for i in stale], 20), strict=True):
+            cases[index] = case
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)
         draft = path.with_suffix(f".{os.getpid()}")

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import partial
-from itertools import count, islice
+from itertools import chain, count, islice
 from multiprocessing import Pool
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.recheck import Recheck
-from testbed.near_misses import Start, second_opinion, walk
+from testbed.near_misses import Start, neighbours, second_opinion, walk
 
 WALK_LENGTH = 40
 STARTS = (
@@ -37,6 +37,9 @@ STAGES = [stage for stage in Reduction if stage not in (Reduction.NONE, Reductio
 LIMITS = (Reason.STATE_LIMIT, Reason.MEMORY_LIMIT, Reason.TIME_LIMIT, Reason.TOO_LARGE)
 LARGEST_LITERAL_GROUP = 5
 LARGEST_STAGED_GROUP = 8
+LARGEST_PARENT_GROUP, LONGEST_PARENT = 9, 30  # in nodes and lines; these are quick to re-check
+NEIGHBOURS = 12
+UNANSWERED = Recheck("inconclusive", None, None, None, "not asked yet", "")
 
 
 class Case(NamedTuple):
@@ -79,6 +82,27 @@ def make_cases(seed: int, total: int, jobs: int = 1) -> list[Case]:
         return list(islice(distinct(_walk(seed, number) for number in count()), total))
     with Pool(jobs) as pool:
         return list(islice(distinct(pool.imap(partial(_walk, seed), range(total))), total))
+
+
+def _neighbours(parent: Case) -> list[Case]:
+    mutants = neighbours(parent.key, parent.source, Model.parse(parent.n, parent.fault), NEIGHBOURS)
+    return [
+        Case(canonical(parse(text, model)).key(model), text, model.n, model.fault, UNANSWERED)
+        for text, model in mutants
+    ]
+
+
+def with_neighbours(cases: list[Case], total: int, jobs: int) -> list[Case]:
+    """Adds unanswered mutants of the small passes. Unlike in a walk, no repeat is ever re-checked."""
+    parents = [
+        case
+        for case in cases
+        if case.answer.outcome == "verified"
+        and case.n <= LARGEST_PARENT_GROUP
+        and case.source.count("\n") <= LONGEST_PARENT
+    ]
+    with Pool(jobs) as pool:
+        return list(islice(distinct(chain([cases], pool.imap(_neighbours, parents, 20))), total))
 
 
 def _literal_limit(case: Case, limits: Limits) -> int:

@@ -260,6 +260,16 @@ def mutate(rng: random.Random, draft: Draft) -> Draft:
     return replace(draft, rules=tuple(rules))
 
 
+def neighbours(seed: str, text: str, model: Model, count: int) -> Iterator[tuple[str, Model]]:
+    """Mutants that are each one to three edits from this protocol."""
+    rng, draft = random.Random(seed), _draft(text, model)
+    for _ in range(count):
+        mutant = draft
+        for _ in range(rng.randint(1, 3)):
+            mutant = mutate(rng, mutant)
+        yield mutant.text(rng), mutant.model
+
+
 def second_opinion(text: str, model: Model) -> Recheck:
     return recheck(text, model.n, model.liars, model.crashes, model.uniform, seconds=RECHECK_SECONDS)
 
