@@ -120,7 +120,6 @@ class Node(Party):
         if self.up:
             self.machine.reconfigure(self.world.config(self.name, self.epoch, self.limits))
             self.wake()
-            self.world.dial_soon(self.name)
 
     def broadcast(self, payload, *, urgent=False):
         """Returns the id, or None if the window is full."""
@@ -201,9 +200,11 @@ class Node(Party):
 
     def _synced(self, machine):
         if machine is self.machine:
-            self._syncing = False
+            self._syncing, epoch = False, machine.saved_epoch
             self.disk.sync()
             machine.synced()
+            if machine.saved_epoch > epoch:
+                self.world.dial_soon(self.name)
             self._flush(machine)
 
     def _read(self):

@@ -10,22 +10,25 @@ import asyncio
 import hmac
 import secrets
 import time
-from typing import cast
+from typing import Annotated, cast
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from rbfoundry.controller.files import FORMAT
-from rbfoundry.controller.wire import MAX_FRAME_BYTES, Name, Token, encode
+from rbfoundry.controller.machine.wire import Name, encode
 
-_LENGTH_BYTES = 4
+VERSION = 2  # of all that goes over a connection
+_LENGTH_BYTES, _TAG_BYTES = 4, 16
 _MAX_GREETING_BYTES = 512  # until the other side has shown that it holds the key
-_SLICE_SECONDS = 0.002  # how long one connection may keep the others waiting
+_SLICE_SECONDS = 0.001  # how long one connection may keep the others waiting
+
+
+Token = Annotated[bytes, msgspec.Meta(max_length=16)]
 
 
 class Hello(msgspec.Struct, array_like=True, frozen=True):
-    format: int
+    version: int
     sender: Name
     receiver: Name
     digest: Token
@@ -45,20 +48,17 @@ class Owner:
     def __init__(self, key: bytes) -> None:
         self._key = key
 
-    def key_for(self, peer: str) -> bytes | None:
-        return self._key
+    def speaks(self, digest: bytes) -> bool:
+        """Whether a caller may use this digest in place of the channel's own."""
+        return False
 
-    def greeting(self, channel: "Channel") -> bytes:
-        """The first sealed frame. The other side is not authenticated yet, so this must change nothing."""
-        return b""
+    def key_of(self, channel: "Channel") -> bytes | None:
+        return self._key
 
     def on_open(self, channel: "Channel", greeting: memoryview) -> None:
         pass
 
     def on_frame(self, channel: "Channel", frame: memoryview) -> None:
-        pass
-
-    def on_writable(self, channel: "Channel") -> None:
         pass
 
     def on_refused(self, channel: "Channel", reason: str) -> None:
@@ -72,16 +72,16 @@ class Channel(asyncio.Protocol):
     """`peer` is given when dialling. When accepting it is only a claim until `is_open`."""
 
     def __init__(
-        self, owner: Owner, name: str, digest: bytes, peer: str = "", max_frame: int = MAX_FRAME_BYTES
+        self, owner: Owner, name: str, digest: bytes, peer: str = "", max_frame: int = 1 << 20
     ) -> None:
-        self.peer = peer
+        self.peer, self.digest = peer, digest
         self.is_open = False
-        self.writable = True
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
+        self.greeted = asyncio.Event()  # it has opened, or never will
         self.closed = asyncio.Event()
         self.transport: asyncio.Transport | None = None
-        self._owner, self._name, self._digest, self._max_frame = owner, name, digest, max_frame
+        self._owner, self._name, self._max_frame = owner, name, _LENGTH_BYTES + max_frame + _TAG_BYTES
         self._hello = b""
         self._ciphers: tuple[AESGCM, AESGCM] | None = None  # sealing, opening
         self._sealed = self._opened = 0
@@ -101,20 +101,18 @@ class Channel(asyncio.Protocol):
     def close(self) -> None:
         if not self.closed.is_set():
             self.closed.set()
-            self.is_open = self.writable = False
+            self.greeted.set()
+            self.is_open = False
             if self.transport is not None:
                 self.transport.abort()
             self._owner.on_close(self)
 
-    def pause_writing(self) -> None:
-        self.writable = False
+    @property
+    def unread_bytes(self) -> int:
+        return self.transport.get_write_buffer_size() if self.transport else 0
 
-    def resume_writing(self) -> None:
-        self.writable = True
-        self._owner.on_writable(self)
-
-    def send(self, frame: bytes) -> None:
-        self._write(self.seal(frame))
+    def send(self, *frames: bytes) -> None:
+        self._write(b"".join(map(self.seal, frames)))
 
     def seal(self, frame: bytes) -> bytes:
         """The next frame as it goes on the wire."""
@@ -162,11 +160,6 @@ class Channel(asyncio.Protocol):
             self._pause = asyncio.get_running_loop().call_later(self.pause_seconds, self._resume)
             self.pause_seconds = 0.0
 
-    def resume_soon(self) -> None:
-        if self._pause is not None:
-            self._pause.cancel()
-            self._pause = asyncio.get_running_loop().call_later(0, self._resume)
-
     def _resume(self) -> None:
         self._pause = None
         self._read_frames()
@@ -187,10 +180,11 @@ class Channel(asyncio.Protocol):
             self._owner.on_frame(self, plain)
         else:
             self.is_open = True
+            self.greeted.set()
             self._owner.on_open(self, plain)
 
     def _say_hello(self) -> None:
-        self._hello = encode(Hello(FORMAT, self._name, self.peer, self._digest, secrets.token_bytes(16)))
+        self._hello = encode(Hello(VERSION, self._name, self.peer, self.digest, secrets.token_bytes(16)))
         self._write(framed(self._hello))
 
     def _take_hello(self, data: bytes) -> None:
@@ -201,9 +195,13 @@ class Channel(asyncio.Protocol):
             return
         if not self._hello:
             self.peer = hello.sender
+            if self._owner.speaks(hello.digest):
+                self.digest = hello.digest
             self._say_hello()
-        key = self._owner.key_for(self.peer)
-        if (hello.format, hello.digest) != (FORMAT, self._digest):
+        key = self._owner.key_of(self)
+        if hello.version != VERSION:
+            self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")
+        elif hello.digest != self.digest:
             self._refuse("it runs another protocol, roster or epoch")
         elif key is None or (hello.sender, hello.receiver) != (self.peer, self._name):
             self._refuse("it is not the member that was expected")
@@ -212,7 +210,7 @@ class Channel(asyncio.Protocol):
                 hmac.digest(key, both, "sha256") for both in (self._hello + data, data + self._hello)
             )
             self._ciphers = AESGCM(sealing), AESGCM(opening)
-            self.send(self._owner.greeting(self))
+            self.send(b"")  # shows that this side holds the key
 
     def _refuse(self, reason: str) -> None:
         self._owner.on_refused(self, reason)

@@ -10,7 +10,11 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import Protocol
 
 MAX_PAYLOAD = 1 << 20
-STRANGER = -1  # stands for an origin that is not in this epoch's roster
+
+
+def check_payload(payload: bytes) -> None:
+    if len(payload) > MAX_PAYLOAD:
+        raise InputError(f"the payload has {len(payload):,} bytes: expected at most {MAX_PAYLOAD:,}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,14 +46,8 @@ class Limits:
     """Every bound on a controller's memory and disk. Members of a group need not agree on them."""
 
     history_bytes: int = 1 << 30  # deliveries kept on disk, for the program and for peers that catch up
-    backlog_bytes: int = 1 << 30  # unacknowledged bytes for one peer, past which it is declared faulty
-    link_memory_bytes: int = 4 << 20  # how much of that backlog is in memory
-    cached_instances: int = 8192  # the rest are archived
-    cached_streams: int = 256  # idle ones
-    undecided_values: int = 1_000_000  # that one peer was first to send, in one origin's undecided instances
-    unhurried_values: int = 4096  # past this many of those, the peer is read slowly
-    waiting_bytes: int = 1 << 30  # one origin's decided values that wait for an earlier one, or are held
-    window: int = 2048  # own broadcasts that n - f nodes do not have yet
+    backlog_bytes: int = 1 << 30  # has no effect: a peer that is away is served from the history
+    window: int = 2048  # own broadcasts that n - f members do not have yet, in each lane
     window_bytes: int = 8 << 20
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
     overlap_seconds: float = 300.0  # how long old keys still serve, once n - f members have the new ones
@@ -58,9 +56,21 @@ class Limits:
     payload_bytes: int = 16 << 20  # of large payloads in one origin's and lane's open instances
     timing: Timing = Timing()
 
+    def __post_init__(self) -> None:
+        sizes = (
+            self.history_bytes,
+            self.window,
+            self.window_bytes,
+            self.slots,
+            self.vote_bytes,
+            self.payload_bytes,
+        )
+        if min(sizes) < 1 or self.silence_seconds <= 0:
+            raise InputError("a limit is 0 or less: expected each to be positive")
+
 
 class Config:
-    """Members are known by their index in the roster. `digest` binds links and instances."""
+    """`me` is this member's index in the roster. `digest` binds connections to the epoch."""
 
     def __init__(self, protocol: Protocol, group: Group, keys: Keys, limits: Limits) -> None:
         if (
@@ -77,7 +87,6 @@ class Config:
         self.n = len(self.names)
         self.name = keys.member
         self.me = self.names.index(self.name)
-        self.peers = [index for index in range(self.n) if index != self.me]
         models = group.models
         self.liars = max(model.liars for model in models)
         self.f = max(model.f for model in models)
@@ -86,6 +95,3 @@ class Config:
         self.saves_votes = bool(self.liars) or any(model.uniform for model in models)
         bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
         self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]
-
-    def index_of(self, origin: str) -> int:
-        return self.names.index(origin) if origin in self.names else STRANGER

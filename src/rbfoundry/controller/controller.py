@@ -1,28 +1,28 @@
-"""The controller that a program embeds: `broadcast`, a stream of deliveries, health and reconfiguration."""
+"""The controller that a program embeds. It gives the machine a clock, sockets and a disk."""
 
 import asyncio
 import logging
+import secrets
 import socket
-from collections import deque
+import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
-from rbfoundry.controller.bookmark import Bookmark
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.config import MAX_PAYLOAD, Config, Limits
-from rbfoundry.controller.events import Event, Health, Missed, event_of
+from rbfoundry.controller.config import Config, Limits, check_payload
+from rbfoundry.controller.disk import Disk
+from rbfoundry.controller.events import Event, Health
 from rbfoundry.controller.group import Group, Keys, split_address
-from rbfoundry.controller.history import History
-from rbfoundry.controller.lives import Lives
-from rbfoundry.controller.runtime import Runtime
-from rbfoundry.controller.scratch import Scratch
+from rbfoundry.controller.links import Links
+from rbfoundry.controller.machine.member import Effects, Machine
+from rbfoundry.controller.machine.store import MemoryStore, Store, Surroundings
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
-_READ_BYTES, _READ_ENTRIES = 1 << 20, 1024
-_KEPT_ALARMS = 32
 
 
 class ControllerStopped(RuntimeError):
@@ -44,6 +44,9 @@ class Controller:
     been used, and must not be given after a disk is lost. `listening` replaces the address in the group file.
     """
 
+    machine_class = Machine
+    surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
+
     def __init__(
         self,
         bundle: Bundle,
@@ -56,80 +59,89 @@ class Controller:
         limits: Limits = Limits(),  # noqa: B008 - it is frozen
         on_alarm: Callable[[str], None] = _log.warning,
     ) -> None:
+        self.on_confirmed: Callable[[str], None] | None = None  # is given each id that n - f members have
         self._limits = limits
-        self._config = self._configure(bundle, group, keys)
+        self._config = self.configure(bundle, group, keys)
         self._folder, self._first_start, self._on_alarm = Path(folder), first_start, on_alarm
         self._listening = listening or group.members[self._config.me].address
-        self._alarms: deque[str] = deque(maxlen=_KEPT_ALARMS)
         self._resources = ExitStack()
-        self._running = False
+        self._running = self._flush_due = False
         self._failure: Exception | None = None
-        self._changing = asyncio.Lock()
-        self._turn = asyncio.Lock()  # fair, so that callers who wait for room keep their order
-        self._ticked, self._news = asyncio.Event(), asyncio.Event()
-        self._uncommitted: list[tuple[asyncio.Future[str], str]] = []
-        self._unsynced: list[tuple[asyncio.Future[str], str]] = []
+        self._syncer: Syncer | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._tick_at = 0.0
+        self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
+        self._room, self._news, self._synced = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._told: object = None  # what those who wait for `_news` have last been told
+        self._unaccepted: dict[str, asyncio.Future[str]] = {}
+        self._unconfirmed: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
 
-    def _configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
+    def configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
         return Config(bundle.protocol_for(group.models), group, keys, self._limits)
 
-    def _make_runtime(self, config: Config, scratch: Scratch) -> Runtime:
-        return Runtime(config, self._history, scratch, self._lives, self)
+    def open_store(self, folder: Path) -> Store:
+        return Disk(folder)
 
     async def __aenter__(self) -> Self:
+        self._loop = asyncio.get_running_loop()
         with ExitStack() as resources:
-            self._history = History(self._folder)
-            resources.callback(self._history.close)
-            self._socket = listen(self._listening) if isinstance(self._listening, str) else self._listening
-            resources.callback(self._socket.close)
-            self._lives = Lives(self._history, self._config, self._first_start)
-            self._bookmark = Bookmark(self._history)
-            self._started_at = self._durable = self._history.position
-            await self._run(self._config)
+            self._store = store = self.open_store(self._folder)
+            resources.callback(store.close)
+            listening = listen(self._listening) if isinstance(self._listening, str) else self._listening
+            resources.callback(listening.close)
+            self.machine = self.machine_class(
+                self._config, store, self.surroundings, first_start=self._first_start
+            )
+            self.links = Links(self.machine, self._run)
+            resources.callback(self.links.close)
+            if not isinstance(store, MemoryStore):
+                self._syncer = Syncer()
+                resources.callback(self._syncer.stop)
+            self._save_now()
+            self._running = True
+            self._synced.set()
+            await self.links.start(listening)
+            self.wake()
             self._resources = resources.pop_all()
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        async with self._changing:
-            with self._resources:
-                try:
-                    await self._leave(for_good=True)
-                finally:
-                    self._stop()
+        with self._resources:
+            try:
+                self._halt()
+                await self._synced.wait()
+                if self._failure is None:
+                    self.machine.close()
+                    self._save_now()
+            finally:
+                self._release_callers()
 
-    async def _run(self, config: Config) -> None:
-        self._scratch = Scratch(self._folder / "scratch.db")
-        self._config, self._runtime = config, self._make_runtime(config, self._scratch)
-        self._save()
-        self._running = True
-        await self._runtime.start(self._socket)
+    def _save_now(self) -> None:
+        while True:
+            self._tell(effects := self.machine.flush())
+            if not effects.sync:
+                return
+            self._store.sync()
+            self.machine.synced()
 
-    async def _leave(self, *, for_good: bool = False) -> None:
-        await self._runtime.stop()
-        self._scratch.close()
-        if self._failure is None:
-            if for_good:
-                if not self._lives.doubt.closed_cleanly:
-                    self._bookmark.distrust()
-                self._bookmark.close()
-                self._lives.doubt.close(self._config, self._runtime.links.session)
-            self._lives.save_marks()
-            self._save()
-
-    def _save(self) -> None:
-        self._history.hurry()
-        self._history.commit()
-        self.on_commit()
-        self._history.sync()
-        self.on_durable(self._history.position)
-
-    def _stop(self) -> None:
+    def _halt(self) -> None:
         self._running = False
-        for future, _ in (*self._unsynced, *self._uncommitted):
+        self.links.close()
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def fail(self, error: Exception) -> None:
+        """Stop at once and save nothing more. A member that cannot write, or has a bug, must not go on."""
+        self._failure = self._failure or error
+        self._halt()
+        self._release_callers()
+
+    def _release_callers(self) -> None:
+        for future in self._unaccepted.values():
             if not future.done():
                 future.set_exception(self._stopped())
-        self._ticked.set()
-        self._news.set()
+        for event in (self._room, self._news, *self._unconfirmed.values()):
+            event.set()
 
     def _stopped(self) -> ControllerStopped:
         error = ControllerStopped(
@@ -138,34 +150,116 @@ class Controller:
         error.__cause__ = self._failure
         return error
 
-    async def broadcast(self, payload: bytes) -> str:
+    def _check_running(self) -> None:
+        if not self._running:
+            raise self._stopped()
+
+    # Driving the machine.
+
+    def _run(self, action: Callable[..., object], *arguments: object) -> None:
+        if self._running:
+            try:
+                action(*arguments)
+            except Exception as error:
+                self.fail(error)
+            self.wake()
+
+    def wake(self) -> None:
+        """Flush the machine once this turn of the event loop has given it all its inputs."""
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flush_due = False
+        if not self._running:
+            return
+        try:
+            effects = self.machine.flush()
+            if effects.sync and self._syncer is not None:
+                self._synced.clear()
+                self._syncer.start(self._store.sync, self._on_synced)
+            elif effects.sync:
+                self._run(self.machine.synced)
+            for name, frames in effects.frames.items():
+                self.links.send(name, frames)
+            for name in effects.hang_up:
+                self.links.drop(name)
+            self._tell(effects)
+            self._set_timer()
+        except Exception as error:
+            self.fail(error)
+
+    def _on_synced(self, error: Exception | None) -> None:
+        self._synced.set()
+        if error is not None:
+            self.fail(error)
+        elif self._failure is None:
+            self.machine.synced()
+            self._flush()
+
+    def _tell(self, effects: Effects) -> None:
+        for value_id in effects.accepted:
+            if (future := self._unaccepted.pop(value_id, None)) is not None and not future.done():
+                future.set_result(value_id)
+        for value_id in effects.confirmed:
+            self._room.set()
+            if value_id in self._unconfirmed:
+                self._unconfirmed.pop(value_id).set()
+            if self.on_confirmed is not None:
+                self._loop.call_soon(self.on_confirmed, value_id)  # after whoever waits for its acceptance
+        for text in effects.alarms:
+            self._on_alarm(text)
+        if (
+            news := (self.machine.log.durable, self.machine.bookmark.ready, self.machine.saved_epoch)
+        ) != self._told:
+            self._told = news
+            self._news.set()
+
+    def _set_timer(self) -> None:
+        timing, now = self._limits.timing, time.monotonic()
+        if self._running and (self._timer is None or self._tick_at > now + timing.tick):
+            pause = timing.tick if self.machine.busy else timing.idle_tick
+            if self._timer is None or now + pause < self._tick_at:
+                if self._timer is not None:
+                    self._timer.cancel()
+                self._timer, self._tick_at = self._loop.call_later(pause, self._tick), now + pause
+
+    def _tick(self) -> None:
+        self._timer = None
+        self.links.tick()
+        self._run(self.machine.tick)
+
+    # The program's calls.
+
+    async def broadcast(self, payload: bytes, *, urgent: bool = False) -> str:
         """Broadcast up to 1 MiB, and return its id once it is on this node's disk.
 
         From then on it survives a restart of any node, or of all. Waits while too many earlier ones are
-        unconfirmed. Broadcasts are delivered in the order of the calls.
+        unconfirmed. Broadcasts are delivered in the order of the calls, except that the `urgent` ones have an
+        order of their own and never wait for the rest.
         """
-        return await (await self.submit(payload))
+        return await (await self.submit(payload, urgent=urgent))
 
-    async def submit(self, payload: bytes) -> asyncio.Future[str]:
+    async def submit(self, payload: bytes, *, urgent: bool = False) -> asyncio.Future[str]:
         """Like `broadcast`, but waits only for room, so that many can share one write to the disk."""
-        if len(payload) > MAX_PAYLOAD:
-            raise InputError(f"the payload has {len(payload):,} bytes: expected at most {MAX_PAYLOAD:,}")
-        payload = bytes(payload)
-        async with self._turn:
-            while self._running and self._runtime.origin.full:
-                self._ticked.clear()
-                await self._ticked.wait()
-            if not self._running:
-                raise self._stopped()
-            try:
-                tag = self._runtime.origin.accept(payload)
-            except Exception as error:
-                self.on_failure(error)
-                raise self._stopped() from error
-            saved: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-            self._uncommitted.append((saved, tag.hex()))
-            self._runtime.flush_soon()
+        check_payload(payload)
+        payload, urgent = bytes(payload), bool(urgent)
+        async with self._turns[urgent]:
+            while self._running and not self.machine.has_room(urgent):
+                self._room.clear()
+                await self._room.wait()
+            self._check_running()
+            saved = self._unaccepted[self.machine.accept(payload, urgent)] = self._loop.create_future()
+            self.wake()
             return saved
+
+    async def confirmed(self, broadcast_id: str) -> None:
+        """Wait until n - f members have this node's broadcast on disk, so that it outlasts this node."""
+        self._check_running()
+        while not self.machine.is_confirmed(broadcast_id):
+            await self._unconfirmed[broadcast_id.lower()].wait()
+            self._check_running()
 
     async def deliveries(self, after: int | None = None, *, confirm: bool = True) -> AsyncIterator[Event]:
         """This node's log, until it is closed. An event is on disk first, so a slow reader costs no memory.
@@ -175,130 +269,53 @@ class Controller:
         and sees each event once. Asking for the next event confirms the one before, unless `confirm` is
         false: then call `handled`.
         """
-        if not self._running:
-            raise self._stopped()
-        bookmark = self._bookmark
-        position = bookmark.handled if after is None else after
-        end = max(self._started_at, bookmark.offered)
-        if not 0 <= position <= end:
-            raise InputError(
-                f"the position is {position}: expected 0 to {end}, where this disk's log ends. "
-                "If the disk is an old copy, start without a position"
-            )
-        if after is None:
-            await self._settle_bookmark()
+        self._check_running()
+        bookmark = self.machine.bookmark
+        position = bookmark.begin(after)
+        self._told = None
+        self.wake()
         while self._running:
-            if position == self._durable:
+            if position == self.machine.log.durable or (after is None and not bookmark.ready):
                 self._news.clear()
                 await self._news.wait()
                 continue
-            events, position = self._read(position)
+            try:
+                events, position = self.machine.read(position)
+            except Exception as error:
+                self.fail(error)
+                break
             for event in events:
                 if not self._running:
                     break
-                bookmark.offered = max(bookmark.offered, event.position)
-                yield bookmark.marked(event)
+                yield bookmark.offer(event)
                 if confirm:
-                    self.handled(event.position)
+                    bookmark.handle(event.position)
+            if position < self.machine.log.durable:
+                await asyncio.sleep(0)  # a long history must not keep the member from its peers
         if self._failure is not None:
             raise self._stopped()
 
-    async def _settle_bookmark(self) -> None:
-        """Without the program's position, only the peers can show that the disk's bookmark is current."""
-        lives = self._lives
-        lives.doubt.lose_positions()
-        while self._running and self._bookmark.unconfirmed and not lives.checked:
-            self._ticked.clear()
-            await self._ticked.wait()
-        if self._running and not self._first_start:
-            if not lives.doubt.closed_cleanly:
-                self._bookmark.distrust()
-            self._bookmark.lose_position()
-            try:
-                self._history.sync_now()
-            except Exception as error:
-                self.on_failure(error)
-
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
-        self._bookmark.handled = max(self._bookmark.handled, min(position, self._bookmark.offered))
-
-    def _read(self, position: int) -> tuple[list[Event], int]:
-        events: list[Event] = []
-        size = 0
-        for count, entry in enumerate(self._history.entries(position, self._durable), 1):
-            if (gap := entry[0] - position - 1) > 0:
-                events.append(Missed(position + gap, None, gap))
-            if event := event_of(entry):
-                events.append(event)
-            position, size = entry[0], size + len(entry[-1])
-            if size > _READ_BYTES or count == _READ_ENTRIES:
-                break
-        return events, position
+        self.machine.bookmark.handle(position)
 
     async def reconfigure(self, bundle: Bundle, group: Group, keys: Keys) -> None:
-        """Move to a later epoch. If it is refused, the present one goes on running.
+        """Start a later epoch beside the present one, which ends once the group has moved.
 
-        Broadcasts that are still unconfirmed are sent again in the new epoch, and none is delivered twice.
+        If it is refused, nothing changes. No broadcast is lost or delivered twice, and none waits.
         """
-        config = self._configure(bundle, group, keys)
-        async with self._changing:
-            if not self._running:
-                raise self._stopped()
-            self._lives.check(config)
-            if config.digest != self._config.digest:
-                try:
-                    await self._leave()
-                    await self._run(config)
-                except Exception as error:
-                    self.on_failure(error)
-                    raise self._stopped() from error
+        config = self.configure(bundle, group, keys)
+        self._check_running()
+        if not self.machine.epochs.check(config):
+            self._run(self.machine.reconfigure, config)
+            while self._running and self.machine.saved_epoch < config.group.epoch:
+                self._news.clear()
+                await self._news.wait()
+            self._check_running()
+            self.links.on_new_epoch()
 
     def health(self) -> Health:
-        config, runtime = self._config, self._runtime
-        links = runtime.links.by_peer
-        members = {
-            name: links[index].state if index in links else "up" for index, name in enumerate(config.names)
-        }
-        if runtime.origin.recovering or not self._lives.checked:
-            members[config.name] = "recovering"
-        return Health(
-            member=config.name,
-            epoch=config.group.epoch,
-            digest=config.digest.hex(),
-            faults_left=config.f - sum(state != "up" for state in members.values()),
-            members=members,
-            unconfirmed=runtime.origin.unstable,
-            backlog_bytes=sum(link.outbox.backlog_bytes for link in links.values()),
-            messages_sent=runtime.messages_sent,
-            messages_received=runtime.messages_received,
-            alarms=list(self._alarms),
-        )
-
-    # What the runtime needs of its supervisor.
-
-    def on_commit(self) -> None:
-        self._unsynced += self._uncommitted
-        self._uncommitted = []
-
-    def on_durable(self, position: int) -> None:
-        for future, alarm_id in self._unsynced:
-            if not future.done():
-                future.set_result(alarm_id)
-        self._unsynced = []
-        if position > self._durable:
-            self._durable = position
-            self._news.set()
-
-    def on_tick(self) -> None:
-        self._bookmark.tick()
-        self._ticked.set()
-
-    def on_failure(self, error: Exception) -> None:
-        self._failure = self._failure or error
-        self._runtime.halt()
-        self._stop()
+        return self.machine.health()
 
     def alarm(self, text: str) -> None:
-        self._alarms.append(text)
-        self._on_alarm(text)
+        self._run(self.machine.alarm, text)

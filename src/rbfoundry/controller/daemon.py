@@ -35,7 +35,19 @@ _DRAIN_SECONDS = 2.0
 
 
 class Daemon:
-    def __init__(self, controller: Controller, load: Load, *, after: int | None, binary: bool) -> None:
+    """A payload that starts with `urgent` takes the urgent lane."""
+
+    def __init__(
+        self,
+        controller: Controller,
+        load: Load,
+        *,
+        after: int | None,
+        binary: bool,
+        urgent: bytes | None = None,
+    ) -> None:
+        self._urgent = urgent
+        controller.on_confirmed = lambda confirmed: self._emit({"event": "confirmed", "id": confirmed})
         self._controller, self._load, self._after, self._binary = controller, load, after, binary
         self._lines: list[bytes] = []
         self._unwritten = 0
@@ -123,7 +135,9 @@ class Daemon:
             await self._drain()
             self._line_number += 1
             try:
-                saved = await self._controller.submit(self._payload(line.removesuffix(b"\r")))
+                payload = self._payload(line.removesuffix(b"\r"))
+                urgent = self._urgent is not None and payload.startswith(self._urgent)
+                saved = await self._controller.submit(payload, urgent=urgent)
             except InputError as error:
                 self._emit({"event": "refused", "line": self._line_number, "error": str(error)})
             else:
@@ -164,8 +178,9 @@ class Daemon:
         shown = None
         while True:
             health = self._controller.health()
-            if shown != (health.epoch, health.members, health.alarms):
-                shown = health.epoch, health.members, health.alarms
+            state = health.epoch, health.faults_left, health.members, health.alarms, health.warnings
+            if shown != state:
+                shown = state
                 self._emit(health)
                 await self._drain()
             await asyncio.sleep(_HEALTH_SECONDS)

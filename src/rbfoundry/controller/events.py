@@ -2,14 +2,13 @@
 
 import msgspec
 
-from rbfoundry.controller.history import Entry, Kind
-
 
 class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
-    """One broadcast. `id` is what `broadcast` returned at the origin.
+    """One broadcast. `id` is what `broadcast` returned at the origin, and names one payload.
 
-    `late` says that a later broadcast of the same origin was delivered first. Only an origin that lies,
-    or that lost its disk with broadcasts in flight, causes that. Do not let a late setting replace a newer.
+    Every member computes the same `version`, and an origin's versions rise in the order of its calls. To keep
+    the newest of a setting, compare them as strings. `late` says that a higher version of the same origin and
+    lane came first to this member.
     """
 
     position: int
@@ -23,7 +22,8 @@ class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
 class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
     """A broadcast that the program may have had before a restart. Its `id` is the same as it was then.
 
-    It was handed over or in flight just before a crash, or the disk may be older than the program's memory.
+    It was handed over or in flight just before a crash, the disk may be older than the program's memory, or
+    it was sent before this member joined. The program may also never have had it.
     """
 
     position: int
@@ -43,17 +43,6 @@ class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
 
 Event = Delivery | Replayed | Missed
 
-_DELIVERIES = frozenset((Kind.DELIVERY, Kind.LATE, Kind.UNSURE))
-
-
-def event_of(entry: Entry) -> Event | None:
-    position, kind, origin, tag, payload = entry
-    if kind in _DELIVERIES:
-        return Delivery(position, origin, tag.hex(), payload, kind == Kind.LATE)
-    if kind == Kind.REPLAYED:
-        return Replayed(position, origin, tag.hex(), payload)
-    return Missed(position, origin, int(payload)) if kind == Kind.MISSED else None
-
 
 class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
     """The group as this node sees it. Every member whose state is not "up" counts toward f."""
@@ -64,7 +53,7 @@ class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
     faults_left: int  # below 0, the group is outside what was proven
     members: dict[str, str]
     unconfirmed: int  # own broadcasts that n - f nodes have not reported yet
-    backlog_bytes: int
+    backlog_bytes: int  # of votes that wait for a slow link
     messages_sent: int
     messages_received: int
     alarms: list[str]  # the latest

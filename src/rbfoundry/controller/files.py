@@ -1,12 +1,12 @@
 """Reads and writes the small JSON files that a controller starts from. Knows nothing of their meaning."""
 
-import os
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import write_file
 
 FORMAT = 1
 MAX_FILE_BYTES = 64 << 20
@@ -39,12 +39,7 @@ def write_json(path: Path, content: object, *, secret: bool = False) -> None:
 def write_new(path: Path, data: bytes, *, secret: bool = False) -> None:
     """Write a file that must not exist yet: keys that are overwritten cannot be got back."""
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if secret else 0o644)
-        with open(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(descriptor)
+        write_file(path, data, secret=secret, replace=False)
     except OSError as error:
         raise InputError(f"{path}: cannot write a new file there: {error.strerror}") from None
 

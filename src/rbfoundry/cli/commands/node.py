@@ -1,5 +1,6 @@
 """`rbfoundry node`: run one controller."""
 
+import os
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -40,13 +41,9 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     help="Deliveries to keep.",
 )
 @click.option(
-    "--backlog",
-    metavar="MIB",
-    type=click.IntRange(8),
-    default=1024,
-    show_default=True,
-    help="Messages to keep for a peer before it is declared faulty.",
+    "--urgent", metavar="PREFIX", help="Payloads that start with this never wait behind this node's others."
 )
+@click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
 def command(
     protocol: Path,
     group_file: Path,
@@ -57,7 +54,7 @@ def command(
     after: int | None,
     binary: bool,
     history: int,
-    backlog: int,
+    urgent: str | None,
 ) -> None:
     """Run one controller of a group.
 
@@ -80,13 +77,14 @@ def command(
         data,
         first_start=first_start,
         listening=listen,
-        limits=Limits(history_bytes=history << 20, backlog_bytes=backlog << 20),
+        limits=Limits(history_bytes=history << 20),
         on_alarm=lambda text: click.echo(printable(f"ALARM: {text}"), err=True),
     )
     gc.freeze()
     gc.set_threshold(50_000)
+    prefix = None if urgent is None else os.fsencode(urgent)
     try:
-        uvloop.run(Daemon(controller, load, after=after, binary=binary).run())
+        uvloop.run(Daemon(controller, load, after=after, binary=binary, urgent=prefix).run())
     except ControllerStopped as error:
         click.echo(printable(f"error: {error}"), err=True)
         sys.exit(1)

@@ -138,6 +138,8 @@ class Doubt:
     # A member hands its peers a sealed mark of how far its log has got, and they hand the last one back.
 
     def mark(self) -> bytes:
+        if not self._commits.durable:
+            return b""  # the disk does not know of this life yet
         body = _MARK.pack(self._life, self._log.durable)
         return body + _seal(self._epochs.newest.key, body)
 

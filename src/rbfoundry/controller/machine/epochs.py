@@ -64,6 +64,7 @@ class Epochs:
         self.unchanged = self.check(config)  # the disk last ran this very epoch
         self.running: list[Epoch] = []  # oldest first
         self._quorum_at: float | None = None  # since when n - f members have had the newest
+        self._old_keys_at = now  # when a member of the newest was last connected under older keys
         for saved in read_note(store, "epochs", list[_Saved], []):
             if saved.group.epoch < config.group.epoch:
                 protocol = Protocol("", len(saved.group.members), saved.types, (), saved.rules)
@@ -127,10 +128,11 @@ class Epochs:
         if self._quorum_at is None:
             self._quorum_at = now
         limits, waited = newest.config.limits, now - self._quorum_at
-        if self.serves_old_keys and waited < limits.overlap_seconds:
-            return False
+        if self.serves_old_keys:
+            self._old_keys_at = now
         # A peer on the old keys may only be between two connections.
-        if len(newest.members()) < len(newest.peers) and waited < limits.timing.recovery:
+        expected = now < max(self._quorum_at, self._old_keys_at) + limits.timing.recovery
+        if expected and len(newest.members()) < len(newest.peers) and waited < limits.overlap_seconds:
             return False
         for epoch in self.open[:-1]:
             epoch.sealed_at = now

@@ -94,7 +94,10 @@ class Watch:
         self._behind = {peer.name for peer in epoch.peers if self._is_behind(peer)}
         if self._is_behind(None):
             self._behind.add(epoch.config.name)
-        unshared = any(stream.stable < delivered for stream, (delivered, _) in self._earlier.items())
+        unshared = any(
+            stream.base < delivered and stream.stable < delivered
+            for stream, (delivered, _) in self._earlier.items()
+        )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
         warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED}

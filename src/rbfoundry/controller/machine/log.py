@@ -93,6 +93,10 @@ class Log:
         self._append(Entry(kind, stream.id, slot, value_id, late))
         self.take(stream, slot, candidate.raw, has_entry=True)
 
+    def may_have_had(self, flow: bytes, value_id: bytes) -> bool:
+        pruned = self.highest.get(flow, Highest()).pruned
+        return value_id <= pruned or self._store.get(seen_key(flow, value_id)) is not None
+
     def miss(self, stream: Stream, start: int, stop: int) -> None:
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)

@@ -20,12 +20,13 @@ depends on the order of arrival.
 counted by peer and flow, payloads by flow, the history by origin, and each link takes the flows in turns.
 """
 
+import re
 from collections import deque
 from dataclasses import dataclass, field
 
 from msgspec import Raw
 
-from rbfoundry.controller.config import MAX_PAYLOAD, Config
+from rbfoundry.controller.config import Config, check_payload
 from rbfoundry.controller.events import Event, Health, Missed
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.bookmark import Bookmark
@@ -70,6 +71,7 @@ class _Commit:
     taken: list[tuple[Stream, int]]
     accepted: list[str]
     oldest_open: int
+    newest: int
 
 
 class Machine:
@@ -98,9 +100,9 @@ class Machine:
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._accepted: list[str] = []  # since the last commit
         self._syncing: _Commit | None = None
-        self._committed_at = self._reported_at = now
+        self._committed_at, self._reported_at = now, now - limits.timing.report
         self._unreported: dict[Stream, int] = {}  # how many slots each has gained
-        self._oldest_open = 0  # as it is on disk
+        self._oldest_open = self.saved_epoch = 0  # the oldest open epoch and the newest, as they are on disk
         self._status_due, self._said_recovering = False, True
         self.catch_up.reported |= dict.fromkeys(streams)
         self._settle(now)
@@ -108,11 +110,14 @@ class Machine:
     # Connections.
 
     def admits(self, peer: str, epoch: int) -> bool:
-        """Whether a connection under that epoch's keys is welcome. A peer never goes back to older ones."""
+        """Whether a connection under that epoch's keys is welcome. A peer never goes back to older ones.
+
+        So an epoch's keys are shown only once it is on disk.
+        """
         running, known = self.epochs.find(epoch), self.peers.get(peer)
         if running is None or running.sealed_at is not None or known not in running.peers:
             return False
-        return known is not None and not known.convicted and epoch >= known.epoch
+        return known is not None and not known.convicted and known.epoch <= epoch <= self.saved_epoch
 
     def connect(self, name: str, epoch: int) -> bool:
         if not self.admits(name, epoch):
@@ -203,10 +208,17 @@ class Machine:
 
     def accept(self, payload: bytes, urgent: bool = False) -> str:
         """Returns the id. It counts as accepted once it has come in `Effects.accepted`."""
-        if len(payload) > MAX_PAYLOAD:
-            raise InputError(f"the payload has {len(payload):,} bytes: expected at most {MAX_PAYLOAD:,}")
+        check_payload(payload)
         self._accepted.append(self.origin.accept(payload, urgent).hex())
         return self._accepted[-1]
+
+    def is_confirmed(self, broadcast_id: str) -> bool:
+        value_id = bytes.fromhex(broadcast_id) if re.fullmatch("([0-9a-fA-F]{2})+", broadcast_id) else b""
+        if self.origin.is_pending(value_id):
+            return False
+        if not value_id or not any(self.log.may_have_had(flow, value_id) for flow in self.origin.flows):
+            raise InputError(f"the id is {broadcast_id[:100]!r}: expected one that this node has accepted")
+        return True
 
     def read(self, position: int) -> tuple[list[Event], int]:
         """Some of the events after `position`, and where they end. Pass each through `bookmark.offer`."""
@@ -283,8 +295,9 @@ class Machine:
         if now >= self._committed_at + timing.save and (self._store.changed or self.streams.changed):
             self._commits.want()
         many = max(self._unreported.values(), default=0) >= min(_MANY_SLOTS, self.limits.slots // 4 + 1)
-        pause = timing.report if self._unreported else timing.heartbeat
-        if many or self._status_due or now >= self._reported_at + pause:
+        heartbeat = min(timing.heartbeat, self.limits.silence_seconds / 4)
+        pause = timing.report if self._unreported or self._status_due else heartbeat
+        if many or now >= self._reported_at + pause:
             self._report(now)
 
     def synced(self) -> None:
@@ -294,7 +307,7 @@ class Machine:
         self._commits.durable, self.log.durable = commit.number, commit.position
         self._effects.accepted += commit.accepted
         self._status_due |= commit.oldest_open != self._oldest_open
-        self._oldest_open = commit.oldest_open
+        self._oldest_open, self.saved_epoch = commit.oldest_open, commit.newest
         for stream, taken in commit.taken:
             self._unreported[stream] = self._unreported.get(stream, 0) + taken - stream.saved
             stream.saved = taken
@@ -363,8 +376,8 @@ class Machine:
 
     def _commit(self, now: float) -> None:
         commits, taken = self._commits, [(stream, stream.taken) for stream in self.order.taken]
-        oldest_open = self.epochs.open[0].number
-        self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open)
+        oldest_open, newest = self.epochs.open[0].number, self.epochs.newest.number
+        self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open, newest)
         self.order.taken, self._accepted, self._committed_at = {}, [], now
         commits.next, commits.wanted = commits.next + 1, False
         self.streams.write()

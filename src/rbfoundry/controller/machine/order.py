@@ -120,7 +120,8 @@ class Order:
             if (peer := candidate.introducer) is not None:
                 peer.introduced[stream.flow] -= len(candidate.raw) + CANDIDATE_OVERHEAD
             if candidate.value.size:
-                self._payloads.release(stream, slot, candidate, keep=candidate is taken)
+                keep = taken is not None and taken.value.body == candidate.value.body  # they share its rows
+                self._payloads.release(stream, slot, candidate, keep)
         if instance.saved:
             self._store.put(slot_key(tables.OPEN, stream.id, slot), None)
         if stream.name.origin == self._name:

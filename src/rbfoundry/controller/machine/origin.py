@@ -96,6 +96,10 @@ class Origin:
         oldest = [next(iter(lane.pending.values())).since for lane in self._lanes if lane.pending]
         return min(oldest, default=None)
 
+    @property
+    def flows(self) -> list[bytes]:
+        return [lane.flow for lane in self._lanes]
+
     def is_pending(self, value_id: bytes) -> bool:
         return any(value_id in lane.pending for lane in self._lanes)
 
@@ -243,6 +247,6 @@ class Origin:
             return ()
         lane.follow = False
         own = self._streams.by_origin[self._name]
-        earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.base]
+        earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.stable]
         earlier.sort(key=lambda stream: stream.latest)
-        return tuple((stream.id, stream.base) for stream in earlier[-MAX_AFTER:])
+        return tuple((stream.id, min(stream.base, stream.stable)) for stream in earlier[-MAX_AFTER:])

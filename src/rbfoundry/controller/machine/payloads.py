@@ -28,9 +28,9 @@ def part_keys(stream: bytes, slot: int, value: Value) -> list[bytes]:
     return [prefix + bytes([number]) for number in range(-(-value.size // PART_BYTES))]
 
 
-def write_payload(store: Store, stream: bytes, slot: int, value: Value, payload: bytes) -> None:
-    for number, key in enumerate(part_keys(stream, slot, value)):
-        store.put(key, payload[number * PART_BYTES : (number + 1) * PART_BYTES])
+def part_rows(stream: bytes, slot: int, value: Value, payload: bytes) -> dict[bytes, bytes]:
+    keys = enumerate(part_keys(stream, slot, value))
+    return {key: payload[number * PART_BYTES : (number + 1) * PART_BYTES] for number, key in keys}
 
 
 def read_payload(store: Store, stream: bytes, slot: int, value: Value) -> bytes:
@@ -83,7 +83,8 @@ class Payloads:
     def hold(self, stream: Stream, slot: int, candidate: Candidate, payload: bytes) -> None:
         if not candidate.held:
             self._forget(stream, candidate)
-            write_payload(self._store, stream.id, slot, candidate.value, payload)
+            for key, part in part_rows(stream.id, slot, candidate.value, payload).items():
+                self._store.put(key, part)
             candidate.held = True
             self._bytes[stream.flow] += candidate.value.size
             self._streams.acted[stream, slot] = None

@@ -111,6 +111,7 @@ class StreamRow(Struct, array_like=True, frozen=True):
     base: int
     delivered: int
     taken: int
+    stable: int
     latest: int
     size: int
 
@@ -139,7 +140,7 @@ class Streams:
         for stream_id, data in store.scan(tables.STREAM):
             stream, row = self.open(stream_id), _decode_stream(data)
             stream.floor, stream.delivered = row.floor, row.delivered
-            stream.base = stream.stable = row.base
+            stream.base, stream.stable = row.base, row.stable
             stream.taken = stream.saved = row.taken
             stream.latest, stream.size = row.latest, row.size
             for slot in range(row.base, row.taken):
@@ -177,7 +178,8 @@ class Streams:
 
     def write(self) -> None:
         for stream in self.changed:
-            row = stream.floor, stream.base, stream.delivered, stream.taken, stream.latest, stream.size
+            counts = stream.floor, stream.base, stream.delivered, stream.taken, stream.stable
+            row = StreamRow(*counts, stream.latest, stream.size)
             self._store.put(tables.STREAM + stream.id, encode(row))
         for stream, slot in self.acted:
             if (instance := stream.instances.get(slot)) is not None:

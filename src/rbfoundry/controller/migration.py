@@ -1,0 +1,118 @@
+"""Turns a data folder of formats 1 and 2 (versions 0.1.0 to 0.3.0) into today's rows.
+
+The old streams become streams of epoch 0. Every member converts a value to the same bytes, so one that was
+behind can still fetch them from the others. Positions, ids and the program's bookmark stay as they were.
+"""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.doubt import Trust
+from rbfoundry.controller.machine.log import ENTRY_OVERHEAD, Entry, Highest, Kind, seen_key
+from rbfoundry.controller.machine.payloads import part_rows
+from rbfoundry.controller.machine.store import slot_key
+from rbfoundry.controller.machine.streams import VALUE_ROW, StreamRow
+from rbfoundry.controller.machine.wire import (
+    LAST_TIME,
+    MAX_AFTER,
+    ORDINARY,
+    TAG,
+    StreamName,
+    Value,
+    encode,
+    flow_of,
+)
+from rbfoundry.controller.redo import Redo
+
+_KINDS = Kind.NEW, Kind.NEW, Kind.REPLAYED, Kind.BLANK, Kind.MISSED, Kind.UNSURE  # by their old numbers
+_LATE = 1
+_KEPT_NOTES = "epoch", "starts", "bookmark", "replayed"
+
+Rows = dict[bytes, bytes | None]
+
+
+def _stream_id(old_id: bytes, origin: str) -> bytes:
+    return StreamName(0, int.from_bytes(old_id[:8]), ORDINARY, origin).id
+
+
+def _value(tag: bytes, payload: bytes) -> Value:
+    return Value.of(tag, min(TAG.unpack(tag)[0], LAST_TIME), payload)
+
+
+class _Stream:
+    def __init__(self, old_id: bytes, head: bytes, origin: str, taken: int, floor: int) -> None:
+        self.old_id, self.id = old_id, _stream_id(old_id, origin)
+        self.floor, self.delivered, self.taken, self.latest, self.size = floor, taken, taken, 0, 0
+        *_, after, self._repeats = msgspec.msgpack.decode(head)
+        self._after = tuple((_stream_id(earlier, origin), count) for earlier, count in after[-MAX_AFTER:])
+
+    def rows(
+        self, slot: int, tag: bytes, payload: bytes, position: int, has_entry: bool
+    ) -> tuple[Value, Rows]:
+        value = replace(_value(tag, payload), repeat=slot < self._repeats, after=() if slot else self._after)
+        self.latest = value.time
+        row = VALUE_ROW.pack(position, has_entry) + encode(value)
+        return value, {slot_key(tables.VALUE, self.id, slot): row, **part_rows(self.id, slot, value, payload)}
+
+
+def migrate(db: sqlite3.Connection, version: int, redo: Redo) -> Iterator[Rows]:
+    """Yields the new rows, and then drops the old tables, all inside the caller's transaction."""
+    saved = dict(db.execute("SELECT key, value FROM notes"))
+    notes: dict[str, Any] = {key: msgspec.msgpack.decode(value) for key, value in saved.items()}
+    for entries, outgoing in map(msgspec.msgpack.decode, redo.records(notes.get("round", 0))):
+        db.executemany("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?)", entries)
+        counts = [(row, slot + 1) for _, row, slot, *_ in entries]
+        db.executemany("UPDATE streams SET count = max(count, ?2) WHERE row = ?1", counts)
+        db.executemany("INSERT INTO outgoing VALUES (?, ?)", outgoing)
+    streams = {row: _Stream(*rest) for row, *rest in db.execute("SELECT * FROM streams")}
+    highest: defaultdict[bytes, Highest] = defaultdict(Highest)
+    for origin, tag in notes.get("pruned", {}).items():
+        highest[flow_of(_stream_id(b"", origin))] = Highest(id=tag + b"\xff" * 32, pruned=tag + b"\xff" * 32)
+
+    position = 0
+    for position, row, slot, kind, _, tag, payload in db.execute("SELECT * FROM log ORDER BY position"):
+        yield _entry(streams[row], highest, position, slot, kind, tag, payload)
+    for row, slot, _, held in db.execute("SELECT * FROM held ORDER BY seq") if version > 1 else ():
+        streams[row].delivered = min(streams[row].delivered, slot)
+        yield streams[row].rows(slot, held[: TAG.size], held[TAG.size :], position, False)[1]
+    for tag, payload in db.execute("SELECT * FROM outgoing"):
+        yield {tables.PENDING + bytes([ORDINARY]) + tag: encode((_value(tag, payload).time, payload))}
+
+    stable = dict(notes.get("after", []))
+    for each in streams.values():
+        counts_now = each.floor, each.delivered, each.delivered, each.taken, stable.get(each.old_id, 0)
+        yield {tables.STREAM + each.id: encode(StreamRow(*counts_now, each.latest, each.size))}
+    yield {tables.FLOW + flow: encode(marks) for flow, marks in highest.items()}
+    yield {tables.NOTE + key.encode(): saved[key] for key in _KEPT_NOTES if key in saved}
+    trust = Trust([], None if notes.get("lost") else 0)
+    yield {tables.NOTE + b"position": encode(position), tables.NOTE + b"trust": encode(trust)}
+    for table in "notes", "streams", "log", "outgoing", "held":
+        db.execute(f"DROP TABLE IF EXISTS {table}")
+
+
+def _entry(
+    stream: _Stream,
+    highest: dict[bytes, Highest],
+    position: int,
+    slot: int,
+    kind: int,
+    tag: bytes,
+    payload: bytes,
+) -> Rows:
+    key, flow = tables.ENTRY + position.to_bytes(8), flow_of(stream.id)
+    stream.size += ENTRY_OVERHEAD
+    if _KINDS[kind] is Kind.MISSED:
+        entry = Entry(Kind.MISSED, stream.id, int(payload))
+        return {key: encode(entry), slot_key(tables.VALUE, stream.id, slot): VALUE_ROW.pack(position, True)}
+    stream.size += len(payload)
+    value, rows = stream.rows(slot, tag, payload, position, True)
+    value_id, marks = value.id(flow), highest[flow]
+    marks.id, marks.version = max(marks.id, value_id), max(marks.version, (value.time, value_id))
+    entry = Entry(_KINDS[kind], stream.id, slot, value_id, kind == _LATE)
+    return {key: encode(entry), seen_key(flow, value_id): value.time.to_bytes(8), **rows}
