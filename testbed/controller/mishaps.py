@@ -21,7 +21,7 @@ def run(seed, steps=14):
     names = "abcdefg"[:n]
     small = Limits(slots=4, vote_bytes=3000, payload_bytes=2000, timing=COARSE)
     world = World(seed, text, fault, names, small if seed % 2 else Limits(timing=COARSE))
-    rng, copy, excused = world.random, (), set()
+    rng, copy, excused, unbound = world.random, (), set(), set()
     world.start()
 
     def talk():
@@ -50,6 +50,8 @@ def run(seed, steps=14):
             talk()
             world["b"].crash()
             excused |= world["b"].submitted.keys() - world["b"].confirmed.keys()
+            if "uniform" not in fault:  # it was faulty, so what it delivered binds nobody
+                unbound |= {event.id for event in world["b"].events}
             world["b"].put_disk_back(copy)
             world["b"].start()
             talk()
@@ -61,7 +63,7 @@ def run(seed, steps=14):
     _repair(world)
     world.run(5)
     assert world.settle()
-    _check(world, excused)
+    _check(world, excused, unbound)
     return world
 
 
@@ -74,7 +76,7 @@ def _repair(world):
     assert world.settle()
 
 
-def _check(world, excused):
+def _check(world, excused, unbound):
     sent = {key: (node.name, *value) for node in world.nodes for key, value in node.submitted.items()}
     accepted = {key for node in world.nodes for key in node.accepted} - excused
     sets = []
@@ -95,4 +97,5 @@ def _check(world, excused):
                 ]
                 assert [key for key in first if key in own] == own, (node.name, origin.name)
         sets.append(first.keys())
-    assert all(each == sets[0] for each in sets)
+    assert all(each == sets[0] for each in sets[2:])
+    assert sets[0] <= sets[1] <= sets[0] | unbound

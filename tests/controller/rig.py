@@ -7,9 +7,12 @@ from collections import defaultdict
 
 import pytest
 
-from rbfoundry.controller.bundle import Proof
-from rbfoundry.controller.wire import FIRST_LIFE, TAG_BYTES, Batch, StreamHead, encode
-from rbfoundry.live import Bundle, Controller, Delivery, Limits, Member, Missed, make_group
+from rbfoundry.controller.bundle import Bundle, Proof
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.events import Delivery, Missed
+from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.machine.wire import ORDINARY, TAG, StreamName, Value, Votes, encode
 from testbed.known import source
 
 PATIENCE_SECONDS = 120
@@ -23,8 +26,8 @@ def bundle_of(name, n, fault):
     return Bundle(source(name), n, (Proof(fault, "", 0, 0),))
 
 
-def value(number, payload):
-    return number.to_bytes(TAG_BYTES) + payload
+def value(number, payload, after=()):
+    return encode(Value(TAG.pack(number, b"liarlife", 0), number, payload, after=after))
 
 
 async def until(condition):
@@ -91,7 +94,7 @@ class Rig:
         """A crash drops what the node has not committed."""
         node, reader = self.nodes.pop(name), self.readers.pop(name)
         if crash:
-            node.on_failure(OSError("crashed"))
+            node.fail(OSError("crashed"))
         await node.__aexit__()
         await asyncio.gather(reader, return_exceptions=crash)
 
@@ -104,8 +107,8 @@ class Rig:
         if (old := self.folder / f"{name}-old").exists():
             old.rename(self.folder / name)
 
-    def runtime(self, name):
-        return self.nodes[name]._runtime
+    def machine(self, name):
+        return self.nodes[name].machine
 
     def payloads(self, name, origin=None, kind=Delivery):
         events = (event for event in self.events[name] if isinstance(event, kind))
@@ -118,39 +121,62 @@ class Rig:
         return await asyncio.gather(*[await self.nodes[name].submit(payload) for payload in payloads])
 
     def is_quiet(self):
+        """Nobody is busy, and every pair that can talk has read all that it has written."""
         for name, node in self.nodes.items():
-            runtime = node._runtime
-            links = [link for peer, link in runtime.links.by_peer.items() if self._talk(name, peer)]
-            if runtime.busy or any(link.channel is None or link.outbox.backlog_bytes for link in links):
+            if node._flush_due or node.machine.busy:
                 return False
+            for other in self.nodes:
+                if other != name and (epoch := self._shared_epoch(name, other)):
+                    out, back = node.links.channels.get(other), self.nodes[other].links.channels.get(name)
+                    if not (out and back and out._sealed == back._opened):
+                        return False
+                    if node.machine.peers[other].epoch < epoch:
+                        return False
         return True
 
-    def _talk(self, name, peer):
-        runtime = self.runtime(name)
-        other = runtime.config.names[peer]
-        if other not in self.nodes or self.runtime(other).config.digest != runtime.config.digest:
-            return False
-        back = self.runtime(other).links.by_peer[runtime.config.me]
-        return not (runtime.links.by_peer[peer].convicted or back.convicted)
+    def _shared_epoch(self, name, other):
+        if other in self.nodes[name].links.blocked or name in self.nodes[other].links.blocked:
+            return 0
+        one, two = self.machine(name), self.machine(other)
+        shared = (
+            epoch
+            for epoch in range(1, self.epoch + 1)
+            if one.admits(other, epoch) and two.admits(name, epoch)
+        )
+        return max(shared, default=0)
 
     async def settle(self):
         await until(self.is_quiet)
         await asyncio.sleep(0)
 
-    def stream(self, origin, nonce=b"", after=(), lives=None):
-        lives = lives or (FIRST_LIFE,) * len(self.names)
-        return encode(StreamHead(self.runtime(origin).config.digest, origin, nonce, lives, after, 0))
+    def cut(self, name):
+        """Partition one node from the rest. Returns a function that heals it."""
+        links = self.nodes[name].links
+        links.blocked.update(self.names)
+        for peer in self.names:
+            links.drop(peer)
+        return links.blocked.clear
 
-    def lie(self, liar, receivers, stream, seq, kinds, data):
-        """Send messages of the named types, whatever the protocol says."""
-        runtime = self.runtime(liar)
-        types = runtime.config.protocol.types
+    def stream(self, origin, generation=0):
+        return StreamName(self.epoch, generation, ORDINARY, origin).id
+
+    def instances(self, name):
+        return [each for stream in self.machine(name).streams for each in stream.instances.values()]
+
+    def say(self, liar, receivers, section):
         for receiver in receivers:
-            items = [(seq, types.index(kind), data) for kind in kinds]
-            runtime.send(runtime.config.names.index(receiver), Batch(stream, items))
+            self.machine(liar).say(receiver, section)
+        self.nodes[liar].wake()
+
+    def lie(self, liar, receivers, stream, slot, kinds, data):
+        """Send messages of the named types, whatever the protocol says."""
+        types = self.machine(liar).epochs.newest.config.protocol.types
+        self.say(liar, receivers, Votes(stream, [(slot, types.index(kind), data, b"") for kind in kinds]))
 
     def deafen(self, liar):
-        self.runtime(liar).engine.receive = lambda sender, batch: None
+        """It takes no part in any instance, and fetches nothing."""
+        machine = self.machine(liar)
+        machine.voting.on_votes = machine.catch_up.on_report = lambda peer, section: None
 
 
 def numbered(count, prefix="alarm", size=0):

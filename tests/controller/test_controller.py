@@ -5,14 +5,16 @@ import os
 
 import pytest
 
+from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.events import Missed, Replayed
 from rbfoundry.core.errors import InputError
-from rbfoundry.live import MAX_PAYLOAD, Controller, ControllerStopped, Missed, Replayed
 from tests.controller.rig import Rig, numbered, until
 
 
 @pytest.mark.parametrize(("protocol", "fault"), [("bracha", "byzantine:1"), ("ring", "crash:2")])
 async def test_every_origin_is_delivered_in_its_order(tmp_path, protocol, fault):
-    async with Rig(tmp_path, protocol, fault=fault, window=64, cached_instances=40) as rig:
+    async with Rig(tmp_path, protocol, fault=fault, window=64, slots=16) as rig:
         ids = await asyncio.gather(*(rig.send(name, numbered(300, name)) for name in rig.names))
         await rig.settle()
         for name in rig.names:
@@ -104,7 +106,7 @@ async def test_a_disk_that_fails_stops_the_node_before_it_sends(tmp_path):
 
     async with Rig(tmp_path) as rig:
         await rig.settle()
-        rig.nodes["a"]._history.sync = fail
+        rig.nodes["a"]._store.sync = fail
         with pytest.raises(ControllerStopped, match="No space"):
             await rig.nodes["a"].broadcast(b"unsaved")
         await rig.stop("a", crash=True)
@@ -130,3 +132,38 @@ async def test_a_folder_is_refused_if_in_use_used_before_or_anothers(tmp_path):
         (tmp_path / "a/history.db").write_bytes(b"not a database" * 100)
         with pytest.raises(InputError, match="cannot open"):
             await open_as("a", "a")
+
+
+async def test_an_origin_is_told_when_the_group_has_its_broadcast(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        node, told = rig.nodes["a"], []
+        node.on_confirmed, heal = told.append, rig.cut("a")
+        sent = await node.broadcast(b"alarm")
+        waiting = asyncio.create_task(node.confirmed(sent))
+        await rig.settle()
+        assert (waiting.done(), told, node.health().unconfirmed) == (False, [], 1)
+        heal()
+        await waiting
+        assert sum(rig.machine(name).log.durable for name in rig.names) >= 3
+        await node.confirmed(sent)
+        await until(lambda: told == [sent])
+        for unknown in "", "not hex", sent[:-1] + "01"[sent.endswith("0")]:
+            with pytest.raises(InputError, match="expected one that this node has accepted"):
+                await node.confirmed(unknown)
+
+
+async def test_an_urgent_broadcast_does_not_wait_for_room_in_the_other_lane(tmp_path):
+    async with Rig(tmp_path, window=1) as rig:
+        node, heal = rig.nodes["a"], rig.cut("a")
+        await node.broadcast(b"file 1")
+        blocked = asyncio.create_task(node.broadcast(b"file 2"))
+        await asyncio.sleep(0)
+        await node.broadcast(b"alarm", urgent=True)
+        assert not blocked.done()
+        heal()
+        await blocked
+        await rig.settle()
+        by_version = sorted(rig.events["c"], key=lambda event: event.version)
+        assert [event.payload for event in by_version] == [b"file 1", b"alarm", b"file 2"]
+        assert not any(event.late for event in by_version)

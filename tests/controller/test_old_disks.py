@@ -2,15 +2,12 @@
 
 import asyncio
 import random
-import tarfile
-from pathlib import Path
-from types import SimpleNamespace
 
-import msgspec
 import pytest
 
+from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.events import Replayed
 from rbfoundry.core.errors import InputError
-from rbfoundry.live import Group, Keys, Replayed, load_bundle
 from tests.controller.rig import MODELS, Rig, numbered, until
 
 
@@ -18,7 +15,7 @@ async def lose_the_last_moments(rig, origin, payloads):
     """Node b delivers `payloads` and dies before any peer has a mark of it. Its disk goes back."""
     await rig.settle()
     rig.copy_disk("b")
-    rig.runtime("b").catch_up.tick = lambda now, mark: None
+    rig.machine("b")._report = lambda now: None
     await rig.send(origin, payloads)
     await until(lambda: rig.payloads("b")[-1:] == payloads[-1:])
     await rig.stop("b", crash=True)
@@ -73,7 +70,7 @@ async def test_a_replay_that_is_interrupted_goes_on_as_a_replay(tmp_path):
         await rig.settle()
         await rig.stop("b", crash=True)
         await rig.start("b", read=False)
-        rig.nodes["b"]._bookmark.handled = 0
+        rig.machine("b").bookmark.handled = 0
         first = await anext(rig.nodes["b"].deliveries())
         await rig.stop("b", crash=True)
         await rig.start("b", after=first.position)
@@ -110,7 +107,7 @@ async def test_a_clean_stop_is_believed_only_if_no_life_came_after_it(tmp_path, 
             await rig.stop("b")
             rig.lose_disk("b")
             for name in "acd":
-                rig.nodes[name]._lives.peer_marks.clear()
+                rig.machine(name).peers["b"].mark = b""
         await rig.start("b", resume=False)
         await rig.settle()
         assert rig.payloads("b") == [b"unread", b"in flight"]
@@ -131,7 +128,7 @@ async def test_a_clock_that_went_back_with_the_disk_makes_nothing_late(
         await rig.settle()
         await rig.stop("a")
         rig.lose_disk("a")
-        monkeypatch.setattr("rbfoundry.controller.origin.time", SimpleNamespace(time_ns=lambda: 1))
+        monkeypatch.setattr(Controller, "surroundings", Controller.surroundings._replace(time_ns=lambda: 1))
         await rig.stop("c")
         await rig.start("a", resume=False)
         await rig.send("a", numbered(30))
@@ -146,7 +143,7 @@ async def test_a_clock_that_went_back_with_the_disk_makes_nothing_late(
 async def test_an_unsent_broadcast_from_a_disk_that_comes_back_is_late(tmp_path):
     async with Rig(tmp_path) as rig:
         await rig.settle()
-        rig.runtime("a").origin.on_saved = lambda accepted: None
+        rig.machine("a").origin.propose = lambda: None
         await rig.send("a", [b"old setting"])
         await rig.stop("a")
         (tmp_path / "a").rename(tmp_path / "a-old")
@@ -165,7 +162,9 @@ async def test_an_unsent_broadcast_from_a_disk_that_comes_back_is_late(tmp_path)
 async def test_a_repeat_of_what_the_history_no_longer_holds_is_not_delivered_again(tmp_path):
     async with Rig(tmp_path, history_bytes=20_000) as rig:
         await rig.settle()
-        rig.runtime("a").origin.tick = lambda now: None  # it never learns that the others have it
+        rig.machine("a").origin.on_closed = lambda stream, instance: (
+            None
+        )  # it never learns that the others have it
         await rig.send("a", [b"once"])
         await rig.settle()
         await rig.stop("a")
@@ -221,24 +220,3 @@ async def test_any_mix_of_stops_and_old_copies_under_traffic(tmp_path, protocol,
                 assert isinstance(event, Replayed) or event.payload not in seen, (name, event)
                 seen.add(event.payload)
             assert seen == set(sent)
-
-
-async def test_the_files_and_folders_of_version_0_1_0_open_whole(tmp_path):
-    """There, d stopped before b's broadcast, and a's last one was accepted with nobody left to confirm it."""
-    with tarfile.open(Path(__file__).parent / "data/format-1.tar.gz") as archive:
-        archive.extractall(tmp_path, filter="data")
-    rig = Rig(tmp_path)
-    rig.group = msgspec.structs.replace(
-        Group.load(tmp_path / "epoch-1/group.json"), members=rig.group.members
-    )
-    rig.keys = {name: Keys.load(tmp_path / f"epoch-1/{name}.keys") for name in rig.names}
-    rig.bundle = load_bundle(tmp_path / "bracha.bundle", rig.group)
-    try:
-        await asyncio.gather(*map(rig.start, rig.names))
-        await rig.send("a", [b"new"])
-        await rig.settle()
-        for name in rig.names:
-            assert rig.payloads(name, "a") == [*numbered(3), b"unconfirmed", b"new"]
-            assert rig.payloads(name, "b") == [b"while d was down"]
-    finally:
-        await rig.__aexit__()

@@ -7,22 +7,22 @@ import time
 
 import pytest
 
-from rbfoundry.controller.history import History
+from rbfoundry.controller.disk import Disk
 from tests.controller.rig import Rig, until
 
 
 @pytest.fixture
 def synced(monkeypatch):
-    """By folder: the history's files as they were when its last finished sync began."""
+    """By folder: the store's files as they were when its last finished sync began."""
     images, committed, numbers = {}, {}, itertools.count()
-    start, commit, sync = History.__init__, History.commit, History.sync
+    start, commit, sync = Disk.__init__, Disk.commit, Disk.sync
 
-    def image(history):
-        return next(numbers), {path: path.read_bytes() for path in history.folder.glob("history.db*")}
+    def image(disk):
+        return next(numbers), {path: path.read_bytes() for path in disk.folder.glob("history.db*")}
 
     def remember_folder(self, folder):
-        start(self, folder)
         self.folder = folder
+        start(self, folder)
 
     def note_commit(self):
         commit(self)
@@ -36,16 +36,16 @@ def synced(monkeypatch):
         if not getattr(self, "powerless", False):
             images[self.folder] = max(covered, images.get(self.folder, (-1,)))
 
-    monkeypatch.setattr(History, "__init__", remember_folder)
-    monkeypatch.setattr(History, "commit", note_commit)
-    monkeypatch.setattr(History, "sync", slow_sync)
+    monkeypatch.setattr(Disk, "__init__", remember_folder)
+    monkeypatch.setattr(Disk, "commit", note_commit)
+    monkeypatch.setattr(Disk, "sync", slow_sync)
     return images
 
 
 async def cut_power(rig, names, synced):
     for name in names:
-        rig.nodes[name]._history.powerless = True
-        rig.nodes[name].on_failure(OSError("no power"))
+        rig.nodes[name]._store.powerless = True
+        rig.nodes[name].fail(OSError("no power"))
     for name in names:
         await rig.stop(name, crash=True)
         for path, data in synced[rig.folder / name][1].items():

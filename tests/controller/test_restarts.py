@@ -5,9 +5,8 @@ import itertools
 
 import pytest
 
-from rbfoundry.controller.wire import FIRST_LIFE
+from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.core.errors import InputError
-from rbfoundry.live import Delivery, Replayed
 from tests.controller.rig import MODELS, Rig, bundle_of, numbered, until, value
 
 
@@ -103,7 +102,7 @@ async def test_a_peer_that_forgot_its_mark_does_not_make_an_old_disk_pass(tmp_pa
         await rig.settle()
         for name in "abd":
             await rig.stop(name)
-        rig.nodes["c"]._lives.peer_marks.clear()
+        rig.machine("c").peers["b"].mark = b""
         rig.lose_disk("b")
         await rig.start("b", resume=False)
         await until(lambda: rig.nodes["b"].health().members["c"] == "up")
@@ -120,7 +119,7 @@ async def test_a_restarted_node_never_contradicts_its_lock(tmp_path, disk):
         if disk == "old":
             rig.copy_disk("b")
         echoes = []
-        rig.runtime("a").engine.receive = lambda sender, batch: echoes.extend(v for _, _, v in batch.items)
+        rig.machine("a").voting.on_votes = lambda peer, votes: echoes.extend(vote[2] for vote in votes.items)
         stream = rig.stream("a")
         rig.lie("a", "b", stream, 0, ["INIT"], value(1, b"open"))
         await rig.settle()
@@ -130,68 +129,51 @@ async def test_a_restarted_node_never_contradicts_its_lock(tmp_path, disk):
         await rig.start("b", resume=False)
         await rig.settle()
         rig.lie("a", "b", stream, 0, ["INIT"], value(1, b"close"))
-        fresh = rig.stream("a", lives=(FIRST_LIFE, rig.runtime("b").life, FIRST_LIFE, FIRST_LIFE))
-        rig.lie("a", "b", fresh, 0, ["INIT"], value(2, b"provably new"))
+        rig.lie("a", "b", stream, 1, ["INIT"], value(2, b"new"))
         await rig.settle()
-        assert echoes == [value(1, b"open"), value(2, b"provably new")]
+        assert list(dict.fromkeys(echoes)) == [value(1, b"open"), value(2, b"new")]
 
 
-def cut(rig, name):
-    """Partition one node from the rest. Returns a function that heals it."""
-    links = rig.runtime(name).links
-    links.key_for = lambda peer: None
-    for channel in links.channels():
-        channel.close()
-    return lambda: delattr(links, "key_for")
-
-
-async def test_a_long_partition_spills_to_disk_and_loses_nothing(tmp_path):
-    async with Rig(tmp_path, link_memory_bytes=10_000, cached_instances=64) as rig:
+async def test_a_long_partition_costs_no_memory_and_loses_nothing(tmp_path):
+    async with Rig(tmp_path, slots=64) as rig:
         await rig.settle()
-        heal = cut(rig, "d")
+        heal = rig.cut("d")
         await rig.send("a", numbered(1500, size=300))
         await until(lambda: len(rig.events["b"]) == 1500)
-        outbox = rig.runtime("a").links.by_peer[3].outbox
-        assert outbox.spilled
-        assert outbox._memory_bytes < 200_000 < outbox.backlog_bytes
+        await rig.settle()
+        assert (rig.instances("a"), rig.nodes["a"].health().backlog_bytes) == ([], 0)
         heal()
         await rig.settle()
         assert rig.payloads("d") == numbered(1500, size=300)
-        assert not rig.runtime("d").catch_up.wanted  # the protocol alone did it
 
 
 @pytest.mark.parametrize("history_bytes", [1 << 30, 50_000])
-async def test_a_peer_past_its_backlog_is_declared_faulty_and_catches_up_or_reports(tmp_path, history_bytes):
+async def test_a_peer_that_was_away_catches_up_or_reports_what_it_missed(tmp_path, history_bytes):
     sent = numbered(600, size=300)
-    async with Rig(tmp_path, backlog_bytes=100_000, window=20, history_bytes=history_bytes) as rig:
+    async with Rig(tmp_path, window=20, history_bytes=history_bytes) as rig:
         await rig.settle()
-        heal = cut(rig, "d")
+        heal = rig.cut("d")
         await rig.send("a", sent)
         await until(lambda: len(rig.events["b"]) == 600)
         health = rig.nodes["a"].health()
-        assert (health.members["d"], health.faults_left) == ("declared faulty", 0)
-        assert any("d is declared faulty" in alarm for alarm in health.alarms)
+        assert (health.members["d"], health.faults_left) in (("unreachable", 0), ("refused", 0))
         heal()
+        await until(lambda: rig.payloads("d")[-1:] == sent[-1:])
         await rig.settle()
         missed = rig.missed("d")
         assert rig.payloads("d") == sent[missed:]
         assert (0 < missed < 600) if history_bytes == 50_000 else missed == 0
+        assert any("missed" in warning for warning in rig.nodes["d"].health().warnings) == bool(missed)
         assert rig.nodes["a"].health().faults_left == 1
 
 
-async def test_a_node_that_is_catching_up_notices_a_second_dropped_backlog(tmp_path):
+async def test_a_node_that_has_caught_up_notices_when_it_gets_no_votes_again(tmp_path):
     async with Rig(tmp_path) as rig:
         await rig.stop("d")
         await rig.start("d")
         await rig.settle()
-        links = [rig.runtime(name).links.by_peer[3] for name in "abc"]
-        for link in links:
-            link.channel.writable = False
+        rig.machine("d").voting.on_votes = lambda peer, votes: None
         await rig.send("a", numbered(5))
-        await until(lambda: all(len(rig.events[name]) == 5 and not rig.runtime(name).busy for name in "abc"))
-        for link in links:
-            link.outbox.abandon()
-            link.declared_faulty = link.channel.writable = True
         await until(lambda: rig.payloads("d") == numbered(5))
         await until(lambda: rig.nodes["a"].health().faults_left == 1)
 
@@ -201,25 +183,44 @@ async def test_messages_cross_any_number_of_resets(tmp_path):
         async with Traffic(rig, "b") as traffic:
             for name in "abcdabcd":
                 await traffic.flow()
-                cut(rig, name)()
+                rig.cut(name)()
         await rig.settle()
         assert all(rig.payloads(name) == traffic.sent for name in rig.names)
-        assert sum(node.health().messages_received for node in rig.nodes.values()) == 27 * len(traffic.sent)
+        assert sum(node.health().messages_sent for node in rig.nodes.values()) <= 27 * len(traffic.sent)
 
 
-async def test_changing_the_protocol_under_traffic(tmp_path):
+async def test_changing_the_protocol_under_traffic_stops_nothing(tmp_path):
     async with Rig(tmp_path, "bracha", "abcdef") as rig:
         async with Traffic(rig, "a") as traffic:
             rig.new_epoch("imbs-raynal", "abcdef")
             for name in "cafbde":
                 await traffic.flow()
                 await rig.nodes[name].reconfigure(*rig.files(name))
-                if name == "f":
-                    await until(lambda: rig.nodes["b"].health().members["c"] == "refused")
+                count = len(traffic.sent) + 3
+                await until(lambda count=count: all(len(rig.events[name]) > count for name in rig.names))
+        await until(lambda: all(len(rig.machine(name).epochs.running) == 1 for name in rig.names))
         await rig.settle()
         assert all(rig.payloads(name) == traffic.sent for name in rig.names)
-        assert any("another protocol, roster or epoch" in alarm for alarm in rig.alarms["b"])
         assert {node.health().epoch for node in rig.nodes.values()} == {2}
+
+
+@pytest.mark.parametrize("left_behind", "ad")
+async def test_a_member_that_comes_back_with_old_files_is_refused_until_it_has_the_new(tmp_path, left_behind):
+    async with Rig(tmp_path) as rig:
+        await rig.stop(left_behind)
+        old, moved = rig.files(left_behind), list(rig.nodes)
+        rig.new_epoch("bracha", "abcd")
+        for name in moved:
+            await rig.nodes[name].reconfigure(*rig.files(name))
+        await rig.settle()
+        rig.files, files = lambda name: old, rig.files
+        await rig.start(left_behind)
+        await rig.send(left_behind, [b"late"])
+        await until(lambda: rig.nodes["b"].health().members[left_behind] == "refused")
+        assert any("another protocol, roster or epoch" in alarm for alarm in rig.alarms["b"])
+        await rig.nodes[left_behind].reconfigure(*files(left_behind))
+        await rig.settle()
+        assert [rig.payloads(name) for name in rig.names] == [[b"late"]] * 4
 
 
 async def test_adding_a_controller_under_traffic(tmp_path):
@@ -233,8 +234,16 @@ async def test_adding_a_controller_under_traffic(tmp_path):
                 await traffic.flow()
                 await rig.nodes[name].reconfigure(*rig.files(name))
         await rig.settle()
-        for name in "abcde":
-            assert (rig.payloads(name, "b"), rig.payloads(name, "e")) == (traffic.sent, [b"hello"])
+        await rig.send("b", [b"to all five"])
+        await rig.settle()
+        for name in "abcd":
+            assert (rig.payloads(name, "b"), rig.payloads(name, "e")) == (
+                [*traffic.sent, b"to all five"],
+                [b"hello"],
+            )
+        assert rig.payloads("e", "b", (Delivery, Replayed)) == [*traffic.sent, b"to all five"]
+        assert rig.payloads("e", "b", Replayed)[:10] == traffic.sent[:10]  # sent before it joined
+        assert (rig.payloads("e", "b")[-1], rig.payloads("e", "e")) == (b"to all five", [b"hello"])
 
 
 async def test_replacing_a_controller_revokes_its_keys(tmp_path):

@@ -4,6 +4,7 @@ Inside the model the protocol alone does the work. A member that still lags afte
 away or has lost its disk, takes a value once more peers vouch for it than there can be liars.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from rbfoundry.controller.config import Limits
@@ -13,7 +14,7 @@ from rbfoundry.controller.machine.outbox import Job
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
-from rbfoundry.controller.machine.wire import Ask, Report, StreamName, Witness, pages
+from rbfoundry.controller.machine.wire import PAGE, Ask, Report, StreamName, Vouch, Witness, digest, pages
 
 MOST_STREAMS = 1 << 16  # that one peer may list, and that no correct member is known to have
 _ASKED_SLOTS = 256  # at a time
@@ -59,7 +60,7 @@ class CatchUp:
                 floor, taken = max(floor, before[0]), max(taken, before[1])
             peer.reports[stream_id] = floor, taken
             if stream is not None:
-                if taken > stream.stable:
+                if taken > stream.stable or taken > stream.witnessed:
                     self.reported[stream] = None
             elif self._vouched(stream_id, name.epoch, 1):
                 self.reported[self._streams.open(stream_id)] = None
@@ -113,11 +114,12 @@ class CatchUp:
             self._on_stall(stream, lag, now)
 
     def _on_stall(self, stream: Stream, lag: _Lag, now: float) -> None:
-        if any(
-            self._is_proven(stream, each) and not each.unobtainable
-            for each in stream.candidates(stream.taken)
-        ):
-            return  # its payload is on its way
+        for candidate in stream.candidates(stream.taken):
+            if (
+                self._is_proven(stream, stream.instances[stream.taken], candidate)
+                and not candidate.unobtainable
+            ):
+                return  # its payload is on its way
         if not self._skip(stream):
             self._ask(stream, lag, now, everyone=True)
 
@@ -136,42 +138,60 @@ class CatchUp:
             return
         judges = self._epochs.judges(stream.name.epoch)
         peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
-        offers = [peer for peer in peers if peer.reports.get(stream.id, (0, 0))[0] <= start]
-        if not offers and self._skip(stream):
+        pruned = [peer for peer in peers if peer.reports.get(stream.id, (0, 0))[0] > start]
+        if len(pruned) == len(peers) and self._skip(stream):
             return
-        offers = [peer for peer in offers if peer.outbox and peer.taken(stream.id) > start]
+        offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
-        offers.sort(key=lambda peer: (-min(peer.taken(stream.id), stop), peer.name < self._name))
+        offers.sort(
+            key=lambda peer: (peer in pruned, -min(peer.taken(stream.id), stop), peer.name < self._name)
+        )
         if not everyone:
             offers = offers[: 2 * max(epoch.config.liars for epoch in judges) + 1]
         lag.stop, lag.asked_at, lag.asked, lag.stalled = stop, now, offers, everyone
         for peer in offers:
             peer.say(Ask(stream.id, start, stop))
 
+    def _answers(self, peer: Peer, section: Witness | Vouch) -> Iterator[tuple[Stream, int, bytes]]:
+        """The items that were asked for, and are still needed."""
+        stream = self._streams.by_id.get(section.stream)
+        if stream is not None and (lag := self._lags.get(stream)) is not None and peer in lag.asked:
+            for slot, item in enumerate(section.items, section.start):
+                if stream.taken <= slot < lag.stop:
+                    yield stream, slot, item
+
     def on_witness(self, peer: Peer, witness: Witness) -> None:
-        stream = self._streams.by_id.get(witness.stream)
-        if stream is None or (lag := self._lags.get(stream)) is None or peer not in lag.asked:
-            return
-        for slot, raw in enumerate(witness.items, witness.start):
-            if not stream.taken <= slot < lag.stop:
-                continue
+        for stream, slot, raw in self._answers(peer, witness):
             instance = stream.instance(slot)
             if not any(peer.name in each.witnesses for each in instance.candidates.values()):
                 candidate = instance.candidate(raw)
                 candidate.witnesses[peer.name] = peer.epoch
                 self.consider(stream, slot, instance, candidate)
 
+    def on_vouch(self, peer: Peer, vouch: Vouch) -> None:
+        for stream, slot, vouched in self._answers(peer, vouch):
+            instance = stream.instance(slot)
+            instance.vouched = (instance.vouched or {}) | {peer.name: (vouched, peer.epoch)}
+            for candidate in stream.candidates(slot):
+                self.consider(stream, slot, instance, candidate)
+
     def consider(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
-        if instance.decided is None and self._is_proven(stream, candidate):
+        if instance.decided is None and self._is_proven(stream, instance, candidate):
             if candidate.held:
                 self.fetched += 1
                 self._order.decide(stream, slot, instance, candidate)
             else:
                 self._payloads.want(stream, slot, candidate)
 
-    def _is_proven(self, stream: Stream, candidate: Candidate) -> bool:
-        said = candidate.witnesses
-        return bool(said) and any(
+    def _is_proven(self, stream: Stream, instance: Instance, candidate: Candidate) -> bool:
+        if not (said := candidate.witnesses):
+            return False
+        if instance.vouched:
+            own = digest(candidate.raw)
+            said = said | {
+                name: epoch for name, (vouched, epoch) in instance.vouched.items() if vouched == own
+            }
+        return any(
             sum(said.get(peer.name, 0) >= epoch.number for peer in epoch.peers) > epoch.config.liars
             for epoch in self._epochs.judges(stream.name.epoch)
         )
@@ -183,8 +203,14 @@ class CatchUp:
 
     def _witness(self, stream: Stream, start: int, stop: int) -> Job:
         stop = min(stop, start + _ASKED_SLOTS)
-        while stream.floor <= start < min(stop, stream.saved):
-            values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
-            page = next(pages(values, len))
-            yield Witness(stream.id, start, page)
+        while start < min(stop, stream.saved):
+            if start < stream.floor:
+                page = self._streams.digests(stream, start, min(stop, stream.floor, start + PAGE))
+                if not page:
+                    return
+                yield Vouch(stream.id, start, page)
+            else:
+                values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
+                page = next(pages(values, len))
+                yield Witness(stream.id, start, page)
             start += len(page)

@@ -36,6 +36,12 @@ class Trust(Struct, array_like=True):
     unsettled: bool = False  # a program came without a position before the peers had answered
 
 
+class _Closing(Struct, array_like=True, frozen=True):
+    life: bytes = b""
+    settled: bool = False  # that life knew its disk to be current, or had allowed for an old one
+    greeted: list[bytes] = []
+
+
 class Doubt:
     def __init__(
         self, store: Store, commits: Commits, epochs: Epochs, log: Log, life: bytes, first_start: bool
@@ -51,8 +57,8 @@ class Doubt:
         ends = [position for _, position in starts[1:]] + [log.position]
         self._ends = {start: end for (start, _), end in zip(starts, ends, strict=False)}
         write_note(store, "starts", [*starts[-_REMEMBERED_LIVES:], (life, log.position)])
-        self._closed_by = read_note(store, "closed by", bytes, b"")
-        write_note(store, "closed by", b"")
+        self._closing = read_note(store, "closing", _Closing, _Closing())
+        write_note(store, "closing", _Closing())
         self.closed_cleanly = False  # as every peer has confirmed
         self.positioned = False  # the program has given its position
         self._recovered = self._blinded = self._disk_is_old = False
@@ -101,7 +107,7 @@ class Doubt:
 
     def lose_position(self) -> None:
         """The program's position is not known, so it cannot settle any doubt."""
-        if self._first_start or self.closed_cleanly:
+        if self._settled:
             return
         if self._recovered:
             self._blind()
@@ -113,8 +119,8 @@ class Doubt:
         config, peers = self._epoch.config, self._epoch.peers
         # A life hands nothing over before n - f - 1 peers have met it. A correct one must be among them.
         met = config.quorum - 1 > config.liars or not peers
-        last = all(peer.past is not None and peer.past.life == self._closed_by for peer in peers)
-        self.closed_cleanly = bool(self._closed_by) and self._epochs.unchanged and met and last
+        last = all(peer.past is not None and peer.past.life == self._closing.life for peer in peers)
+        self.closed_cleanly = bool(self._closing.life) and self._epochs.unchanged and met and last
         self._recovered = True
         if self._trust.unsettled:
             self._trust.unsettled = False
@@ -122,13 +128,20 @@ class Doubt:
             self.lose_position()
 
     def close(self) -> None:
-        if self._first_start or self.closed_cleanly or self._blinded or self.positioned:
-            write_note(self._store, "closed by", self._life)
+        settled = self._settled or self._blinded or self.positioned
+        write_note(self._store, "closing", _Closing(self._life, settled, sorted(self.greeted)))
+
+    @property
+    def _settled(self) -> bool:
+        return self._first_start or (self.closed_cleanly and self._closing.settled)
 
     def _blind(self) -> None:
         if not self._blinded:
             self._blinded, self._trust, self._trusted = True, Trust([self._life], None), set(self.greeted)
             self._log.give_up_unsure()
+            if self.closed_cleanly:  # this disk lacks nothing from that life on
+                self._trust.lives.append(self._closing.life)
+                self._trusted.update(self._closing.greeted)
 
     def _save(self) -> None:
         self._trust.greeted = sorted(self._trusted)

@@ -2,6 +2,9 @@
 
 Knows nothing of peers or of the protocol. An id gets one entry, however many slots hold it. When the history
 is too large, the origin that holds the most of it loses its oldest values, so each is sure of an equal share.
+
+Members prune at different moments, so too few may hold a value for a peer to fetch it, and too few may have
+pruned it for the peer to skip it. A value's digest therefore outlasts it, and still counts as a witness.
 """
 
 from collections import Counter
@@ -15,9 +18,10 @@ from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.payloads import part_keys, read_payload
 from rbfoundry.controller.machine.store import Store, read_note, slot_key, write_note
 from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, Streams
-from rbfoundry.controller.machine.wire import TAG, encode, read_value
+from rbfoundry.controller.machine.wire import TAG, digest, encode, read_value
 
-ENTRY_OVERHEAD = 256  # bytes that a value is taken to cost besides its payload
+ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
+_DIGESTS_A_VALUE, _SPARE_DIGESTS = 4, 1024  # how many are kept of each stream's pruned values
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
 _PRUNE_BYTES, _PRUNE_ROWS, _PRUNE_STREAMS = 256 << 10, 512, 8  # the same
 
@@ -156,6 +160,10 @@ class Log:
             return Delivery(position, origin, value_id, payload, entry.late, version)
         return Replayed(position, origin, value_id, payload, version)
 
+    @property
+    def too_large(self) -> bool:
+        return self._sizes.total() > self._keep_bytes
+
     def prune(self) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
         excess = self._sizes.total() - self._keep_bytes
@@ -171,6 +179,12 @@ class Log:
             if excess <= 0:
                 break
             excess -= self._remove(stream, slot, data)
+        for stream in streams:
+            prefix = slot_key(tables.DIGEST, stream.id, 0)[:-8]
+            first = stream.floor - _DIGESTS_A_VALUE * (stream.base - stream.floor) - _SPARE_DIGESTS
+            for key, _ in self._store.scan(prefix, limit=2 * _PRUNE_ROWS) if first > 0 else ():
+                if int.from_bytes(key) < first:
+                    self._store.put(prefix + key, None)
         return streams
 
     def _oldest(self, stream: Stream, limit: int) -> list[tuple[int, int, bytes]]:
@@ -188,6 +202,7 @@ class Log:
             value = read_value(raw)
             size += value.size or len(value.body)
             keys += part_keys(stream.id, slot, value)
+            self._store.put(slot_key(tables.DIGEST, stream.id, slot), digest(raw))
             if has_entry:
                 value_id, highest = value.id(stream.flow), self.highest[stream.flow]
                 keys.append(seen_key(stream.flow, value_id))

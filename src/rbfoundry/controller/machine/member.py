@@ -181,6 +181,8 @@ class Machine:
                 self.catch_up.on_ask(peer, section)
             case wire.Witness():
                 self.catch_up.on_witness(peer, section)
+            case wire.Vouch():
+                self.catch_up.on_vouch(peer, section)
             case wire.Hello():
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self.origin.on_new_life()
@@ -263,7 +265,7 @@ class Machine:
     @property
     def busy(self) -> bool:
         """Whether the member has anything left to do without being sent more, heartbeats aside."""
-        saving = self._commits.wanted or self._syncing is not None
+        saving = self._commits.wanted or self._syncing is not None or self.log.too_large
         telling = bool(self._unreported) or self._status_due
         fetching = self.payloads.busy or self.catch_up.busy or self.recovering
         queued = any(peer.outbox and peer.outbox.waiting for peer in self.peers.values())

@@ -231,7 +231,7 @@ class Origin:
             value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
         pending.sent = True
         candidate = stream.instance(slot).candidate(encode(value))
-        self._payloads.hold(stream, slot, candidate, pending.payload)
+        self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
         self._voting.propose(stream, slot, candidate)
         return True
 

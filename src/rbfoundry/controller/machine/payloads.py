@@ -6,6 +6,7 @@ is asked first: when all is calm each member then gets exactly one copy, and no 
 """
 
 import hashlib
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -19,7 +20,10 @@ from rbfoundry.controller.machine.wire import Chunk, Value, Want
 
 PART_BYTES = 16 << 10  # in one row of the store
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 << 10, 8 << 10
-_TRANSFERS = 4  # at a time for one stream, besides those of its lowest open slot
+_TRANSFERS = 4  # at a time from one source for one stream, besides one for its lowest open slot
+_SLOTS_AHEAD = 16  # of the first that lacks a payload
+_SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin
+_USUAL_BYTES_A_SECOND = 64 << 10
 _SLOWEST_BYTES_A_SECOND = 1024  # a source that trickles more slowly than this has stalled
 
 
@@ -52,6 +56,8 @@ class _Fetch:
     request: int = 0
     data: bytearray = field(default_factory=bytearray)
     deadline: float = 0.0  # for the source's next chunk, or with no source for the next round
+    given_until: float = 0.0  # for the whole transfer
+    overruns: int = 0  # of that time
 
 
 class Payloads:
@@ -65,10 +71,11 @@ class Payloads:
         self._wanted: dict[Stream, dict[Candidate, _Fetch]] = {}
         self._requests: dict[int, _Fetch] = {}
         self._last_request = 0
-        self._bytes: Counter[bytes] = Counter()  # by flow: held in open instances, or on their way
+        self._bytes: Counter[tuple[bytes, str]] = Counter()  # by flow and source: held, or on their way
         for stream in streams:
             for instance in stream.instances.values():
-                self._bytes[stream.flow] += sum(each.value.size for each in instance.candidates.values())
+                held = sum(each.value.size for each in instance.candidates.values())
+                self._bytes[stream.flow, stream.name.origin] += held
 
     @property
     def busy(self) -> bool:
@@ -80,20 +87,20 @@ class Payloads:
             wanted[candidate] = _Fetch(stream, slot, candidate)
         self.stirred[stream] = None
 
-    def hold(self, stream: Stream, slot: int, candidate: Candidate, payload: bytes) -> None:
+    def hold(self, stream: Stream, slot: int, candidate: Candidate, payload: bytes, source: str) -> None:
         if not candidate.held:
             self._forget(stream, candidate)
             for key, part in part_rows(stream.id, slot, candidate.value, payload).items():
                 self._store.put(key, part)
-            candidate.held = True
-            self._bytes[stream.flow] += candidate.value.size
+            candidate.held, candidate.source = True, source
+            self._bytes[stream.flow, source] += candidate.value.size
             self._streams.acted[stream, slot] = None
 
     def release(self, stream: Stream, slot: int, candidate: Candidate, keep: bool) -> None:
         """Its instance is dropped. The history keeps the payload of the value that was taken."""
         self._forget(stream, candidate)
         if candidate.held:
-            self._bytes[stream.flow] -= candidate.value.size
+            self._bytes[stream.flow, candidate.source or stream.name.origin] -= candidate.value.size
             for key in () if keep else part_keys(stream.id, slot, candidate.value):
                 self._store.put(key, None)
 
@@ -109,7 +116,7 @@ class Payloads:
             earned = fetch.deadline + len(chunk.data) / _SLOWEST_BYTES_A_SECOND
             fetch.deadline = min(earned, self._world.monotonic() + self._limits.timing.stall)
         elif len(fetch.data) == value.size and hashlib.sha256(fetch.data).digest() == value.body:
-            self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data))
+            self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data), peer.name)
             self.arrived.append((fetch.stream, fetch.slot, fetch.candidate))
         else:
             self._stop(fetch)  # it may only have been asked for the wrong size, by an origin that lies
@@ -137,51 +144,70 @@ class Payloads:
             self._stop(fetch)
 
     def tick(self, now: float) -> None:
-        for fetch in [fetch for fetch in self._requests.values() if now > fetch.deadline]:
-            self._stop(fetch)
+        for fetch in list(self._requests.values()):
+            if fetch.source and now > min(fetch.deadline, fetch.given_until):
+                fetch.source.stalls += 1
+                fetch.overruns += now > fetch.given_until
+                self._stop(fetch)
         self.stirred |= dict.fromkeys(self._wanted)
 
     def start_transfers(self, now: float) -> None:
         stirred, self.stirred = self.stirred, {}
         for stream in stirred:
-            fetches = sorted(self._wanted.get(stream, {}).values(), key=lambda fetch: fetch.slot)
-            lowest = [fetch for fetch in fetches if fetch.slot == stream.base]
-            for fetch in lowest:  # always has room, but each source gets one transfer at a time
-                self._start(fetch, now, [other.source for other in lowest])
-            running = sum(fetch.source is not None for fetch in fetches[len(lowest) :])
-            for fetch in fetches[len(lowest) :]:
-                if running >= _TRANSFERS or self._bytes[stream.flow] >= self._limits.payload_bytes:
+            wanted = self._wanted.get(stream, {}).values()
+            # By source, and by whether the slot is the lowest, which always has room for one from each.
+            running = Counter((fetch.source, fetch.slot == stream.base) for fetch in wanted if fetch.source)
+            fetches = sorted(wanted, key=lambda fetch: fetch.slot)
+            for fetch in fetches:
+                lowest = fetch.slot == stream.base
+                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD:
                     break
-                running += self._start(fetch, now, [])
+                for source in self._sources(fetch, now):
+                    if running[source, lowest] < (1 if lowest else self._room(stream, source)):
+                        running[source, lowest] += 1
+                        self._start(fetch, source, now)
+                        break
+                    if not lowest:
+                        break
 
-    def _start(self, fetch: _Fetch, now: float, engaged: list[Peer | None]) -> bool:
+    def _sources(self, fetch: _Fetch, now: float) -> list[Peer]:
         if fetch.source is not None or now < fetch.deadline:
-            return False
-        stream, candidate = fetch.stream, fetch.candidate
-        voters = [vote[0] for vote in candidate.receipts] + [
-            vote[0] for vote in stream.instances[fetch.slot].recalled
-        ]
-        named = (self._peers.get(name) for name in (stream.name.origin, *candidate.witnesses, *voters))
+            return []
+        candidate, origin = fetch.candidate, fetch.stream.name.origin
+        voters = [vote[0] for vote in candidate.receipts]
+        recallers = [vote[0] for vote in fetch.stream.instances[fetch.slot].recalled]
+        named = (self._peers.get(name) for name in (origin, *candidate.witnesses, *voters, *recallers))
         sources = [peer for peer in named if peer and peer.outbox and peer.name not in fetch.tried]
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
             candidate.unobtainable = True
-        fetch.source = next((peer for peer in sources if peer not in engaged), None)
-        if fetch.source is None:
-            return False
+        return sorted(sources, key=lambda peer: -1 if peer.name == origin else peer.stalls)
+
+    def _room(self, stream: Stream, source: Peer) -> int:
+        """For how many transfers. Each source has a quota, since a liar's junk can only come from a liar."""
+        quota = self._limits.payload_bytes // (1 if source.name == stream.name.origin else _SMALLER_QUOTA)
+        return _TRANSFERS if self._bytes[stream.flow, source.name] <= quota else 0
+
+    def _start(self, fetch: _Fetch, source: Peer, now: float) -> None:
+        stream, candidate, stall = fetch.stream, fetch.candidate, self._limits.timing.stall
         self._last_request += 1
-        fetch.request, fetch.deadline = self._last_request, now + self._limits.timing.stall
+        fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
+        # Any source but the origin may be a liar that trickles. One that is slow gets longer each time.
+        fetch.given_until = math.inf
+        if source.name != stream.name.origin:
+            fetch.given_until = (
+                now + (stall + candidate.value.size / _USUAL_BYTES_A_SECOND) * 2**fetch.overruns
+            )
         self._requests[fetch.request] = fetch
-        self._bytes[stream.flow] += candidate.value.size
-        fetch.source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body))
-        return True
+        self._bytes[stream.flow, source.name] += candidate.value.size
+        source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body))
 
     def _stop(self, fetch: _Fetch) -> None:
         if fetch.source is not None:
             fetch.tried.add(fetch.source.name)
+            self._bytes[fetch.stream.flow, fetch.source.name] -= fetch.candidate.value.size
             fetch.source, fetch.data, fetch.deadline = None, bytearray(), 0.0
             del self._requests[fetch.request]
-            self._bytes[fetch.stream.flow] -= fetch.candidate.value.size
         self.stirred[fetch.stream] = None
 
     def _forget(self, stream: Stream, candidate: Candidate) -> None:

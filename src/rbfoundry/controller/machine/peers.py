@@ -34,7 +34,8 @@ class Peer:
         )  # its last life, mark and the above
 
         self.introduced: dict[bytes, int] = {}  # by flow: bytes of open values that it was first to send
-        self.owed: dict[bytes, tuple[int, int]] = {}  # by stream: slots whose votes it must be sent again
+        self.stalls = 0  # how many transfers of payloads from it were given up
+        self.owed: dict[bytes, tuple[int, int, int]] = {}  # by stream: slots to send again, and the last vote
 
     def say(self, section: Section) -> None:
         if self.outbox is not None:

@@ -5,6 +5,7 @@ Knows nothing of rules or of what is sent. Only the slots from a stream's `base`
 
 import struct
 from collections.abc import Iterator
+from itertools import takewhile
 
 import msgspec
 from msgspec import Struct
@@ -24,20 +25,31 @@ _NO_RULES = Program(Protocol("", 1, (), (), ()), 0)  # of a member that does not
 class Candidate:
     """One value in one instance. The step function sees this object as the value."""
 
-    __slots__ = ("cast", "held", "introducer", "raw", "receipts", "unobtainable", "value", "witnesses")
+    __slots__ = (
+        "cast",
+        "held",
+        "introducer",
+        "raw",
+        "receipts",
+        "source",
+        "unobtainable",
+        "value",
+        "witnesses",
+    )
 
     def __init__(self, raw: bytes) -> None:
         self.raw, self.value = raw, read_value(raw)
         self.held = not self.value.size  # the member has the payload, and may act on it
+        self.source = ""  # whose quota the payload counts against; the origin's after a restart
         self.unobtainable = False  # every source has failed to serve it at least once
         self.introducer: Peer | None = None  # whose quota it counts against
         self.receipts: list[tuple[str, int, bytes]] = []  # peers' votes: sender, type, receipt
-        self.cast: list[tuple[int, int, bytes, int]] = []  # own votes: type, ranks, receipt, commit
+        self.cast: list[tuple[int, int, bytes, int]] = []  # own votes: type, ranks, receipt, number
         self.witnesses: dict[str, int] = {}  # peers that have taken it, and the epoch of their keys
 
 
 class Instance(Node[Candidate]):
-    __slots__ = ("candidates", "decided", "disputed", "recalled", "saved")
+    __slots__ = ("candidates", "decided", "disputed", "recalled", "saved", "vouched")
 
     def __init__(self, program: Program) -> None:
         super().__init__(program)
@@ -47,6 +59,9 @@ class Instance(Node[Candidate]):
         self.recalled: list[tuple[str, Candidate, int, bytes]] = []
         self.disputed = False  # this member is the origin, and an earlier life put another value here
         self.saved = False
+        self.vouched: dict[str, tuple[bytes, int]] | None = (
+            None  # by peer: a digest, and the epoch of its keys
+        )
 
     @property
     def awaits_payload(self) -> bool:
@@ -175,6 +190,11 @@ class Streams:
         if row is None:
             raise OSError("a value is missing from the data folder")
         return row[VALUE_ROW.size :]
+
+    def digests(self, stream: Stream, start: int, stop: int) -> list[bytes]:
+        """Of the pruned values from `start` on, as far as they are kept without a gap."""
+        kept = (self._store.get(slot_key(tables.DIGEST, stream.id, slot)) for slot in range(start, stop))
+        return [digest or b"" for digest in takewhile(bool, kept)]
 
     def write(self) -> None:
         for stream in self.changed:

@@ -67,6 +67,8 @@ class Voting:
         self._unsaved: Outgoing = {}
         self._syncing: Outgoing = {}
         self._ready: Outgoing = {}
+        # Votes are numbered as they are cast. These are the last to have been cast, committed, synced and sent.
+        self._cast = self._committed = self._synced = self._sent = 0
         self._dropped: dict[Stream, dict[Peer, tuple[int, int]]] = {}  # the slots that had no room
         self._postponed = {stream: set(stream.instances) for stream in streams if stream.instances}
 
@@ -124,14 +126,15 @@ class Voting:
     def cast(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, ranks: int
     ) -> None:
-        rank, commit, outgoing = stream.program.rank, 0, self._ready
+        rank, outgoing = stream.program.rank, self._ready
         if stream.saves_votes:
             self._streams.acted[stream, slot] = None
         if others := ranks & ~(1 << rank):
-            if stream.saves_votes or not rank:  # nothing is broadcast before it is accepted
-                commit, outgoing = self._commits.want(), self._unsaved
+            self._cast += 1
+            if _waits_for_disk(stream):
+                self._commits.wanted, outgoing = True, self._unsaved
             receipt = self._receipt(stream, slot, instance, candidate, kind)
-            candidate.cast.append((kind, others, receipt, commit))
+            candidate.cast.append((kind, others, receipt, self._cast))
             outgoing.setdefault((stream, others), []).append((slot, kind, candidate.raw, receipt))
             stream.voted = max(stream.voted, slot + 1)
             self.messages_sent += others.bit_count()
@@ -188,11 +191,14 @@ class Voting:
 
     def _has_room(self, peer: Peer, stream: Stream, slot: int, instance: Instance | None) -> bool:
         """For a value that is new here."""
+        introduced = 0
         if instance is not None:
             introduced = sum(each.introducer is peer for each in instance.candidates.values())
             if instance.decided is not None or introduced >= _epoch(stream).most_values:
                 return False
-        if slot == stream.base or (
+        if slot == stream.base or (slot < self._near(stream) and introduced < stream.program.types):
+            return True
+        if (
             slot < stream.base + self._limits.slots
             and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes
         ):
@@ -202,14 +208,19 @@ class Voting:
         dropped[peer] = min(start, slot), max(stop, slot + 1)
         return False
 
+    def _near(self, stream: Stream) -> int:
+        """Slots below this have room for a value of each type, whatever is in the others.
+
+        Some protocols pass on a liar's vote, and its junk then fills the quota of a correct peer.
+        """
+        return stream.base + 1 + min(self._limits.slots // 8, stream.base)
+
     def on_moved(self, stream: Stream) -> None:
         """Ask again for the votes that now have room."""
         for peer, (first, last) in self._dropped.pop(stream, {}).items():
             roomy = peer.introduced.get(stream.flow, 0) <= self._limits.vote_bytes // 2
-            start, stop = (
-                max(first, stream.base),
-                min(last, stream.base + (self._limits.slots if roomy else 1)),
-            )
+            start = max(first, stream.base)
+            stop = min(last, stream.base + self._limits.slots if roomy else self._near(stream))
             if start < stop:
                 peer.say(Again(stream.id, start, stop))
             if max(start, stop) < last:
@@ -218,16 +229,16 @@ class Voting:
     # Sending.
 
     def on_commit(self) -> None:
-        self._syncing, self._unsaved = self._unsaved, {}
+        self._syncing, self._unsaved, self._committed = self._unsaved, {}, self._cast
 
     def on_synced(self) -> None:
-        self._send(self._syncing)
-        self._syncing = {}
+        syncing, self._syncing, self._synced = self._syncing, {}, self._committed
+        self._send(syncing)
 
     def send(self) -> None:
         if self._ready:
-            self._send(self._ready)
-            self._ready = {}
+            ready, self._ready, self._sent = self._ready, {}, self._cast
+            self._send(ready)
 
     def _send(self, outgoing: Outgoing) -> None:
         for (stream, ranks), votes in outgoing.items():
@@ -245,8 +256,9 @@ class Voting:
 
     def send_again(self, peer: Peer, stream: Stream, start: int, stop: int) -> None:
         if peer.outbox is not None and peer.name in stream.ranks and stream.name.epoch <= peer.epoch:
-            first, last = peer.owed.get(stream.id, (start, stop))
-            peer.owed[stream.id] = min(first, start), max(last, stop)
+            first, last, _ = peer.owed.get(stream.id, (start, stop, 0))
+            released = self._synced if _waits_for_disk(stream) else self._sent
+            peer.owed[stream.id] = min(first, start), max(last, stop), released
             if not peer.outbox.is_serving(stream):
                 peer.outbox.serve(stream.flow, stream, self._owed_votes(peer, stream))
 
@@ -258,12 +270,12 @@ class Voting:
                 for candidate in stream.candidates(slot):
                     votes += [
                         (slot, kind, candidate.raw, receipt)
-                        for kind, ranks, receipt, commit in candidate.cast
-                        if ranks >> rank & 1 and commit <= self._commits.durable
+                        for kind, ranks, receipt, number in candidate.cast
+                        if ranks >> rank & 1 and number <= owed[2]
                     ]
                 slot += 1
             if slot < stop:
-                peer.owed[stream.id] = slot, stop
+                peer.owed[stream.id] = slot, stop, owed[2]
             for page in pages(votes, vote_bytes):
                 yield Votes(stream.id, page)
 
@@ -325,6 +337,11 @@ class Voting:
             instance.broadcast = instance.broadcast or candidate
             instance.disputed |= instance.broadcast is not candidate
         self._postponed.setdefault(stream, set()).add(slot)
+
+
+def _waits_for_disk(stream: Stream) -> bool:
+    """Even where votes need not be saved, nothing is broadcast before it is accepted."""
+    return stream.saves_votes or not stream.program.rank
 
 
 def _epoch(stream: Stream) -> Epoch:

@@ -28,7 +28,7 @@ ORDINARY, URGENT = LANES = 0, 1
 LIFE_BYTES = 8
 TAG = struct.Struct(f"!Q{LIFE_BYTES}sQ")  # the time of acceptance, the origin's life, a number in that life
 LAST_TIME = (1 << 63) - 1
-_HASH_BYTES = 20  # of an id
+_HASH_BYTES = 20  # in an id, and of a value
 _STREAM = struct.Struct("!IQB")  # epoch, generation and lane; the origin's name follows
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
@@ -98,7 +98,7 @@ class Value(Struct, array_like=True, frozen=True, gc=False, forbid_unknown_field
     def id(self, flow: bytes) -> bytes:
         """It holds a hash of the origin and the payload, so no origin can give two payloads one id."""
         named = b"%b\0%b%d\0%b" % (flow, self.tag, self.size, self.body)
-        return self.tag + hashlib.sha256(named).digest()[:_HASH_BYTES]
+        return self.tag + digest(named)
 
 
 class Votes(Struct, array_like=True, tag=0, gc=False):
@@ -199,6 +199,14 @@ class Past(Struct, array_like=True, tag=13):
     complete: bool  # they got nothing about any stream that Sent has not listed
 
 
+class Vouch(Struct, array_like=True, tag=14):
+    """Like Witness, from a sender that has pruned the values and has only their digests."""
+
+    stream: StreamId
+    start: Count
+    items: Annotated[list[Annotated[bytes, Meta(max_length=_HASH_BYTES)]], _Page]
+
+
 Section = (
     Votes
     | Again
@@ -214,10 +222,15 @@ Section = (
     | Sent
     | Recall
     | Past
+    | Vouch
 )
 
 _decode_frame = msgspec.msgpack.Decoder(Annotated[list[Section], _Page]).decode
 _decode_value = msgspec.msgpack.Decoder(Value).decode
+
+
+def digest(raw: bytes) -> bytes:
+    return hashlib.sha256(raw).digest()[:_HASH_BYTES]
 
 
 def pages(items: Iterable[Item], size: Callable[[Item], int]) -> Iterator[list[Item]]:
