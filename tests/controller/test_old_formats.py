@@ -74,4 +74,5 @@ async def test_the_old_history_is_pruned_like_any_other(tmp_path):
         for name in "abc":
             await rig.start(name, read=False)
         await rig.settle()
-        assert not any(rig.nodes["b"]._store.scan(table) for table in (b"v", b"b", b"l", b"i"))
+        # Each origin's newest value stays, and c's is in two parts.
+        assert [len(rig.nodes["b"]._store.scan(table)) for table in (b"v", b"l", b"i", b"b")] == [3, 3, 3, 2]

@@ -17,7 +17,7 @@ from rbfoundry.controller.group import split_address
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
 
-_FIRST_RETRY_SECONDS = 0.01
+_FIRST_RETRY_SECONDS = 0.005
 _MAX_STRANGERS = 128  # connections that have not finished the handshake
 _UNREAD_BYTES = 4 << 20  # more than any window: a peer that leaves this much unread is disconnected
 _SHARE = 0.15  # of a core, for each peer; more in a small group
@@ -121,7 +121,8 @@ class Links(Owner):
                 self._pauses[name] = _FIRST_RETRY_SECONDS
             else:
                 await asyncio.sleep(max(self._pauses[name] - waited, 0))
-                self._pauses[name] = min(1.5 * self._pauses[name], longest)
+                if name not in self.blocked:
+                    self._pauses[name] = min(1.5 * self._pauses[name], longest)
         del self._dialers[name]
 
     def _better_than_present(self, name: str) -> list[Config]:

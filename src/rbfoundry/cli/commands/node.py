@@ -71,7 +71,7 @@ def command(
     from rbfoundry.controller.daemon import Daemon
     from rbfoundry.live import Controller, ControllerStopped, Limits
 
-    load = partial(_load, protocol, group_file, keys_file)
+    load = partial(load_member, protocol, group_file, keys_file)
     controller = Controller(
         *load(),
         data,
@@ -90,7 +90,7 @@ def command(
         sys.exit(1)
 
 
-def _load(protocol: Path, group_file: Path, keys_file: Path) -> "tuple[Bundle, Group, Keys]":
+def load_member(protocol: Path, group_file: Path, keys_file: Path) -> "tuple[Bundle, Group, Keys]":
     from rbfoundry.live import Group, Keys, load_bundle
 
     group, keys = Group.load(group_file), Keys.load(keys_file)

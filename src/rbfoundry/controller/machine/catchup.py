@@ -16,7 +16,7 @@ from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 from rbfoundry.controller.machine.wire import PAGE, Ask, Report, StreamName, Vouch, Witness, digest, pages
 
-MOST_STREAMS = 1 << 16  # that one peer may list, and that no correct member is known to have
+UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
 _ASKED_SLOTS = 256  # at a time
 
 
@@ -53,7 +53,7 @@ class CatchUp:
     def on_report(self, peer: Peer, report: Report) -> None:
         for stream_id, floor, taken in report.items:
             stream = self._streams.by_id.get(stream_id)
-            if stream is None and len(peer.reports) >= MOST_STREAMS:
+            if stream is None and len(peer.reports) >= len(self._streams.by_id) + UNKNOWN_STREAMS:
                 continue
             name = stream.name if stream else StreamName.read(stream_id)
             if (before := peer.reports.get(stream_id)) is not None:

@@ -19,7 +19,7 @@ from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.store import Commits, Store, read_note, write_note
 from rbfoundry.controller.machine.streams import Stream
-from rbfoundry.controller.machine.wire import LIFE_BYTES, Value
+from rbfoundry.controller.machine.wire import LIFE_BYTES, TAG, Value
 from rbfoundry.core.errors import InputError
 
 _MARK = struct.Struct(f"!{LIFE_BYTES}sQ")  # a life, and how far its log had got
@@ -74,13 +74,16 @@ class Doubt:
         """Called for each value in its turn."""
         if value.greets or (stream.id in self._trusted and not value.repeat):
             self._note_greetings(stream, value)
-        shown = stream.flow if value.repeat else stream.id
+        shown, from_epoch = stream.flow if value.repeat else stream.id, self._trust.from_epoch
+        covered = from_epoch is not None and stream.name.epoch >= from_epoch
+        if stream.name.origin == self._epoch.config.name and (life := TAG.unpack(value.tag)[1]) != self._life:
+            # A lost life may have delivered it after a value whose slot this life has filled with a greeting.
+            return Kind.UNSURE if covered or life in self._trust.lives else Kind.REPLAYED
         if stream.id in self.greeted and shown in self.greeted:
             return Kind.NEW
         if not value.repeat and self._was_never_sent(stream, slot):
             return Kind.NEW
-        from_epoch = self._trust.from_epoch
-        if from_epoch is not None and stream.name.epoch >= from_epoch:
+        if covered:
             return Kind.NEW if self._first_start else Kind.UNSURE
         return Kind.UNSURE if stream.id in self._trusted and shown in self._trusted else Kind.REPLAYED
 

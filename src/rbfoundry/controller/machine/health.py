@@ -61,8 +61,11 @@ class Watch:
         return name in self._behind
 
     def _is_behind(self, peer: Peer | None) -> bool:
+        """A stream that waits for another, which a lying origin can make last for ever, is nobody's fault."""
         earlier = self._earlier.items()
-        return any((peer.taken(each.id) if peer else each.taken) < stable for each, (_, stable) in earlier)
+        if peer is None:
+            return any(each.base == each.taken < stable for each, (_, stable) in earlier)
+        return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
 
     def faults_left(self, members: dict[str, str]) -> int:
         """A link that is down between two members makes one of them count as faulty."""

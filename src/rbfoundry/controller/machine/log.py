@@ -66,6 +66,7 @@ class Log:
         self.highest = {
             flow: msgspec.msgpack.decode(data, type=Highest) for flow, data in store.scan(tables.FLOW)
         }
+        self._prunable = True  # false once nothing was found, until more has come
         self._changed: dict[bytes, None] = {}  # flows
         self._sizes: Counter[str] = Counter()  # by origin
         for stream in streams:
@@ -112,6 +113,7 @@ class Log:
 
     def count(self, stream: Stream, payload_bytes: int) -> None:
         """A value has passed below the stream's base, and may now be pruned."""
+        self._prunable = True
         stream.size += payload_bytes + ENTRY_OVERHEAD
         self._sizes[stream.name.origin] += payload_bytes + ENTRY_OVERHEAD
 
@@ -162,23 +164,35 @@ class Log:
 
     @property
     def too_large(self) -> bool:
-        return self._sizes.total() > self._keep_bytes
+        return self._prunable and self._sizes.total() > self._keep_bytes
 
-    def prune(self) -> list[Stream]:
+    def prune(self, handled: int) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
-        excess = self._sizes.total() - self._keep_bytes
-        if excess <= 0:
+        if not self.too_large:
             return []
-        (origin, most), *others = self._sizes.most_common(2)
-        # Never far below the next origin, which would be past this one's share.
-        excess = min(excess, most - (others[0][1] if others else 0)) + min(_PRUNE_BYTES, most // 8)
-        streams = [stream for stream in self._streams.by_origin[origin] if stream.size]
-        streams = sorted(streams, key=lambda stream: self._oldest(stream, 1)[0][0])[:_PRUNE_STREAMS]
-        rows = [(*row, stream) for stream in streams for row in self._oldest(stream, _PRUNE_ROWS)]
+        share, largest = self._keep_bytes // len(+self._sizes), self._sizes.most_common()
+        for (origin, size), (_, next_size) in zip(largest, [*largest[1:], ("", 0)], strict=True):
+            # Never far below the next origin, which would be past this one's share.
+            excess = min(self._sizes.total() - self._keep_bytes, size - next_size) + min(
+                _PRUNE_BYTES, size // 8
+            )
+            if size > share and (streams := self._prune_origin(origin, max(excess, 1), handled)):
+                return streams
+        self._prunable = False
+        return []
+
+    def _prune_origin(self, origin: str, excess: int, handled: int) -> list[Stream]:
+        """Each lane's newest value stays, so an origin that loses its disk can learn its highest version."""
+        streams = sorted(self._streams.by_origin[origin], key=lambda stream: (stream.latest, stream.id))
+        newest = {stream.flow: stream for stream in streams if stream.base}
+        stops = {stream: stream.base - (newest[stream.flow] is stream) for stream in streams if stream.size}
+        firsts = [(*row, stream) for stream, stop in stops.items() for row in self._oldest(stream, stop, 1)]
+        streams = [row[-1] for row in sorted(firsts, key=lambda row: row[0])[:_PRUNE_STREAMS]]
+        rows = [(*row, each) for each in streams for row in self._oldest(each, stops[each], _PRUNE_ROWS)]
         for _, slot, data, stream in sorted(rows, key=lambda row: row[:2])[:_PRUNE_ROWS]:
             if excess <= 0:
                 break
-            excess -= self._remove(stream, slot, data)
+            excess -= self._remove(stream, slot, data, handled)
         for stream in streams:
             prefix = slot_key(tables.DIGEST, stream.id, 0)[:-8]
             first = stream.floor - _DIGESTS_A_VALUE * (stream.base - stream.floor) - _SPARE_DIGESTS
@@ -187,16 +201,16 @@ class Log:
                     self._store.put(prefix + key, None)
         return streams
 
-    def _oldest(self, stream: Stream, limit: int) -> list[tuple[int, int, bytes]]:
-        """(position, slot, row) of the first values below the stream's base."""
+    def _oldest(self, stream: Stream, stop: int, limit: int) -> list[tuple[int, int, bytes]]:
+        """(position, slot, row) of the first values below `stop`."""
         rows = self._store.scan(slot_key(tables.VALUE, stream.id, 0)[:-8], limit=limit)
         found = ((VALUE_ROW.unpack_from(data)[0], int.from_bytes(slot), data) for slot, data in rows)
-        return [row for row in found if row[1] < stream.base]
+        return [row for row in found if row[1] < stop]
 
-    def _remove(self, stream: Stream, slot: int, data: bytes) -> int:
+    def _remove(self, stream: Stream, slot: int, data: bytes, handled: int) -> int:
         (position, has_entry), raw = VALUE_ROW.unpack_from(data), data[VALUE_ROW.size :]
         size, keys = ENTRY_OVERHEAD, [slot_key(tables.VALUE, stream.id, slot)]
-        if has_entry:
+        if has_entry and (raw or position <= handled):  # the count of missed values waits for the program
             keys.append(tables.ENTRY + position.to_bytes(8))
         if raw:
             value = read_value(raw)

@@ -98,6 +98,7 @@ class Machine:
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
         self._watch = Watch(limits.timing, epochs, streams, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
+        self._crowding_told = 0
         self._accepted: list[str] = []  # since the last commit
         self._syncing: _Commit | None = None
         self._committed_at, self._reported_at = now, now - limits.timing.report
@@ -288,10 +289,15 @@ class Machine:
         self.voting.resume()
         self.origin.tick(now)
         self.bookmark.tick()
-        for stream in self.log.prune():
+        for stream in self.log.prune(self.bookmark.handled):
             self._unreported.setdefault(stream, 0)
         if len(self.epochs.running) > 1:
             self._age_epochs(now)
+        for name, origin in list(self.voting.crowding.items())[self._crowding_told :]:
+            self._crowding_told += 1
+            self.alarm(
+                f"{name} has sent too much for undecided broadcasts of {origin}: one of the two may lie"
+            )
         for text in self._watch.tick(now, self.recovering):
             self.alarm(text)
         if now >= self._committed_at + timing.save and (self._store.changed or self.streams.changed):

@@ -58,6 +58,8 @@ class _Fetch:
     deadline: float = 0.0  # for the source's next chunk, or with no source for the next round
     given_until: float = 0.0  # for the whole transfer
     overruns: int = 0  # of that time
+    resumed: bool = False  # `data` began with another source's bytes
+    may_resume: bool = True
 
 
 class Payloads:
@@ -120,17 +122,18 @@ class Payloads:
             self.arrived.append((fetch.stream, fetch.slot, fetch.candidate))
         else:
             self._stop(fetch)  # it may only have been asked for the wrong size, by an origin that lies
+            if fetch.resumed:
+                fetch.may_resume, fetch.tried = False, fetch.tried - {peer.name}
 
     def on_want(self, peer: Peer, want: Want) -> None:
         stream, outbox = self._streams.by_id.get(want.stream), peer.outbox
         if stream is not None and outbox is not None and outbox.has_room_for_jobs:
             prefix = slot_key(tables.PART, stream.id, want.slot) + want.digest
-            outbox.serve(stream.flow, prefix, self._chunks(outbox, want.request, prefix))
+            outbox.serve(stream.flow, prefix, self._chunks(outbox, want.request, prefix, want.start))
         else:
             peer.say(Chunk(want.request, b""))
 
-    def _chunks(self, outbox: Outbox, request: int, prefix: bytes) -> Job:
-        sent = 0
+    def _chunks(self, outbox: Outbox, request: int, prefix: bytes, sent: int) -> Job:
         while part := self._store.get(prefix + bytes([sent // PART_BYTES])):
             size = min(max(outbox.window // 4, _SMALLEST_CHUNK), _LARGEST_CHUNK)
             if not (part := part[sent % PART_BYTES :][:size]):
@@ -145,10 +148,21 @@ class Payloads:
 
     def tick(self, now: float) -> None:
         for fetch in list(self._requests.values()):
-            if fetch.source and now > min(fetch.deadline, fetch.given_until):
-                fetch.source.stalls += 1
+            if (source := fetch.source) is None:
+                continue
+            value = fetch.candidate.value
+            if now > min(fetch.deadline, fetch.given_until):
+                source.stalls += 1
                 fetch.overruns += now > fetch.given_until
+                source.say(Want(0, fetch.stream.id, fetch.slot, value.body, value.size))  # ends its job
+                # The next source goes on from here, unless a mix of sources has gone wrong before.
+                data = fetch.data if fetch.may_resume else bytearray()
                 self._stop(fetch)
+                fetch.data = data
+            elif fetch.given_until == math.inf and not _is_first_choice(source, fetch):
+                # It may be a liar that trickles. If all are slow, they get longer each time.
+                usual = self._limits.timing.stall + value.size / _USUAL_BYTES_A_SECOND
+                fetch.given_until = now + usual * 2**fetch.overruns
         self.stirred |= dict.fromkeys(self._wanted)
 
     def start_transfers(self, now: float) -> None:
@@ -169,6 +183,8 @@ class Payloads:
                         break
                     if not lowest:
                         break
+                if fetch.source is None:
+                    fetch.data = bytearray()  # only a transfer that runs may hold memory
 
     def _sources(self, fetch: _Fetch, now: float) -> list[Peer]:
         if fetch.source is not None or now < fetch.deadline:
@@ -181,7 +197,7 @@ class Payloads:
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
             candidate.unobtainable = True
-        return sorted(sources, key=lambda peer: -1 if peer.name == origin else peer.stalls)
+        return sorted(sources, key=lambda peer: -1 if _is_first_choice(peer, fetch) else peer.stalls)
 
     def _room(self, stream: Stream, source: Peer) -> int:
         """For how many transfers. Each source has a quota, since a liar's junk can only come from a liar."""
@@ -192,15 +208,10 @@ class Payloads:
         stream, candidate, stall = fetch.stream, fetch.candidate, self._limits.timing.stall
         self._last_request += 1
         fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
-        # Any source but the origin may be a liar that trickles. One that is slow gets longer each time.
-        fetch.given_until = math.inf
-        if source.name != stream.name.origin:
-            fetch.given_until = (
-                now + (stall + candidate.value.size / _USUAL_BYTES_A_SECOND) * 2**fetch.overruns
-            )
+        fetch.given_until, fetch.resumed = math.inf, bool(fetch.data)
         self._requests[fetch.request] = fetch
         self._bytes[stream.flow, source.name] += candidate.value.size
-        source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body))
+        source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body, len(fetch.data)))
 
     def _stop(self, fetch: _Fetch) -> None:
         if fetch.source is not None:
@@ -217,3 +228,8 @@ class Payloads:
             self.stirred[stream] = None
             if not self._wanted[stream]:
                 del self._wanted[stream]
+
+
+def _is_first_choice(source: Peer, fetch: _Fetch) -> bool:
+    """The origin is, until some correct member is known to have the payload."""
+    return source.name == fetch.stream.name.origin and fetch.stream.witnessed <= fetch.slot

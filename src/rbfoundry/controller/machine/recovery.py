@@ -6,7 +6,7 @@ before it votes in those slots, since peers that have closed them have no votes 
 """
 
 from rbfoundry.controller.config import Timing
-from rbfoundry.controller.machine.catchup import MOST_STREAMS, reports
+from rbfoundry.controller.machine.catchup import UNKNOWN_STREAMS, reports
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.outbox import Job, Outbox
@@ -39,7 +39,7 @@ class Recovery:
         return not self._first_start and peer.answered < peer.epoch
 
     def on_sent(self, peer: Peer, sent: Sent) -> None:
-        if peer.past is None and len(peer.sent) < MOST_STREAMS:
+        if peer.past is None and len(peer.sent) < len(self._streams.by_id) + UNKNOWN_STREAMS:
             peer.sent.update(sent.items)
 
     def on_recall(self, peer: Peer, recall: Recall) -> None:
@@ -50,8 +50,8 @@ class Recovery:
         peer.listed = True
         if self.wants_answer(peer):
             peer.answered = peer.epoch
-            if peer.past is None and len(peer.sent) < MOST_STREAMS:
-                peer.past = past
+            if peer.past is None:
+                peer.past = Past(past.life, past.mark, past.complete and len(peer.sent) < UNKNOWN_STREAMS)
 
     def may_vote(self, now: float) -> bool:
         waited = now > self._started_at + self._timing.recovery

@@ -64,10 +64,11 @@ class Voting:
         self.messages_sent = self.messages_received = 0  # to and from other members
         self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
         self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
+        self.crowding: dict[str, str] = {}  # the peers that have filled a quota, and the first origin's
         self._unsaved: Outgoing = {}
         self._syncing: Outgoing = {}
         self._ready: Outgoing = {}
-        # Votes are numbered as they are cast. These are the last to have been cast, committed, synced and sent.
+        # Votes are numbered as they are cast. These are the last to be cast, committed, synced and sent.
         self._cast = self._committed = self._synced = self._sent = 0
         self._dropped: dict[Stream, dict[Peer, tuple[int, int]]] = {}  # the slots that had no room
         self._postponed = {stream: set(stream.instances) for stream in streams if stream.instances}
@@ -194,7 +195,10 @@ class Voting:
         introduced = 0
         if instance is not None:
             introduced = sum(each.introducer is peer for each in instance.candidates.values())
-            if instance.decided is not None or introduced >= _epoch(stream).most_values:
+            if instance.decided is not None:
+                return False
+            if introduced >= _epoch(stream).most_values:
+                self.crowding.setdefault(peer.name, stream.name.origin)
                 return False
         if slot == stream.base or (slot < self._near(stream) and introduced < stream.program.types):
             return True
@@ -203,6 +207,8 @@ class Voting:
             and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes
         ):
             return True
+        if slot < stream.base + self._limits.slots:
+            self.crowding.setdefault(peer.name, stream.name.origin)
         dropped = self._dropped.setdefault(stream, {})
         start, stop = dropped.get(peer, (slot, slot))
         dropped[peer] = min(start, slot), max(stop, slot + 1)

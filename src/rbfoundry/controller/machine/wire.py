@@ -148,12 +148,13 @@ class Witness(Struct, array_like=True, tag=5):
 
 
 class Want(Struct, array_like=True, tag=6):
-    """The sender lacks a large payload."""
+    """The sender lacks a large payload, from byte `start` on. It replaces an earlier request for the same."""
 
     request: Count
     stream: StreamId
     slot: Count
     digest: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    start: Annotated[int, Meta(ge=0, le=MAX_PAYLOAD)] = 0
 
 
 class Chunk(Struct, array_like=True, tag=7):
