@@ -1,6 +1,7 @@
 """What a member with real keys, or a stranger on the network, can and cannot do."""
 
 import asyncio
+import itertools
 import os
 import random
 
@@ -30,10 +31,10 @@ async def test_an_origin_that_lies_about_its_streams_cannot_split_the_delivered_
                     rig.lie("a", name, stream, slot, ALL_TYPES, data)
                 await asyncio.sleep(0)
             await rig.settle()
-        logs = [
-            sorted((event.id, event.version, event.payload) for event in rig.events[name]) for name in "bcd"
-        ]
-        assert logs[0] == logs[1] == logs[2]
+            logs = [
+                sorted((each.id, each.version, each.payload) for each in rig.events[name]) for name in "bcd"
+            ]
+            assert logs[0] == logs[1] == logs[2]
         assert len(logs[0]) == len({entry[0] for entry in logs[0]}) > 3
 
 
@@ -104,6 +105,7 @@ async def test_a_flood_is_bounded_and_honest_traffic_goes_on(tmp_path):
             assert rig.payloads(name) == [b"first", *numbered(400)]
             assert len(rig.instances(name)) <= 100
             assert len(rig.machine(name).streams.by_id) <= 9
+            await until(lambda name=name: any("a has sent too much" in alarm for alarm in rig.alarms[name]))
 
 
 async def test_votes_beyond_a_receivers_room_are_asked_for_again(tmp_path):
@@ -138,6 +140,25 @@ async def test_a_peer_that_floods_is_read_slowly_and_the_others_are_not(tmp_path
         assert (paused, rig.payloads("b")) == ({"a"}, numbered(5))
 
 
+async def test_a_flood_that_correct_members_pass_on_takes_none_of_their_room(tmp_path):
+    """The liar's first votes are valid, so they are echoed, but no two members get the same value."""
+    async with Rig(tmp_path, slots=64, vote_bytes=40_000) as rig:
+        await rig.settle()
+        rig.deafen("a")
+        for generation, slot, name in itertools.product(range(8), range(100), "bcd"):
+            rig.lie("a", name, rig.stream("a", generation), slot, ["INIT"], value(slot, name.encode() * 300))
+        await rig.settle()
+        assert all(rig.nodes[name].health().messages_sent >= 3 * 8 for name in "bcd")
+        before = [rig.nodes[name].health().messages_received for name in "bcd"]
+        await rig.send("b", numbered(20))
+        await rig.settle()
+        after = [rig.nodes[name].health().messages_received for name in "bcd"]
+        assert sum(after) - sum(before) <= 20 * 14  # none was dropped and sent again
+        assert [(rig.payloads(name), len(rig.instances(name)) <= 150) for name in "bcd"] == [
+            (numbered(20), True)
+        ] * 3
+
+
 async def test_values_behind_a_hole_are_bounded_and_fetched_again(tmp_path):
     async with Rig(tmp_path) as rig:
         await rig.stop("d")
@@ -160,8 +181,10 @@ async def test_one_liars_word_is_not_enough_for_a_node_that_catches_up(tmp_path)
         await rig.send("c", [b"true"])
         await rig.settle()
         stream, machine = rig.stream("c"), rig.machine("a")
+        asked = []
 
         def forge(peer, ask):
+            asked.append(peer.name)
             for _ in range(3):
                 peer.say(Witness(stream, ask.start, [value(1, b"forged")] * 5))
                 peer.say(Report([(stream, 10, 20), (rig.stream("c", 1), 10, 20)]))
@@ -172,6 +195,7 @@ async def test_one_liars_word_is_not_enough_for_a_node_that_catches_up(tmp_path)
         await rig.send("c", [b"next"])
         await rig.settle()
         assert (rig.payloads("b"), rig.missed("b")) == ([b"true", b"next"], 0)
+        assert "b" in asked
 
 
 async def test_a_sender_gets_room_for_only_a_few_values_in_one_slot(tmp_path):
@@ -183,6 +207,7 @@ async def test_a_sender_gets_room_for_only_a_few_values_in_one_slot(tmp_path):
         assert len(rig.instances("b")[0].candidates) == 5
         await rig.send("c", [b"goes on"])
         await until(lambda: rig.payloads("b") == [b"goes on"])
+        await until(lambda: any("a has sent too much" in alarm for alarm in rig.alarms["b"]))
 
 
 MALFORMED = {

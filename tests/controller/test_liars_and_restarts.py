@@ -67,22 +67,23 @@ async def test_two_liars_and_any_number_of_restarts_leave_one_set(tmp_path, seed
     async with Rig(tmp_path, names="ab" + correct, fault="byzantine:2") as rig:
         rig.deafen("a")
         rig.deafen("b")
-        attacks = []
+        attacks = 0
         for name in rng.choices(correct, k=4):
             await restart(rig, name)
-            for _ in range(40):
-                stream, slot = rig.stream("a", rng.randrange(8)), rng.randrange(4)
-                attacks.append((stream, slot, data := value(len(attacks), b"open")))
-                for kind, receivers in zip(TYPES, (some() + some(), some() + some(), some()), strict=True):
-                    for liar in "ab":
-                        rig.lie(liar, receivers, stream, slot, [kind], data)
-            for attack in rng.sample(attacks, 20):
-                for liar in "ab":
-                    vouch(rig, liar, rng.choice(correct), *attack)
-            await rig.settle()
-        got = [sorted(event.id for event in rig.events[name]) for name in correct]
-        assert got == [got[0]] * 5
-        assert 0 < len(set(got[0])) == len(got[0]) < len(attacks)
+            for _ in range(5):
+                for stream in [rig.stream("a", generation) for generation in range(8)]:
+                    slot = rig.machine("c").streams.open(stream).taken
+                    # If nobody has decided the slot, only the same value can still complete it.
+                    data, attacks = value(100 * stream[11] + slot, b"open"), attacks + 1
+                    for kind, receivers in zip(TYPES, (some(), some(), some()[:2]), strict=True):
+                        for liar in "ab":
+                            rig.lie(liar, receivers, stream, slot, [kind], data)
+                    for liar in "ab" * (rng.random() < 0.5):
+                        vouch(rig, liar, rng.choice(correct), stream, slot, data)
+                await rig.settle()
+                got = [sorted(event.id for event in rig.events[name]) for name in correct]
+                assert got == [got[0]] * 5
+        assert 20 < len(set(got[0])) == len(got[0]) < attacks
 
 
 async def test_a_liar_that_tells_each_peer_another_life_costs_nothing(tmp_path):

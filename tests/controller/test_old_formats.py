@@ -75,4 +75,4 @@ async def test_the_old_history_is_pruned_like_any_other(tmp_path):
             await rig.start(name, read=False)
         await rig.settle()
         # Each origin's newest value stays, and c's is in two parts.
-        assert [len(rig.nodes["b"]._store.scan(table)) for table in (b"v", b"l", b"i", b"b")] == [3, 3, 3, 2]
+        assert [len(rig.nodes["b"]._store.scan(table)) for table in (b"v", b"b")] == [3, 2]

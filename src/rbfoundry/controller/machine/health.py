@@ -10,6 +10,7 @@ OUTSIDE = "more members or links are down than the proof allows: members may del
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
 UNSHARED = "this member has delivered a broadcast that n - f members still lack"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
+CHANGING = "a change of epoch is under way: the old keys still serve"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 
 
@@ -76,7 +77,15 @@ class Watch:
         )
         links = {(name, other) for name, others in said for other in others if other in up and other != name}
         left = epoch.config.f - (len(members) - len(up))
-        return left - cover({(min(link), max(link)) for link in links}, left + 1)
+        left -= cover({(min(link), max(link)) for link in links}, left + 1)
+        # An older epoch still delivers, and a member that has lost its disk since has no part in it.
+        for older in self._epochs.open[:-1]:
+            absent = (peer.status is not None and peer.status.oldest > older.number for peer in older.peers)
+            down = sum(
+                gone or self._state(peer) != "up" for peer, gone in zip(older.peers, absent, strict=True)
+            )
+            left = min(left, older.config.f - down - (epoch.config.name not in up))
+        return left
 
     def warnings(self, now: float, faults_left: int) -> list[str]:
         since = self._origin.waiting_since
@@ -86,6 +95,7 @@ class Watch:
             UNSHARED: self._unshared * self._timing.stall >= self._timing.overdue,
             STUCK: self._origin.stuck,
             MISSED: self.missed,
+            CHANGING: len(self._epochs.open) > 1,
         }
         return [text for text, held in holds.items() if held]
 
@@ -103,7 +113,7 @@ class Watch:
         )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
-        warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED}
+        warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED, CHANGING}
         if OUTSIDE not in warnings:
             self._outside_since = None
         elif self._outside_since is None:

@@ -395,7 +395,8 @@ class Machine:
 
     def _report(self, now: float) -> None:
         unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
-        status = wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark())
+        oldest = self.epochs.running[0].number
+        status = wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark(), oldest)
         pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), status)]
         for peer in self.peers.values():
             if peer.outbox is not None:

@@ -129,6 +129,7 @@ class Status(Struct, array_like=True, tag=3):
     recovering: bool
     unreachable: Annotated[list[Name], Meta(max_length=MAX_NODES)]
     mark: Mark  # how far its log has got, to be handed back to its next life
+    oldest: Count = 0  # the sender votes in no epoch before this one
 
 
 class Ask(Struct, array_like=True, tag=4):
