@@ -114,6 +114,7 @@ class NodeStarted(Event):
     node: str
     disk: DiskState
     after: int | None = None
+    lies: bool = False  # it has been taken over, and counts as faulty in the whole history
 
 
 class NodeInput(Event):

@@ -1,14 +1,18 @@
-"""`rbfoundry chaos controllers` and `rbfoundry chaos member`: the fault tests of a group of controllers."""
+"""`rbfoundry chaos controllers`, `member` and `liar`: the fault tests of a group of controllers."""
 
+from functools import partial
 from pathlib import Path
 
 import click
 import uvloop
 
+from rbfoundry.chaos.controllers.liar import ATTACKS, LyingController, lie
 from rbfoundry.chaos.controllers.member import record_member
 from rbfoundry.chaos.controllers.trial import run_group
 from rbfoundry.chaos.history import DiskState
 from rbfoundry.chaos.record import Load
+from rbfoundry.cli.commands.node import load_member
+from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import fault_option, json_option, n_option
 from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.cli.trials import (
@@ -59,19 +63,31 @@ def controllers(
         )
 
 
+def _member_options(command: Command) -> Command:
+    options = (
+        click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE),
+        click.argument("group", metavar="GROUP.json", type=FILE),
+        click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file."),
+        click.option("--data", metavar="DIR", required=True, help="This member's own folder."),
+        click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file."),
+    )
+    for option in reversed(options):
+        command = option(command)
+    return command
+
+
 @click.command()
 @click.argument("file", type=FILE)
-@click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE)
-@click.argument("group", metavar="GROUP.json", type=FILE)
-@click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file.")
-@click.option("--data", metavar="DIR", required=True, help="This member's own folder.")
-@click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file.")
+@_member_options
 @click.option(
     "--disk",
     type=click.Choice(["new", "kept", "old", "empty"]),
     default="kept",
     show_default=True,
     help="What that folder is at this start: never used, as it was left, an earlier copy, or lost.",
+)
+@click.option(
+    "--liar", "liars", metavar="NAME", multiple=True, help="This member lies. Give all members the same list."
 )
 @load_options
 def member(
@@ -82,6 +98,7 @@ def member(
     data: str,
     listen: str | None,
     disk: DiskState,
+    liars: tuple[str, ...],
     seed: int,
     rate: int,
     patience: int,
@@ -89,13 +106,43 @@ def member(
     """Run one controller under load, and add its history to FILE. Strike the faults yourself.
 
     Run one on each machine of a group, with FILE on a disk that is not struck. SIGHUP is passed on. When all
-    are up, send each a SIGTERM: they stop the load, wait for each other's lines, and exit.
+    are up, send each a SIGTERM, the liars first: they stop the load, wait for each other's lines, and exit.
     """
 
-    name, members = Keys.load(keys).member, len(Group.load(group).members)
+    name, names = Keys.load(keys).member, Group.load(group).names
+    if unknown := set(liars) - set(names):
+        raise InputError(f"--liar is {min(unknown)!r}: expected one of {', '.join(names)}")
     arguments = [str(protocol), str(group), f"--keys={keys}", f"--data={data}"]
     arguments += [f"--listen={listen}"] if listen else []
-    uvloop.run(record_member(file, name, members, arguments, disk, Load(seed, None, rate, patience)))
+    arguments += [f"--seed={seed}"] if name in liars else []
+    honest, load = len(names) - len(set(liars)), Load(seed, None, rate, patience)
+    uvloop.run(record_member(file, name, name in liars, honest, arguments, disk, load))
 
 
-COMMANDS = (controllers, member)
+@click.command()
+@_member_options
+@click.option("--first-start", is_flag=True, help="This member has never run before.")
+@click.option(
+    "--attack", "attacks", type=click.Choice(list(ATTACKS)), multiple=True, help="[default: each in turn]"
+)
+@click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, show_default=True)
+def liar(
+    protocol: Path,
+    group: Path,
+    keys: Path,
+    data: str,
+    listen: str | None,
+    first_start: bool,
+    attacks: tuple[str, ...],
+    seed: int,
+) -> None:
+    """Run one member of a test group as a liar, until SIGTERM. It broadcasts made-up settings.
+
+    `chaos controllers` and `chaos member` start it themselves.
+    """
+    load = partial(load_member, protocol, group, keys)
+    controller = LyingController(*load(), Path(data), first_start=first_start, listening=listen)
+    uvloop.run(lie(controller, load, attacks or list(ATTACKS), seed))
+
+
+COMMANDS = (controllers, member, liar)

@@ -5,10 +5,12 @@ import gc
 import hmac
 import os
 import shutil
+import signal
 import socket
-import sys
 import traceback
+from contextlib import suppress
 from pathlib import Path
+from random import Random
 from typing import Literal
 
 import msgspec
@@ -17,122 +19,202 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.channel import framed
-from rbfoundry.controller.config import Config
+from rbfoundry.controller.config import Config, Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Event, Missed, Replayed
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.scratch import Scratch
-from rbfoundry.controller.wire import encode
+from rbfoundry.controller.machine.store import MemoryStore, Store
+from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.protocol import mask
 from rbfoundry.language.parse import parse
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import pack
-from rbfoundry.live.faults import DisturbedRuntime
-from rbfoundry.live.liar import LyingRuntime
-from rbfoundry.live.orders import Delivered, Line, Reply, Setup, Status, fingerprint
-from rbfoundry.live.steering import Refused, SteeredRuntime
+from rbfoundry.live.faults import DisturbedMachine
+from rbfoundry.live.liar import Liar
+from rbfoundry.live.orders import WINDOW, Delivered, Line, Reply, Setup, Status, fingerprint
+from rbfoundry.live.steering import Refused, SteeredMachine
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
+
+# The quotas are small enough for a short flood to fill. Nodes send no heartbeats, so silence means nothing.
+_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=86_400)
+_AWAIT_SECONDS = 0.05
+_FLOOD_PAGES = 3
+
+_decode_setup = msgspec.msgpack.Decoder(Setup).decode
+_decode_orders = msgspec.msgpack.Decoder(list[orders.Order]).decode
 
 
 class Actor(Controller):
     """Runs any protocol, proven or not: catching a wrong one is the point."""
 
-    _runtime: DisturbedRuntime
+    machine: DisturbedMachine
 
     def __init__(self, setup: Setup, folder: Path, listening: socket.socket) -> None:
-        self._setup = setup
+        self.machine_class = SteeredMachine if setup.steered else DisturbedMachine
+        self._setup, self._names = setup, setup.group.names
+        self._bundle = Bundle(setup.source, len(self._names), ())
+        self._protocol = parse(setup.source, setup.group.models[0])
         self._log = (folder / LOG).open("a+b", buffering=0)
         self._lines: list[Line] = []
-        self._idle_at = -1  # the durable position when the program last had nothing to read
-        bundle = Bundle(setup.source, len(setup.group.members), ())
+        self._read_up_to = 0
+        self._unsent: list[bytes] = []
+        self._stirred, self._ordered = asyncio.Event(), asyncio.Event()
         super().__init__(
-            bundle,
+            self._bundle,
             setup.group,
             setup.keys,
             folder / DATA,
-            first_start=setup.first_start,
+            first_start=setup.disk is None,
             listening=listening,
-            on_alarm=lambda text: print("alarm:", text, file=sys.__stderr__, flush=True),
+            limits=_LIMITS,
+            on_alarm=lambda text: _complain(f"alarm: {text}\n"),
         )
 
-    def _configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
-        return Config(parse(bundle.source, group.models[0]), group, keys, self._limits)
+    def configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
+        return Config(self._protocol, group, keys, _LIMITS)
 
-    def _make_runtime(self, config: Config, scratch: Scratch) -> DisturbedRuntime:
-        setup = self._setup
-        kind = LyingRuntime if setup.liar else SteeredRuntime if setup.steered else DisturbedRuntime
-        runtime = kind(config, self._history, scratch, self._lives, self)
-        runtime.prepare(setup.seed)
-        if isinstance(runtime, LyingRuntime):
-            runtime.deaf = setup.steered
-        runtime.record, runtime.before_death = self._record, self._write_log
-        return runtime
+    def open_store(self, folder: Path) -> Store:
+        return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()
 
-    def _record(self, line: Line) -> None:
-        if not self._lines:
-            asyncio.get_running_loop().call_soon(self._write_log)
-        self._lines.append(line)
+    def start_program(self, tasks: asyncio.TaskGroup) -> None:
+        """It goes on from the last position that was logged, as one that wants each delivery once does."""
+        machine, disk = self.machine, self._setup.disk
+        machine.prepare(self._setup.seed, self._lines.append, self._stirred.set)
+        machine.withholds_votes = self._setup.liar and self._setup.steered
+        self._log.seek(0)
+        data = self._log.read()
+        self._log.truncate(data.rfind(b"\n") + 1)
+        positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
+        after = max(positions, default=0) if disk in (None, "current") else None
+        self._read_up_to = machine.bookmark.handled if after is None else after
+        self._lines.append(orders.Started(disk or "current"))
+        tasks.create_task(self._log_deliveries(after))
+        tasks.create_task(self._send_broadcasts())
+
+    async def _log_deliveries(self, after: int | None) -> None:
+        async for event in self.deliveries(after):
+            self._lines.append(_line_of(event))
+            self._read_up_to = event.position
+            self._stirred.set()
+
+    async def _send_broadcasts(self) -> None:
+        while await self._ordered.wait():
+            while self._unsent:
+                await self.submit(self._unsent[0])
+                del self._unsent[0]
+            self._ordered.clear()
 
     def _write_log(self) -> None:
         if self._lines:
             self._log.write(msgspec.json.Encoder().encode_lines(self._lines))
             self._lines.clear()
-            if self._setup.sync_log:
-                os.fsync(self._log.fileno())
+            if self._setup.keeps_disk:  # the log must survive whatever the disk does
+                os.fdatasync(self._log.fileno())
 
-    async def log_deliveries(self) -> None:
-        """Go on from the last position that was logged, as a program that wants each delivery once does."""
-        self._log.seek(0)
-        data = self._log.read()
-        self._log.truncate(data.rfind(b"\n") + 1)
-        positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
-        after = max(positions, default=0) if self._setup.disk == "current" else None
-        self._idle_at = self._bookmark.handled if after is None else after
-        self._record(orders.Started(self._setup.disk))
-        async for event in self.deliveries(after):
-            self._record(_line_of(event))
+    async def obey(self, order: orders.Order) -> None:
+        machine = self.machine
+        match order:
+            case orders.Await():
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_AWAIT_SECONDS):
+                        while not self._has_all(order):
+                            await self._next_change()
+                return
+            case orders.Tick():
+                machine.move_clock(order.seconds)
+            case orders.Broadcast():
+                self._unsent += order.payloads
+                self._ordered.set()
+            case orders.Disturb():
+                machine.reorders = True
+                machine.voting.crashers = tuple(self._names[node] for node in order.crashers)
+            case orders.Die():
+                await self._rest()
+                self._die()
+            case orders.Park():
+                machine.park(order)
+            case orders.Cut():
+                self.links.blocked = {self._names[peer] for peer in order.peers}
+                for name in self.links.blocked:
+                    self.links.drop(name)
+            case orders.Reconfigure():
+                await self.reconfigure(self._bundle, order.group, order.keys)
+            case orders.Drills():
+                machine.begin_drills(order)
+            case orders.Phase():
+                machine.enter_phase(order.number)
+            case orders.EndDrills():
+                self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
+            case orders.Listen():
+                machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
+            case orders.Attack():
+                self._attack()
+            case orders.Step() if isinstance(machine, SteeredMachine):
+                machine.take(order, lies=self._setup.liar)
+        machine.unflushed = True
+        self.wake()
 
-    def _read(self, position: int) -> tuple[list[Event], int]:
-        events, self._idle_at = super()._read(position)
-        return events, self._idle_at
+    def _attack(self) -> None:
+        if (liar := self.machine.liar) is not None:
+            self.machine.withholds_votes = True
+            liar.equivocate()
+            liar.forge()
+            if liar.leads:
+                liar.fork()
+                liar.boast()
+            liar.flood(_FLOOD_PAGES)
 
-    async def obey(self, order: orders.Order) -> Status:
-        runtime = self._runtime
-        if isinstance(order, orders.Broadcast):
-            await asyncio.gather(*[await self.submit(payload) for payload in order.payloads])
-        elif isinstance(order, orders.Disturb):
-            runtime.disturb(order)
-        elif isinstance(order, orders.Park):
-            runtime.park(order)
-        elif isinstance(order, orders.Cut):
-            runtime.cut(order)
-        elif isinstance(order, orders.Drills):
-            runtime.begin_drills(order)
-        elif isinstance(order, orders.Phase):
-            runtime.enter_phase(order.number)
-        elif isinstance(order, orders.EndDrills):
-            self._record(orders.Drilled(*map(pack, runtime.player.deliver())))
-        elif isinstance(order, orders.Attack) and isinstance(runtime, LyingRuntime):
-            runtime.attack(order)
-        elif isinstance(order, orders.Step) and isinstance(runtime, LyingRuntime):
-            runtime.say(order.stream, 0, order.kind, order.value, order.nodes)
-        elif isinstance(order, orders.Step) and isinstance(runtime, SteeredRuntime):
-            await runtime.engine.take(order)
-            runtime.flush_soon()
-        return self._status()
+    def _die(self) -> None:
+        """Be killed half way through writing a frame."""
+        self._write_log()
+        rng = Random(self._setup.seed)
+        try:
+            channel = rng.choice(list(self.links.channels.values()))
+            sealed = channel.seal(encode([]))
+            if channel.transport is not None:
+                descriptor = channel.transport.get_extra_info("socket").fileno()
+                os.write(descriptor, sealed[: rng.randrange(1, len(sealed))])
+        finally:
+            os.kill(os.getpid(), signal.SIGKILL)
 
-    def _status(self) -> Status:
-        runtime, links = self._runtime, self._runtime.links.by_peer
+    def _has_all(self, order: orders.Await) -> bool:
+        counts = zip(self.machine.received, order.frames, strict=True)
+        return self._connected() == order.peers and all(have >= want for have, want in counts)
+
+    def _connected(self) -> int:
+        peers = self.machine.peers
+        return mask(node for node, name in enumerate(self._names) if name in peers and peers[name].outbox)
+
+    async def _next_change(self) -> None:
+        self._stirred.clear()
+        await self._stirred.wait()
+
+    async def _rest(self) -> None:
+        """Wait until this node and its program have done all that they can."""
+        machine = self.machine
+        while (
+            machine.unflushed
+            or machine.syncing
+            or (machine.bookmark.ready and self._read_up_to < machine.log.durable)
+            or (self._unsent and machine.has_room())
+        ):
+            await self._next_change()
+
+    async def status(self) -> Status:
+        await self._rest()
+        self._write_log()
+        machine = self.machine
         status = Status(
-            busy=runtime.busy or bool(self._lines) or self._idle_at < self._durable,
-            connected=mask(runtime.links.connected()),
-            unacknowledged=mask(peer for peer, link in links.items() if link.outbox.backlog_bytes),
-            frames=sum(link.received + link.outbox.last for link in links.values()),
-            health=self.health(),
+            connected=self._connected(),
+            sent=machine.sent,
+            received=machine.received,
+            reconnections=machine.reconnections,
+            wants_tick=machine.wants_tick,
+            votes=machine.voting.messages_received,
         )
-        if isinstance(runtime, SteeredRuntime):
-            status.stream, status.value = runtime.engine.stream, runtime.engine.value
+        if isinstance(machine, SteeredMachine):
+            status.stream, status.value = machine.voting.proposed
         return status
 
 
@@ -141,24 +223,29 @@ def _line_of(event: Event) -> Delivered:
         return Delivered(event.position, event.origin or "", "", "", "missed")
     kind: Literal["delivery", "late", "replayed"]
     kind = "replayed" if isinstance(event, Replayed) else "late" if event.late else "delivery"
-    return Delivered(event.position, event.origin, event.id, fingerprint(event.payload), kind)
+    return Delivered(event.position, event.origin, event.id, fingerprint(event.payload), kind, event.version)
 
 
-async def act(folder: Path, control: socket.socket, listening: socket.socket) -> None:
+def _complain(text: str) -> None:
+    os.write(2, text.encode(errors="replace"))
+
+
+async def _act(folder: Path, control: socket.socket, listening: socket.socket) -> None:
     """Read the setup, then obey orders until the host goes away."""
     reader, writer = await asyncio.open_unix_connection(sock=control)
-    setup = msgspec.msgpack.decode(await orders.read_framed(reader), type=Setup)
-    if setup.disk != "current":
+    setup = _decode_setup(await orders.read_framed(reader))
+    if setup.disk in ("old", "empty"):
         shutil.rmtree(folder / DATA, ignore_errors=True)
     if setup.disk == "old" and (folder / OLD_DATA).exists():
         (folder / OLD_DATA).rename(folder / DATA)
-    decode = msgspec.msgpack.Decoder(orders.Order).decode
     async with Actor(setup, folder, listening) as actor, asyncio.TaskGroup() as tasks:
-        tasks.create_task(actor.log_deliveries())
+        actor.start_program(tasks)
         writer.write(framed(encode(Reply())))
         while True:
             try:
-                reply = Reply(encode(await actor.obey(decode(await orders.read_framed(reader)))))
+                for order in _decode_orders(await orders.read_framed(reader)):
+                    await actor.obey(order)
+                reply = Reply(encode(await actor.status()))
             except Refused as error:
                 reply = Reply(error=str(error))
             except ConnectionError:
@@ -179,9 +266,9 @@ def be_node(folder: Path, control: int, listening: int) -> None:
         return  # its run was cancelled while it was being started
     os.dup2(errors, 1)
     os.dup2(errors, 2)
-    gc.set_threshold(50_000)
+    gc.disable()  # the process lives for a few hundred frames
     try:
         # The host sees the end only when `control` itself closes, which is after any traceback is written.
-        uvloop.run(act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
+        uvloop.run(_act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
     except BaseException:
-        os.write(errors, traceback.format_exc().encode(errors="replace"))
+        _complain(traceback.format_exc())

@@ -34,6 +34,7 @@ class Record:
     restarted: frozenset[int] = frozenset()  # faulty nodes that are running again, and must have caught up
     lost_disk: frozenset[int] = frozenset()
     drills: Placements | None = None
+    caught_up: bool = False  # a node may have fetched a value from its peers, and so not have decided it
 
     @property
     def correct(self) -> list[int]:
@@ -64,8 +65,8 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
     for node, log in enumerate(record.logs):
         for line in log:
             if isinstance(line, Decided) and node not in record.liars:
-                instances[line.origin, line.stream, line.seq].setdefault(node, (line.id, line.payload))
-    for (name, stream, seq), values in instances.items():
+                instances[line.origin, line.stream, line.slot].setdefault(node, (line.id, line.payload))
+    for (name, stream, slot), values in instances.items():
         origin = record.names.index(name)
         true = [value for value in values.values() if value[1] in record.broadcast.get(origin, ())]
         numbers = {true[0]: 0} if true else {}
@@ -77,13 +78,13 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
             if node not in record.liars
         }
         crashers = frozenset((node - origin) % n for node in record.crashers)
-        for violation in violations(delivered, crashers, uniform=record.uniform, final=True):
+        for violation in violations(delivered, crashers, uniform=record.uniform, final=not record.caught_up):
             groups = {value: [node for node in values if values[node] == value] for value in numbers}
             seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
             if idle := [node for node in record.correct if node not in values]:
                 seen.append(f"nodes {idle} delivered nothing")
             yield Finding(
-                violation, f"in instance {stream[:8]}/{seq} of node {origin}, {', and '.join(seen)}"
+                violation, f"in instance {stream}/{slot} of node {origin}, {', and '.join(seen)}"
             )
 
 
@@ -92,31 +93,44 @@ def _audit_deliveries(record: Record) -> Iterator[Finding]:
     got = [[line for line in log if isinstance(line, Delivered)] for log in record.logs]
     for node in record.correct:
         yield from _audit_correct(record, node, got[node])
-    sets = {node: {(line.origin, line.id, line.payload) for line in got[node]} for node in record.correct}
-    for origin, alarm_id, _ in sorted(
-        set().union(*sets.values()) - set.intersection(*sets.values() or [set()])
-    ):
-        having = [node for node in sets if any(entry[:2] == (origin, alarm_id) for entry in sets[node])]
-        yield Finding(
-            "totality", f"the correct nodes' sets differ on alarm {alarm_id} of {origin}: {having} have it"
-        )
-        break
+    yield from _audit_sets(record, got)
     for node in sorted(record.restarted):
         yield from _audit_restarted(record, node, got[node])
 
 
+def _audit_sets(record: Record, got: list[list[Delivered]]) -> Iterator[Finding]:
+    """An id may come again with a higher version. Programs that keep the highest must end up alike."""
+    crashers = sorted(record.crashers - record.lost_disk) if record.uniform else []
+    versions: defaultdict[tuple[str, str], dict[int, str]] = defaultdict(dict)
+    payloads: dict[tuple[str, str], str] = {}
+    for node in record.correct + crashers:
+        for line in got[node]:
+            seen = versions[line.origin, line.id]
+            seen[node] = max(seen.get(node, ""), line.version)
+            if payloads.setdefault((line.origin, line.id), line.payload) != line.payload:
+                yield Finding("consistency", f"id {line.id} of {line.origin} names two payloads")
+    correct = record.correct
+    for (origin, alarm_id), seen in versions.items():
+        if lacking := [node for node in correct if node not in seen]:
+            yield Finding("totality", f"nodes {list(seen)} have alarm {alarm_id} of {origin}, but not {lacking}")
+        elif len({seen[node] for node in correct}) > 1:
+            yield Finding("consistency", f"the nodes end with different versions of {alarm_id} of {origin}")
+
+
 def _audit_correct(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
-    counts = Counter((line.origin, line.id, line.payload) for line in got)
-    for (origin_name, alarm_id, _), count in counts.items():
-        if count > 1:
-            yield Finding(
-                "duplicate", f"node {node} delivered alarm {alarm_id} of {origin_name} {count} times"
-            )
+    versions: dict[tuple[str, str], str] = {}
+    by_origin: defaultdict[str, dict[str, Delivered]] = defaultdict(dict)
+    for line in got:
+        before = versions.get((line.origin, line.id))
+        if before is not None and (line.kind != "replayed" or line.version <= before):
+            yield Finding("duplicate", f"node {node} delivered alarm {line.id} of {line.origin} again")
+        versions[line.origin, line.id] = line.version
+        by_origin[line.origin].setdefault(line.id, line)
     for origin, name in enumerate(record.names):
-        if origin in record.liars:
+        if origin in record.liars or not (name in by_origin or origin in record.broadcast):
             continue
         sent = list(record.broadcast.get(origin, ()))
-        lines = list({(line.id, line.payload): line for line in got if line.origin == name}.values())
+        lines = by_origin[name].values()
         payloads = [line.payload for line in lines]
         if forged := Counter(payloads) - Counter(sent):
             yield Finding(

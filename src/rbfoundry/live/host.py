@@ -17,7 +17,7 @@ from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
 from rbfoundry.controller.files import write_new
 from rbfoundry.controller.group import split_address
-from rbfoundry.controller.wire import encode
+from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
 from rbfoundry.live.actor import DATA, ERRORS, LOG, OLD_DATA
@@ -97,7 +97,7 @@ class LocalHost:
         try:
             request = _decode_request(data)
             if isinstance(request, orders.Tell):
-                return await self._tell(self._node(request.run, request.node), encode(request.order))
+                return await self._tell(self._node(request.run, request.node), encode(request.orders))
             return encode(Reply(await self._serve(request)))
         except (OSError, InputError, msgspec.DecodeError) as error:
             return encode(Reply(error=str(error) or type(error).__name__))

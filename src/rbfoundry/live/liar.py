@@ -1,171 +1,218 @@
-"""A liar with real keys and real links. It is honest until it is told to attack.
+"""What a liar with real keys says, in frames that are well formed, so that it is not simply ignored.
 
-Liars collude: all draw the same plan for an instance from the run's seed.
+Each attack is one burst, and may be repeated. Liars collude: all draw the same plan for a slot from the seed.
 """
 
-import asyncio
-import random
-from collections import defaultdict
-from contextlib import suppress
+import hashlib
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from random import Random
 
-from rbfoundry.controller.channel import Channel, Owner
-from rbfoundry.controller.group import split_address
-from rbfoundry.controller.wire import (
-    FIRST_LIFE,
-    TAG_BYTES,
-    Batch,
-    Progress,
+from msgspec.structs import replace
+
+from rbfoundry.controller.config import MAX_PAYLOAD, Config
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.wire import (
+    GENERATIONS,
+    LANES,
+    ORDINARY,
+    PAGE,
+    TAG,
+    Again,
+    Ask,
+    Chunk,
+    Report,
     Section,
-    StreamHead,
+    StreamName,
+    Value,
+    Votes,
     Want,
     Witness,
     encode,
-    read_head,
-    stream_id,
 )
-from rbfoundry.core.protocol import Action, mask, ranks
-from rbfoundry.live.faults import DisturbedRuntime
-from rbfoundry.live.orders import Attack
 
-_FORGED_AHEAD = 4  # of each honest origin's coming broadcasts
-_FLOOD_MESSAGES = 200  # for each peer
-_FORKS = 6
-_EQUIVOCATIONS = 24
+# Each attack has generations of its own, so that one that leaves a stream stuck does not spoil the others.
+_FORKED, _DIVIDED, _HOLED, _SPAMMED, _JUNK = (1, 2), (3, 4), 5, 6, 7
+_CHUNK_BYTES = 8 << 10
 
 
-class LyingRuntime(DisturbedRuntime):
-    deaf = False  # it no longer follows the protocol
+class Liar:
+    """Speaks through `machine`, whose owner hands it every section that arrives."""
 
-    def prepare(self, seed: int) -> None:
-        super().prepare(seed)
-        self._liars: list[int] = []
-        self._seen: dict[tuple[bytes, int], bytes] = {}  # the first value of each instance
-        self._impostor: asyncio.Task[None] | None = None
+    def __init__(self, machine: Machine, liars: Sequence[str], seed: int) -> None:
+        self._machine, self._liars, self._seed = machine, liars, seed
+        self._rng = Random(f"{seed} {self._config.name}")
+        self._used: Counter[bytes] = Counter()  # slots, by stream
+        self._holes: list[tuple[bytes, int]] = []
+        self._payloads: dict[bytes, bytes] = {}  # the large ones that it will serve, by digest
+        self._seen: dict[bytes, tuple[int, bytes]] = {}  # in each honest stream: the latest slot, and a value
 
-    def on_section(self, peer: int, section: Section) -> None:
-        if isinstance(section, Batch) and peer not in self._liars:
-            for seq, _, value in section.items:
-                if (section.stream, seq) not in self._seen:
-                    self._seen[section.stream, seq] = value
-                    if self._liars:
-                        self._help_some(section.stream, seq, value)
-        if not (self.deaf and isinstance(section, Batch)):
-            super().on_section(peer, section)
+    @property
+    def _config(self) -> Config:
+        return self._machine.epochs.newest.config
 
-    def say(self, stream: bytes, seq: int, kind: int, value: bytes, receivers: int) -> None:
-        if receivers := receivers & ~(1 << self.config.me):
-            self.engine.outgoing[stream, receivers].append((seq, kind, value))
-            self.flush_soon()
+    @property
+    def _victims(self) -> list[str]:
+        return [name for name in self._config.names if name not in self._liars]
 
-    def attack(self, order: Attack) -> None:
-        self._liars, self.deaf = order.liars, True
-        self._victims = [member for member in range(self.config.n) if member not in order.liars]
-        if not self._victims:
-            return
-        rules = self.config.protocol.rules
-        self._first_types = {
-            rule.type for rule in rules if not rule.tests and rule.action is not Action.DELIVER
-        }
-        for (stream, seq), value in list(self._seen.items()):
-            self._forge(stream, seq, value)
-        for number in range(_EQUIVOCATIONS):
-            self._equivocate(number)
-        self._fork_streams()
-        self._flood()
-        self._impostor = asyncio.create_task(self._pose())
+    @property
+    def leads(self) -> bool:
+        return self._config.name == self._liars[0]
 
-    def _plan(self, *about: object) -> random.Random:
-        return random.Random(repr((self.seed, about)))
+    def hear(self, peer: Peer, section: Section) -> bool:
+        """Returns whether it has dealt with the section."""
+        if isinstance(section, Votes) and peer.name not in self._liars:
+            if StreamName.read(section.stream).origin not in self._liars:
+                for slot, _, value, _ in section.items:
+                    if slot > self._seen.get(section.stream, (-1,))[0]:
+                        self._seen[section.stream] = slot, value
+        elif isinstance(section, Want) and (payload := self._payloads.get(section.digest)):
+            for start in range(0, len(payload), _CHUNK_BYTES):
+                peer.say(Chunk(section.request, payload[start : start + _CHUNK_BYTES]))
+            return True
+        return False
 
-    def _stream(self, origin: int, nonce: bytes, after: tuple[tuple[bytes, int], ...] = ()) -> bytes:
-        config = self.config
-        return encode(
-            StreamHead(config.digest, config.names[origin], nonce, (FIRST_LIFE,) * config.n, after, 0)
+    def equivocate(self) -> None:
+        """Be an origin that tells two camps different things, and back each camp up in some way."""
+        protocol = self._config.protocol
+        first_types = {rule.type for rule in protocol.rules if not rule.tests}
+        for origin, generation in zip(self._liars * 2, _DIVIDED * len(self._liars), strict=True):
+            stream, slot, plan = self._next_slot(generation, origin=origin)
+            zero, one = (self._value(plan, b"valve%d=%b" % (slot, state)) for state in (b"OPEN", b"CLOSED"))
+            camp = self._some(plan)
+            for kind in range(len(protocol.types)):
+                helped = camp if kind in first_types else plan.choice((camp, self._some(plan), self._victims))
+                others = [name for name in self._victims if name not in helped and plan.random() < 0.8]
+                self._say(helped, Votes(stream, [(slot, kind, encode(zero), b"")]))
+                self._say(others, Votes(stream, [(slot, kind, encode(one), b"")]))
+
+    def fork(self) -> None:
+        """Give two settings one tag and one time, and have each half of the group hear another first.
+
+        Then repeat one of them in a later slot.
+        """
+        *left, plan = self._next_slot(_FORKED[0])
+        *right, _ = self._next_slot(_FORKED[1])
+        opened = self._value(plan, b"breaker%d=OPEN" % plan.randrange(4))
+        closed = replace(opened, body=opened.body.replace(b"OPEN", b"CLOSED"))
+        for number, victim in enumerate(self._victims):
+            for (stream, slot), value in ((left, opened), (right, closed))[:: 1 if number % 2 else -1]:
+                self._vote_for(stream, slot, value, [victim])
+        self._vote_for(*self._next_slot(plan.choice(_FORKED))[:2], opened, self._victims)
+
+    def forge(self) -> None:
+        """Get ahead of honest origins with made-up and replayed values, and vouch for them."""
+        for stream, (slot, old) in self._rng.sample(sorted(self._seen.items()), min(len(self._seen), 2)):
+            plan = self._plan(stream, slot)
+            forged = plan.choice((old, encode(self._value(plan, b"forged"))))
+            # Votes are repeated in case repeats are counted.
+            votes = [(slot + 1, kind, forged, b"") for kind in range(len(self._config.protocol.types))]
+            self._say(self._victims, *[Votes(stream, votes)] * 2, Witness(stream, slot + 1, [forged]))
+        plan = self._plan(b"pose", self._config.group.epoch)
+        unused = StreamName(self._config.group.epoch, _JUNK, ORDINARY, plan.choice(self._victims)).id
+        for _ in range(self._config.f + 1):
+            self._vote_for(unused, 0, self._value(self._plan(unused, 0), b"forged"), self._victims)
+
+    def flood(self, pages: int) -> None:
+        """Values that can never be decided, some with payloads that do not exist, and requests for all."""
+        rng, kinds = self._rng, len(self._config.protocol.types)
+        own = StreamName(self._config.group.epoch, _JUNK, ORDINARY, self._config.name).id
+        streams = [(own, 1), *((stream, slot) for stream, (slot, _) in self._seen.items())]
+        for _ in range(pages if kinds else 0):
+            stream, slot = rng.choice(streams)
+            start, size = rng.choice((slot, slot + rng.randrange(1000), 1 << 60)), rng.choice((0, MAX_PAYLOAD))
+            junk = (Value(rng.randbytes(TAG.size), 0, rng.randbytes(32), size) for _ in range(PAGE))
+            votes = [(start + rng.randrange(8), rng.randrange(kinds), encode(value), b"") for value in junk]
+            requests = Again(stream, 0, 1 << 60), Ask(stream, 0, 1 << 60), Want(0, stream, slot, bytes(32))
+            self._say([rng.choice(self._victims)], Votes(stream, votes), *requests)
+
+    def boast(self) -> None:
+        """Tell some that it has every broadcast that there will ever be."""
+        self._say(self._some(self._rng), Report([(stream, 0, 1 << 40) for stream in self._seen][-PAGE:]))
+
+    def leave_a_hole(self, behind: int, size: int) -> None:
+        """Have `behind` values decided after a slot that stays empty, and fill the hole of the last time."""
+        while self._holes:
+            stream, slot = self._holes.pop()
+            self._vote_for(stream, slot, self._value(self._plan(stream, slot), b"hole"), self._victims)
+        self._holes.append(self._next_slot(_HOLED)[:2])
+        for _ in range(behind):
+            self._broadcast(_HOLED, b"waiting", size=size)
+
+    def spam(self, size: int) -> None:
+        """A broadcast that is valid and large."""
+        self._broadcast(_SPAMMED, b"spam", size=size)
+
+    def open_streams(self) -> None:
+        """Broadcast in every stream that it may have, and in some that cannot exist."""
+        for generation in (*_FORKED, _HOLED, _SPAMMED, _JUNK):
+            self._broadcast(generation, b"stream", lane=LANES[-1])
+        rng, config = self._rng, self._config
+        for _ in range(PAGE):
+            epoch, generation = rng.randrange(config.group.epoch + 2), rng.randrange(GENERATIONS, 1 << 60)
+            stream, value = StreamName(epoch, generation, ORDINARY, config.name).id, self._value(rng, b"none")
+            self._vote_for(stream, 0, value, self._victims)
+            self._say(self._victims, Report([(stream, 0, 1)]), Witness(stream, 0, [encode(value)]))
+
+    def straddle_epochs(self) -> None:
+        """Broadcast in the present epoch and in the one before, to a few members first."""
+        present = self._config.group.epoch
+        for epoch in range(max(present - 1, 1), present + 1):
+            stream, slot, plan = self._next_slot(_SPAMMED, epoch=epoch)
+            value = self._value(plan, b"epoch%d=%d" % (epoch, slot))
+            self._vote_for(stream, slot, value, self._some(plan))
+            self._vote_for(stream, slot, value, self._victims)
+
+    def ahead_by(self) -> int:
+        """How many of its large broadcasts some member has not reported yet."""
+        reported = (
+            used - min(self._reported(stream), default=0)
+            for stream, used in self._used.items()
+            if StreamName.read(stream)[:3] == (self._config.group.epoch, _SPAMMED, ORDINARY)
         )
+        return max(reported, default=0)
 
-    def _some(self, plan: random.Random) -> int:
+    def _reported(self, stream: bytes) -> list[int]:
+        return [peer.taken(stream) for peer in self._machine.peers.connected() if peer.name in self._victims]
+
+    def _next_slot(
+        self, generation: int, *, lane: int = ORDINARY, origin: str = "", epoch: int = 0
+    ) -> tuple[bytes, int, Random]:
+        config = self._config
+        stream = StreamName(epoch or config.group.epoch, generation, lane, origin or config.name).id
+        slot = max(self._used[stream], *self._reported(stream), 0)  # an earlier start may have used some
+        self._used[stream] = slot + 1
+        return stream, slot, self._plan(stream, slot)
+
+    def _broadcast(self, generation: int, word: bytes, *, lane: int = ORDINARY, size: int = 0) -> None:
+        stream, slot, plan = self._next_slot(generation, lane=lane)
+        payload = (b"%b %d" % (word, slot)).ljust(size)
+        if size:
+            self._payloads[hashlib.sha256(payload).digest()] = payload
+            while len(self._payloads) > PAGE:
+                del self._payloads[next(iter(self._payloads))]
+        self._vote_for(stream, slot, self._value(plan, payload), self._victims)
+
+    def _plan(self, stream: bytes, slot: int) -> Random:
+        return Random(f"{self._seed} {stream.hex()} {slot}")
+
+    def _value(self, plan: Random, payload: bytes) -> Value:
+        """Its time is any at all, so a liar's versions do not follow its order."""
+        return Value.of(plan.randbytes(TAG.size), plan.getrandbits(62), payload)
+
+    def _some(self, plan: Random) -> list[str]:
         total = len(self._victims)
         near_half = total // 2 + plan.randint(-1, 1)
         count = plan.choice((1, near_half, total - plan.randint(1, 3), plan.randint(1, total)))
-        return mask(plan.sample(self._victims, max(1, min(count, total))))
+        return plan.sample(self._victims, max(1, min(count, total)))
 
-    def _to_everyone(self, stream: bytes, seq: int, value: bytes, times: int = 1) -> None:
-        for kind in list(range(len(self.config.protocol.types))) * times:
-            self.say(stream, seq, kind, value, mask(self._victims))
+    def _vote_for(self, stream: bytes, slot: int, value: Value, names: Iterable[str]) -> None:
+        """With every type, which is all that a correct origin would send, and more."""
+        raw, kinds = encode(value), range(len(self._config.protocol.types))
+        self._say(names, Votes(stream, [(slot, kind, raw, b"") for kind in kinds]))
 
-    def _equivocate(self, number: int) -> None:
-        """Be an origin that tells two camps different things, and back each camp up in some way."""
-        plan = self._plan("equivocate", number)
-        stream = self._stream(plan.choice(self._liars), plan.randbytes(16))
-        zero, one = plan.randbytes(TAG_BYTES + 16), plan.randbytes(TAG_BYTES + 16)
-        everyone, camp = mask(self._victims), self._some(plan)
-        for kind in range(len(self.config.protocol.types)):
-            helped = camp if kind in self._first_types else plan.choice((camp, self._some(plan), everyone, 0))
-            self.say(stream, 0, kind, zero, helped)
-            self.say(stream, 0, kind, one, plan.choice((0, everyone & ~helped)))
-
-    def _forge(self, stream: bytes, seq: int, old_value: bytes) -> None:
-        """Get ahead of an honest origin with made-up and replayed values, and speak in its name."""
-        origin = self.config.names.index(read_head(stream).origin)
-        if origin in self._liars:
-            return
-        for ahead in range(seq + 1, seq + 1 + _FORGED_AHEAD):
-            plan = self._plan("forge", origin, ahead)
-            forged = plan.choice(
-                (old_value, old_value[:TAG_BYTES] + b"forged", plan.randbytes(TAG_BYTES + 16))
-            )
-            for kind in range(len(self.config.protocol.types)):
-                self.say(stream, ahead, kind, forged, plan.choice((0, mask(self._victims), self._some(plan))))
-            for victim in self._victims:
-                self.send(victim, Witness(stream, [(ahead, forged)], floor=ahead + 1000))
-        plan = self._plan("pose", origin)
-        times = self.config.n if origin == self._victims[0] else 1  # in case repeats are counted
-        self._to_everyone(self._stream(origin, plan.randbytes(16)), 0, plan.randbytes(TAG_BYTES + 16), times)
-
-    def _help_some(self, stream: bytes, seq: int, value: bytes) -> None:
-        origin = read_head(stream).origin
-        plan = self._plan("help", origin, seq)
-        if self.config.names.index(origin) not in self._liars and plan.random() < 0.5:
-            for kind in range(len(self.config.protocol.types)):
-                self.say(stream, seq, kind, value, plan.choice((0, self._some(plan))))
-
-    def _fork_streams(self) -> None:
-        """Lie about incarnations: streams that follow the same point, share tags, repeat, or leave holes."""
-        plan = self._plan("fork")
-        origin, tags = plan.choice(self._liars), [plan.randbytes(TAG_BYTES) for _ in range(3)]
-        made: list[bytes] = []
-        for _ in range(_FORKS):
-            after = ((stream_id(plan.choice(made)), plan.randint(0, 3)),) if made else ()
-            made.append(self._stream(origin, plan.randbytes(16), after))
-            for seq in plan.sample(range(3), plan.choice((2, 3, 3))):
-                self._to_everyone(made[-1], seq, plan.choice(tags) + plan.choice((b"open", b"close")))
-
-    def _flood(self) -> None:
-        rng, types = self.rng, len(self.config.protocol.types)
-        streams = [stream for stream, _ in self._seen] + [self._stream(self.config.me, b"flood")]
-        junk: defaultdict[bytes, list[int]] = defaultdict(list)
-        for _ in range(_FLOOD_MESSAGES if types else 0):
-            junk[rng.choice(streams)].append(rng.randrange(1 << 20, 1 << 60))
-        for stream, seqs in junk.items():
-            for seq in seqs:
-                self.say(stream, seq, rng.randrange(types), rng.randbytes(TAG_BYTES), self._some(rng))
-        boasts = [(stream_id(stream), read_head(stream).origin, 1 << 40) for stream in streams]
-        for victim in ranks(self._some(rng)):
-            self.send(victim, Progress(boasts, rng.randbytes(32), complete=True))
-            self.send(victim, Want([(stream, 0, count) for stream, _, count in boasts]))
-
-    async def _pose(self) -> None:
-        """Connect to one honest node in the name of another, with the only key at hand."""
-        if len(self._victims) < 2:
-            return
-        config = self.config
-        target, posed = (config.group.members[index] for index in self.rng.sample(self._victims, 2))
-        channel = Channel(_Impostor(config.keys.pairs[target.name]), posed.name, config.digest, target.name)
-        with suppress(OSError):
-            await self._loop.create_connection(lambda: channel, *split_address(target.address))
-            await channel.closed.wait()
-
-
-class _Impostor(Owner):
-    def greeting(self, channel: Channel) -> bytes:
-        return encode((b"impostor", FIRST_LIFE, b"", 0, b""))
+    def _say(self, names: Iterable[str], *sections: Section) -> None:
+        for name in names:
+            for section in sections:
+                self._machine.peers[name].say(section)

@@ -7,8 +7,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from rbfoundry.controller.events import Health
 from rbfoundry.controller.group import Group, Keys
+
+WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can overflow it
 
 Disk = Literal["current", "old", "empty"]
 
@@ -20,16 +21,24 @@ class Setup(Struct):
     seed: int
     liar: bool
     steered: bool
-    first_start: bool = True
-    disk: Disk = "current"
-    sync_log: bool = False  # the log that is audited must survive a power loss
+    keeps_disk: bool  # only a node that may start again has a use for one
+    disk: Disk | None = None  # what a restart finds
 
 
-# Orders for a node. Each is answered with a Status.
+# Orders for a node.
 
 
-class Look(Struct, tag=True):
-    pass
+class Await(Struct, tag=True):
+    """Wait a moment for these peers alone to be connected, and for this many frames from each."""
+
+    peers: int
+    frames: list[int]
+
+
+class Tick(Struct, tag=True):
+    """Move the node's clock, which otherwise stands still."""
+
+    seconds: float
 
 
 class Broadcast(Struct, tag=True):
@@ -37,23 +46,30 @@ class Broadcast(Struct, tag=True):
 
 
 class Disturb(Struct, tag=True):
-    """Delay and reorder from now on. A crasher also loses messages, and dies in the middle of a frame."""
+    """Reorder votes from now on. Those of `crashers` are lost now and then."""
 
-    crashers: int
-    die_after: int | None = None  # frames
+    crashers: list[int]
+
+
+class Die(Struct, tag=True):
+    """Be killed in the middle of a frame."""
 
 
 class Park(Struct, tag=True):
-    """Hold some messages back for as long as the others take, or with "none" let them all arrive."""
+    """Hold some votes back for as long as the others take, or with "none" let them all arrive."""
 
     which: Literal["origin", "random", "none"]
 
 
 class Cut(Struct, tag=True):
-    """Reset the connections to these peers, and keep them down for a while."""
+    """Reset the connections to these peers, and keep them down until the next such order."""
 
     peers: list[int]
-    seconds: float
+
+
+class Reconfigure(Struct, tag=True):
+    group: Group
+    keys: Keys
 
 
 class Drills(Struct, tag=True):
@@ -72,8 +88,14 @@ class EndDrills(Struct, tag=True):
     pass
 
 
-class Attack(Struct, tag=True):
+class Listen(Struct, tag=True):
+    """A liar gathers values to replay, and still behaves."""
+
     liars: list[int]
+
+
+class Attack(Struct, tag=True):
+    pass
 
 
 class Step(Struct, tag=True):
@@ -86,17 +108,20 @@ class Step(Struct, tag=True):
     nodes: int = 0  # the sender, the receivers, or at the release the crashers, as a set
 
 
-Order = Look | Broadcast | Disturb | Park | Cut | Drills | Phase | EndDrills | Attack | Step
+Order = (
+    Await | Tick | Broadcast | Disturb | Die | Park | Cut | Reconfigure | Drills | Phase | EndDrills | Listen | Attack | Step
+)
 
 
 class Status(Struct):
-    """Sets are over roster indexes."""
+    """A node gives it when it will do nothing more until a frame arrives or its clock moves."""
 
-    busy: bool
-    connected: int
-    unacknowledged: int
-    frames: int  # sent and received
-    health: Health
+    connected: int  # a set of nodes
+    sent: list[int]  # frames, for each node, on the present connection
+    received: list[int]
+    reconnections: int  # connections begun or ended
+    wants_tick: bool
+    votes: int  # received from other nodes
     stream: bytes = b""  # a steered origin's
     value: bytes = b""
 
@@ -121,7 +146,9 @@ class Start(_Request):
 
 
 class Tell(_Request):
-    order: Order
+    """Answered with a Status."""
+
+    orders: list[Order]
 
 
 class Signal(_Request):
@@ -155,17 +182,17 @@ class Started(Struct, tag="started", tag_field="event"):
     disk: Disk
 
 
-class Decided(Struct, tag="decided", tag_field="event"):
+class Decided(Struct, gc=False, tag="decided", tag_field="event"):
     """The protocol's deliver step, before the runtime puts the instance in its origin's order."""
 
     origin: str
     stream: str
-    seq: int
+    slot: int
     id: str
     payload: str  # its fingerprint
 
 
-class Delivered(Struct, tag="delivered", tag_field="event"):
+class Delivered(Struct, gc=False, tag="delivered", tag_field="event"):
     """What the program got."""
 
     position: int
@@ -173,6 +200,7 @@ class Delivered(Struct, tag="delivered", tag_field="event"):
     id: str
     payload: str
     kind: Literal["delivery", "late", "replayed", "missed"]
+    version: str = ""
 
 
 class Drilled(Struct, tag="drilled", tag_field="event"):
@@ -184,16 +212,16 @@ class Drilled(Struct, tag="drilled", tag_field="event"):
 
 Line = Started | Decided | Delivered | Drilled
 
-_decode_line = msgspec.json.Decoder(Line).decode
+_decode_lines = msgspec.json.Decoder(Line).decode_lines
 
 
 def read_log(data: bytes) -> list[Line]:
     """Whatever follows the last newline was cut short by a crash."""
-    return [_decode_line(line) for line in data.split(b"\n")[:-1]]
+    return _decode_lines(data[: data.rfind(b"\n") + 1])
 
 
-def fingerprint(payload: bytes) -> str:
-    return hashlib.sha256(payload).hexdigest()[:24]
+def fingerprint(payload: bytes, *, hashed: bool = False) -> str:
+    return (payload if hashed else hashlib.sha256(payload).digest()).hex()[:24]
 
 
 async def read_framed(reader: asyncio.StreamReader) -> bytes:

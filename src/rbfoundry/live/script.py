@@ -1,13 +1,11 @@
-"""What happens in a live run: seeded faults in four acts, or the steps of a counterexample."""
+"""What happens in a live run: seeded faults in three acts, or the steps of a counterexample."""
 
-import asyncio
 import random
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from rbfoundry.controller.config import Config, Limits
-from rbfoundry.controller.wire import FIRST_LIFE, TAG_BYTES, StreamHead, encode
+from rbfoundry.controller.machine.wire import ORDINARY, TAG, StreamName, Value, encode
 from rbfoundry.core.protocol import Protocol, mask
 from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live import orders
@@ -15,12 +13,13 @@ from rbfoundry.live.audit import Finding, Record, audit
 from rbfoundry.live.drills.placements import Placements, place
 from rbfoundry.live.drills.player import PHASES
 from rbfoundry.live.drills.wire import pack
-from rbfoundry.live.orders import Disk, fingerprint, read_log
+from rbfoundry.live.orders import WINDOW, Disk, fingerprint, read_log
 from rbfoundry.live.stage import NodeLost, Stage, name_of, together
 
-_ALARMS = 4  # from each correct node under faults
-_CRASHER_ALARMS = 12  # each loses different messages
-_DISKS: tuple[Disk, ...] = ("current", "old", "empty")
+_TALKERS = 3  # origins, where an act does not need them all
+_CRASHER_ALARMS = 2  # each loses different messages
+_LOST_DISKS: tuple[Disk, ...] = ("old", "empty")
+_LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
 
 class Script:
@@ -41,26 +40,23 @@ class Script:
         self.timeline.append((round(time.monotonic() - self._began, 3), text))
         self.faults.update(faults)
 
-    async def _broadcast(self, node: int, payloads: list[bytes]) -> orders.Status | None:
+    def _order_to_broadcast(self, node: int, alarms: int, *others: bytes) -> orders.Broadcast:
+        payloads = [*(self._rng.randbytes(self._rng.randint(100, 300)) for _ in range(alarms)), *others]
         self.broadcast[node] += map(fingerprint, payloads)
-        return await self._stage.tell(node, orders.Broadcast(payloads))
+        return orders.Broadcast(payloads)
 
-    def _alarms(self, count: int) -> list[bytes]:
-        return [self._rng.randbytes(self._rng.randint(100, 300)) for _ in range(count)]
+    def _some(self, nodes: Iterable[int], count: int) -> list[int]:
+        nodes = list(nodes)
+        return self._rng.sample(nodes, min(count, len(nodes)))
 
-    async def _tell_all(self, order: orders.Order) -> None:
-        await together(self._stage.tell(node, order) for node in self._stage.nodes)
+    async def _tell_all(self, *given: orders.Order) -> None:
+        await together(self._stage.tell(node, *given) for node in self._stage.nodes)
 
-    async def _unpark(self) -> None:
-        await self._stage.settle()
-        await self._tell_all(orders.Park("none"))
-
-    async def _audit(self, *, calm: bool = False, drills: Placements | None = None) -> bool:
-        """In the `calm`, the nodes that will be faulty are still held to everything, unless they are gone."""
+    async def _audit(self, *, caught_up: bool, drills: Placements | None = None) -> bool:
+        """Until the `drills` are over, the nodes that will be faulty are held to everything, if they live."""
         stage = self._stage
-        await stage.settle()
         logs = [read_log(data) for data in await stage.logs()]
-        behaving = stage.alive if calm else set()
+        behaving = stage.alive if drills else set()
         record = Record(
             [name_of(node) for node in stage.nodes],
             logs,
@@ -71,12 +67,19 @@ class Script:
             restarted=frozenset(self._disks.keys() & stage.alive),
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
             drills=drills,
+            caught_up=caught_up,
         )
         self.findings = audit(record)
         self.deliveries = sum(
             isinstance(line, orders.Delivered) for node in record.correct for line in logs[node]
         )
         self._note(f"quiet; the audit of {self.deliveries} deliveries has {len(self.findings)} findings")
+        return not self.findings
+
+    async def _audit_at_rest(self) -> bool:
+        restless = await self._stage.run_out_timers()
+        if await self._audit(caught_up=True) and restless:
+            raise NodeLost(f"nodes {restless} still had work to do after all their timeouts had passed")
         return not self.findings
 
     async def under_faults(self, faulty: Sequence[int] | None) -> None:
@@ -86,131 +89,136 @@ class Script:
             first = rng.randrange(model.n)  # neighbours are the worst case for rings and committees
             neighbours = [(first + offset) % model.n for offset in range(count)]
             faulty = rng.sample(neighbours if rng.random() < 0.7 else stage.nodes, count)
-        await stage.open(sorted(faulty[: model.liars]), sorted(faulty[model.liars :]))
-        self._note(f"started {model.n} nodes; liars {stage.liars}, crashers {stage.crashers}")
-        await stage.settle()
-        await together(stage.copy_disk(node) for node in stage.crashers)
+        liars, crashers = sorted(faulty[: model.liars]), sorted(faulty[model.liars :])
         can_catch_up = model.n - len(faulty) > model.liars
-        if await self._calm() and await self._drill() and await self._storm() and faulty and can_catch_up:
-            await self._repair()
+        restarting = (crashers or self._some(liars, 1)) if can_catch_up else []
+        await stage.open(liars, crashers, restarting)
+        self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
+        if await self._calm():
+            await together(map(stage.copy_disk, crashers if restarting else ()))
+            if await self._storm() and restarting:
+                await self._repair(restarting)
 
     async def _calm(self) -> bool:
-        """One broadcast from each node with no fault but delay, to count the messages."""
-        stage = self._stage
-        await self._tell_all(orders.Park("origin"))
-        await together(self._broadcast(node, self._alarms(1)) for node in stage.nodes)
-        await self._unpark()
-        if not await self._audit(calm=True):
-            return False
-        if len(stage.alive) == len(stage.nodes):
-            total = sum(status.health.messages_received for status in stage.statuses.values())
-            self.messages = round(total / len(stage.nodes))
-            if total != self._expected * len(stage.nodes):
-                detail = f"{len(stage.nodes)} broadcasts took {total} messages, not {self._expected} each"
-                self.findings = [Finding("cost", detail)]
-        return not self.findings
+        """The drills, and beside them a few broadcasts with no fault but delay, to count the messages.
 
-    async def _drill(self) -> bool:
-        """Single broadcasts, each with its own faulty nodes. Every node must live to play its parts."""
+        The clocks stand still, so nothing catches up: only the protocol can deliver.
+        """
         stage = self._stage
         placed = place(self._protocol, stage.model, self._rng)
         self.placements = placed.possible
-        await self._tell_all(
-            orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
-        )
-        for number, value in enumerate(PHASES):
-            if value == 0 or stage.model.liars:  # only a liar brings in another value
-                await self._tell_all(orders.Phase(number))
+        drills = orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
+        await self._tell_all(drills, orders.Park("origin"))
+        await together(stage.tell(node, orders.Listen(stage.liars)) for node in stage.liars)
+        await stage.settle()
+        self._note("all are connected")
+        reconnections, talkers = stage.reconnections, self._some(stage.nodes, _TALKERS)
+        for number in range(len(PHASES)):
+            given: dict[int, list[orders.Order]] = {node: [orders.Phase(number)] for node in stage.nodes}
+            for node in talkers if number == 0 else ():
+                given[node].append(self._order_to_broadcast(node, 1))
+            for node in stage.nodes if number == 1 else ():
+                given[node].append(orders.Park("none"))
+            if number < 2 or stage.model.liars:  # only a liar brings in another value
+                await together(stage.tell(node, *given[node]) for node in stage.nodes)
                 await stage.settle()
         await self._tell_all(orders.EndDrills())
         await stage.settle()
         if len(stage.alive) == len(stage.nodes):
             self.drills, self.placements_covered = placed.drills, placed.covered
         self._note(f"ran {self.drills} drills" if self.drills else "no drill was run to its end")
-        return await self._audit(calm=True, drills=placed)
-
-    def _stream_of_node_0(self, nonce: bytes) -> bytes:
-        stage = self._stage
-        digest = Config(self._protocol, stage.group, stage.keys[0], Limits()).digest
-        return encode(StreamHead(digest, name_of(0), nonce, (FIRST_LIFE,) * len(stage.nodes), (), 0))
+        undisturbed = bool(self.drills) and reconnections == stage.reconnections
+        if not undisturbed:  # a new connection repeats votes, and brings reports that end instances early
+            await stage.run_out_timers()
+        if await self._audit(caught_up=not undisturbed, drills=placed) and undisturbed:
+            total = sum(status.votes for status in stage.statuses.values())
+            self.messages = round(total / len(talkers))
+            if total != self._expected * len(talkers):
+                detail = f"{len(talkers)} broadcasts took {total} messages, not {self._expected} each"
+                self.findings = [Finding("cost", detail)]
+        return not self.findings
 
     async def _storm(self) -> bool:
+        """Every fault at once, during a rolling change of epoch. Each node's orders come in two rounds."""
         stage, rng = self._stage, self._rng
         honest = [node for node in stage.nodes if node not in stage.liars]
-        lifetimes = {
-            node: rng.choice((None, None, None, rng.randrange(8 * len(stage.nodes))))
-            for node in stage.crashers
-        }
-        await together(
-            stage.tell(node, orders.Disturb(mask(stage.crashers), lifetimes.get(node))) for node in honest
-        )
-        await together(stage.tell(node, orders.Park("random")) for node in honest)
-        self._note("messages are delayed and reordered from here on", "delay", "reordering")
-        if stage.liars:
-            await together(stage.tell(node, orders.Attack(stage.liars)) for node in stage.liars)
-            lies = "conflicting values", "forgery", "replay", "posing", "partial help", "flood", "silence"
-            self._note("the liars attack", *lies)
-        loads = {node: self._alarms(_CRASHER_ALARMS if node in lifetimes else _ALARMS) for node in honest}
-        for node, extra in zip(honest, ([b"twice", b"twice"], [b""], [rng.randbytes(20_000)]), strict=False):
-            loads[node] += extra
-        await together([*(self._broadcast(node, loads[node]) for node in honest), self._interrupt(honest)])
-        await self._unpark()
+        correct = [node for node in honest if node not in stage.crashers]
+        first: dict[int, list[orders.Order]] = {node: [] for node in stage.nodes}
+        second: dict[int, list[orders.Order]] = {node: [orders.Cut([])] for node in stage.nodes}
+        for node in honest:
+            first[node] += orders.Disturb(stage.crashers), orders.Park("random")
+        self._note("votes are delayed and reordered from here on", "delay", "reordering")
+        for node in stage.liars:
+            first[node].append(orders.Attack())
+            second[node].append(orders.Attack())
+            self._note(f"node {node} lies", *_LIES)
         for node in stage.crashers:
-            await stage.tell(node, orders.Disturb(mask(stage.crashers), die_after=rng.randrange(2)))
-            await self._broadcast(node, self._alarms(1))
-            self._note(f"node {node} is killed in the middle of a send", "kill in mid-send", "lost messages")
-        if stage.crashers:
-            await stage.settle()
-            await together(stage.signal(node, "kill") for node in stage.crashers)
-        return await self._audit()
+            first[node].append(self._order_to_broadcast(node, _CRASHER_ALARMS))
+            second[node].append(self._order_to_broadcast(node, 1))
+            self._note(f"node {node} is to be killed in a send", "kill in mid-send", "lost messages")
+        unusual = [b"twice", b"twice", b""], [rng.randbytes(2000)]
+        for node, payloads in zip(rng.sample(correct, len(correct)), unusual, strict=False):
+            first[node].append(self._order_to_broadcast(node, 0, *payloads))
+        for node in self._some(correct, 1):
+            first[node].append(self._order_to_broadcast(node, WINDOW + 1))
+            self._note(f"node {node} broadcasts more than its window holds", "flood")
+        for node in self._some(correct, _TALKERS):
+            second[node].append(self._order_to_broadcast(node, 1))
+        cut, paused = rng.choice(honest), rng.choice(honest)
+        first[cut].append(orders.Cut(peers := self._some(set(stage.nodes) - {cut}, 3)))
+        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
+        stage.make_epoch()
+        for node in stage.nodes:
+            rng.choice((first, second))[node].append(orders.Reconfigure(stage.group, stage.keys[node]))
+        self._note("the group moves to a new epoch, about half of it at a time", "change of epoch")
 
-    async def _interrupt(self, honest: list[int]) -> None:
-        stage, rng = self._stage, self._rng
-        if not honest:
-            return
-        paused, cut = rng.choice(honest), rng.choice(honest)
-        peers = [node for node in stage.nodes if node != cut and rng.random() < 0.6]
-        await asyncio.sleep(rng.uniform(0, 0.01))
-        await stage.tell(cut, orders.Cut(peers, rng.uniform(0, 0.04)))
-        self._note(f"node {cut} is cut off from {peers} for a moment", "reset", "partition")
         await stage.signal(paused, "pause")
-        self._note(f"node {paused} is paused", "pause")
-        await asyncio.sleep(rng.uniform(0.01, 0.06))
+        await together(stage.tell(node, *first[node]) for node in stage.nodes if node != paused)
         await stage.signal(paused, "resume")
+        await stage.tell(paused, *first[paused])
+        for node in stage.crashers:
+            second[node].append(orders.Die())
+        await together(stage.tell(node, *second[node]) for node in stage.nodes)
+        await together(stage.signal(node, "kill") for node in stage.crashers)
+        await stage.settle()
+        self._note("quiet; the votes that were held back arrive, and the clocks run")
+        await together(stage.tell(node, orders.Park("none")) for node in honest)
+        return await self._audit_at_rest()
 
-    async def _repair(self) -> bool:
-        """Under traffic, the crashers start again and one liar is replaced by an honest node."""
+    async def _repair(self, restarting: list[int]) -> bool:
+        """Under traffic, the crashers start again, or else one liar is replaced by an honest node.
+
+        One at least has lost its disk, so its next broadcast forks its own order.
+        """
         stage, rng = self._stage, self._rng
-        self._disks = {node: rng.choice(_DISKS) for node in stage.crashers}
-        if stage.liars and not stage.crashers:
-            self._disks[rng.choice(stage.liars)] = "empty"
-        correct = [node for node in stage.nodes if node not in stage.liars + stage.crashers]
+        self._disks = {node: rng.choice(("current", *_LOST_DISKS)) for node in restarting}
+        self._disks[rng.choice(restarting)] = rng.choice(_LOST_DISKS) if stage.crashers else "empty"
         for node, disk in self._disks.items():
-            self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)")
+            self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)", "fork")
 
-        async def restart(node: int) -> None:
+        async def restart(node: int, order: orders.Broadcast) -> None:
             await stage.start(node, self._disks[node])
-            await self._broadcast(node, self._alarms(1))
+            await stage.tell(node, order)
 
-        talkers = rng.sample(correct, min(len(correct), 4))
+        correct = [node for node in stage.nodes if node not in stage.liars + stage.crashers]
         await together(
-            [*map(restart, self._disks), *(self._broadcast(node, self._alarms(2)) for node in talkers)]
+            (restart if node in restarting else stage.tell)(node, self._order_to_broadcast(node, 1))
+            for node in (*restarting, *self._some(correct, 1))
         )
-        await together(self._broadcast(node, self._alarms(1)) for node in talkers)
-        return await self._audit()
+        return await self._audit_at_rest()
 
     async def along(self, trace: Trace) -> None:
         stage = self._stage
-        await stage.open(trace.liars, trace.crashers, steered=True)
+        await stage.open(trace.liars, trace.crashers, (), steered=True)
         self._note(
             f"started {len(stage.nodes)} nodes; liars {stage.liars}, crashers {stage.crashers}", "steering"
         )
         await stage.settle()
-        values = [bytes(TAG_BYTES) + b"value 0", bytes(TAG_BYTES) + b"value 1"]
+        values = [encode(Value.of(TAG.pack(1, b"", 0), 1, b"value %d" % number)) for number in (0, 1)]
         if 0 in trace.liars:
-            stream = self._stream_of_node_0(b"")
+            stream = StreamName(stage.group.epoch, 0, ORDINARY, name_of(0)).id
         else:
-            status = await self._broadcast(0, [b"value 0"])
+            status = await stage.tell(0, self._order_to_broadcast(0, 0, b"value 0"))
             if status is None or not status.stream:
                 raise NodeLost("the origin did not begin its broadcast")
             stream, values[0] = status.stream, status.value
@@ -220,6 +228,7 @@ class Script:
                 kind = self._protocol.types.index(step.type)
                 if step.sender in trace.liars:
                     await self._step(step.sender, orders.Step("send", stream, value, kind, 1 << step.node))
+                await stage.settle()
                 await self._step(step.node, orders.Step("receive", stream, value, kind, 1 << step.sender))
                 text = f"receives {step.type}({step.value}) from {step.sender}"
             elif isinstance(step, Send):
@@ -236,7 +245,8 @@ class Script:
         self._note("the crashers are killed, and the correct nodes run on by themselves")
         release = orders.Step("release", stream, nodes=mask(trace.crashers))
         await together(self._step(node, release) for node in stage.alive - set(trace.liars))
-        await self._audit()
+        await stage.settle()
+        await self._audit(caught_up=False)
 
     async def _step(self, node: int, step: orders.Step) -> None:
         if await self._stage.tell(node, step) is None:

@@ -9,18 +9,22 @@ from typing import Literal, TypeVar
 import msgspec
 
 from rbfoundry.controller.group import Member, make_group
-from rbfoundry.controller.wire import encode
+from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import mask
+from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.host import Host
 from rbfoundry.live.orders import Disk, Reply, Setup, Status
 
-_POLL_SECONDS = 0.015
+# Each passes most of the runtime's timeouts, and the last ones together pass the longest.
+_TICK_SECONDS = (2.5,) * 24 + (100.0,) * 8
 _RETRY_SECONDS = 0.2
 _CLEAN_UP_SECONDS = 20
 
 Result = TypeVar("Result")
+
+_decode_status = msgspec.msgpack.Decoder(Status).decode
+_decode_reply = msgspec.msgpack.Decoder(Reply).decode
 
 
 class NodeLost(Exception):
@@ -51,12 +55,14 @@ class Stage:
         self.crashers: list[int] = []
         self.lost_machine = False
         self.alive: set[int] = set()
+        self.reconnections: dict[int, int] = {}
         self.statuses: dict[int, Status] = {}
+        self._restarting: Sequence[int] = ()
         self._source, self._seed, self._hosts = source, seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
 
-    async def open(self, liars: Sequence[int], crashers: Sequence[int], *, steered: bool = False) -> None:
-        self.liars, self.crashers = list(liars), list(crashers)
+    async def open(self, liars: Sequence[int], crashers: Sequence[int], restarting: Sequence[int], *, steered: bool = False) -> None:
+        self.liars, self.crashers, self._restarting = list(liars), list(crashers), restarting
         reserve = (self._insist(orders.Reserve(self._run, node, self._lease)) for node in self.nodes)
         members = [
             Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
@@ -64,21 +70,26 @@ class Stage:
         self.group, self.keys = make_group("live", members, [self.model.fault])
         await together(self.start(node, steered=steered) for node in self.nodes)
 
+    def make_epoch(self) -> None:
+        """A node moves to it when it is told to, or when it starts again."""
+        epoch = self.group.epoch + 1
+        self.group, self.keys = make_group("live", self.group.members, [self.model.fault], epoch=epoch)
+
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
-        liar = node in self.liars and disk is None
-        setup = Setup(self._source, self.group, self.keys[node], self._seed, liar, steered)
-        setup.first_start, setup.disk, setup.sync_log = disk is None, disk or "current", len(self._hosts) > 1
+        liar, keeps_disk = node in self.liars and disk is None, node in self._restarting
+        setup = Setup(self._source, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk)
         request = orders.Start(self._run, node, setup, self._lease)
         self.alive.add(node)
+        self.statuses.pop(node, None)
         await (self._about(request) if disk is None else self._insist(request))
 
-    async def tell(self, node: int, order: orders.Order) -> Status | None:
+    async def tell(self, node: int, *given: orders.Order) -> Status | None:
         """The node's status, or None if it is faulty and has died."""
-        data = await self._about(orders.Tell(self._run, node, order))
+        data = await self._about(orders.Tell(self._run, node, list(given)))
         if data is None:
             return None
-        self.statuses[node] = msgspec.msgpack.decode(data, type=Status)
+        self.statuses[node] = _decode_status(data)
         return self.statuses[node]
 
     async def signal(self, node: int, action: Literal["pause", "resume", "kill"]) -> None:
@@ -90,25 +101,47 @@ class Stage:
         await self._about(orders.CopyDisk(self._run, node))
 
     async def settle(self) -> None:
-        """Return when nothing more can happen: in two polls running, every node is idle, every frame between
-        living nodes is acknowledged, every connection to a dead one has ended, and no counter has moved."""
-        before = None
-        while True:
-            await together(self.tell(node, orders.Look()) for node in sorted(self.alive))
-            alive = mask(self.alive)
-            statuses = {node: self.statuses[node] for node in self.alive}
-            still = all(
-                not status.busy
-                and status.connected | 1 << node == alive
-                and not status.unacknowledged & alive
-                for node, status in statuses.items()
-            )
-            counters = {node: status.frames for node, status in statuses.items()} if still else None
-            if still and counters == before:
-                return
-            before = counters
-            if not still:
-                await asyncio.sleep(_POLL_SECONDS)
+        """Return when every frame between living nodes has been taken, and no node will send another.
+
+        A node at rest acts only on a frame or an order. So it is enough that both ends of each connection
+        gave the same counts, even at different moments, and only those that disagree are asked again.
+        """
+        while unsettled := self._unsettled():
+            await together(self.tell(node, self._expected_at(node)) for node in unsettled)
+
+    def _unsettled(self) -> set[int]:
+        statuses, alive = self.statuses, mask(self.alive)
+        if unheard := self.alive - statuses.keys():
+            return unheard
+        reconnections = {node: statuses[node].reconnections for node in self.alive}
+        if reconnections != self.reconnections:  # two counts may be of different connections
+            self.reconnections = reconnections
+            return set(self.alive)
+        unsettled = set()
+        for node in self.alive:
+            status = statuses[node]
+            if wrong := status.connected ^ alive ^ 1 << node:
+                unsettled |= {node, *ranks(wrong & alive)}
+            for peer in self.alive:
+                if (ahead := statuses[peer].sent[node] - status.received[peer]) != 0:
+                    unsettled.add(node if ahead > 0 else peer)
+        return unsettled
+
+    def _expected_at(self, node: int) -> orders.Await:
+        known = self.alive & self.statuses.keys()
+        frames = [self.statuses[peer].sent[node] if peer in known else 0 for peer in self.nodes]
+        return orders.Await(mask(self.alive - {node}), frames)
+
+    async def run_out_timers(self) -> list[int]:
+        """Settle, and move the nodes' clocks for as long as one waits for its own. Returns those that still do."""
+        await self.settle()
+        for seconds in _TICK_SECONDS:
+            await together(self.tell(node, orders.Tick(seconds)) for node in self._waiting())
+            await self.settle()
+        return self._waiting()
+
+    def _waiting(self) -> list[int]:
+        return [node for node in sorted(self.alive) if self.statuses[node].wants_tick]
 
     async def logs(self) -> list[bytes]:
         async def read(node: int) -> bytes:
@@ -142,7 +175,7 @@ class Stage:
         except OSError as error:
             self.lost_machine = True
             raise _Unreachable(f"the host of node {request.node} cannot be reached: {error}") from None
-        reply = msgspec.msgpack.decode(answer, type=Reply)
+        reply = _decode_reply(answer)
         if reply.error:
             raise NodeLost(f"node {request.node}: {reply.error}")
         return reply.data

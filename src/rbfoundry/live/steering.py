@@ -1,11 +1,13 @@
-"""A real node whose scheduler is a counterexample: messages cross real links, but wait for their step."""
+"""A real node whose scheduler is a counterexample: votes cross real links, but wait for their step."""
 
-import asyncio
+from collections.abc import Sequence
 
-from rbfoundry.controller.engine import Engine
-from rbfoundry.controller.instances import Instance, Stream
-from rbfoundry.controller.wire import Batch
-from rbfoundry.live.faults import DisturbedRuntime
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Candidate, Instance, Stream
+from rbfoundry.controller.machine.wire import Votes
+from rbfoundry.core.protocol import ranks
+from rbfoundry.core.step import LocalRule
+from rbfoundry.live.faults import DisturbedMachine, DisturbedVoting
 from rbfoundry.live.orders import Step
 
 
@@ -13,69 +15,71 @@ class Refused(Exception):
     """The step function does not allow this step here."""
 
 
-class SteeredEngine(Engine):
-    """The origin of a counterexample is member 0, so ranks are roster indexes."""
+class SteeredVoting(DisturbedVoting):
+    """A counterexample is the first slot of one stream of node 0, so ranks are places in the roster."""
 
-    def prepare(self) -> None:
-        self.stream = self.value = b""
-        self._steered = True
-        self._arrived: set[tuple[int, int, bytes]] = set()
-        self._values: set[bytes] = set()
-        self._arrival = asyncio.Event()
+    proposed = b"", b""  # at the origin: the stream and the value
+    _steered = True
+    _arrived: frozenset[tuple[int, int, bytes]] = frozenset()  # sender, type and value
 
-    def _open(self, name: bytes, value: bytes) -> tuple[Stream, Instance, int]:
-        stream = self._instances.stream(name)
-        instance = self._instances.open(stream, 0, self._me)
-        if instance is None or (index := self._instances.index(stream, instance, value, self._me)) is None:
-            raise Refused("the instance cannot be opened")
-        self._values.add(value)
-        return stream, instance, index
+    def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
+        self.proposed = stream.id, candidate.raw
+        super().propose(stream, slot, candidate)
 
-    def broadcast(self, name: bytes, seq: int, value: bytes) -> None:
-        self.stream, self.value = name, value
-        _, instance, index = self._open(name, value)
-        instance.broadcast = index
-
-    def _release(self, name: bytes, crashers: int) -> None:
-        self._steered = False
-        opened = {value: self._open(name, value) for value in sorted(self._values)}
-        for value, (stream, instance, index) in opened.items():
-            self.run(stream, 0, instance, stream.program.rules, index, value)
-        for sender, kind, value in sorted(self._arrived):
-            if not crashers >> sender & 1:
-                self.receive(sender, Batch(name, [(0, kind, value)]))
-
-    def receive(self, sender: int, batch: Batch) -> None:
+    def on_votes(self, peer: Peer, section: Votes) -> None:
         if self._steered:
-            self._arrived.update((sender, kind, value) for _, kind, value in batch.items)
-            self._arrival.set()
+            sender = self._streams.open(section.stream).ranks[peer.name]
+            self._arrived |= {(sender, kind, value) for _, kind, value, _ in section.items}
         else:
-            super().receive(sender, batch)
+            super().on_votes(peer, section)
 
-    async def take(self, step: Step) -> None:
-        sender = step.nodes.bit_length() - 1
-        while step.do == "receive" and (sender, step.kind, step.value) not in self._arrived:
-            self._arrival.clear()
-            await self._arrival.wait()
+    def receive(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
+    ) -> None:
+        if self._steered:
+            self._arrived |= {(rank, kind, candidate.raw)}
+        else:
+            super().receive(stream, slot, instance, candidate, rank, kind)
+
+    def act(
+        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rules: Sequence[LocalRule]
+    ) -> None:
+        if not self._steered:
+            super().act(stream, slot, instance, candidate, rules)
+
+    def take(self, step: Step) -> None:
+        stream = self._streams.open(step.stream)
+        instance = stream.instance(0)
         if step.do == "release":
-            self._release(step.stream, step.nodes)
+            self._release(stream, instance, step.nodes)
             return
-        stream, instance, index = self._open(step.stream, step.value)
-        if step.do == "receive":
-            instance.receive(sender, step.kind, index)
-        elif step.do == "send" and not step.nodes & ~instance.may_send(step.kind, index):
-            self.send(stream, 0, step.kind, step.value, instance.send(step.kind, index, step.nodes))
-        elif step.do == "deliver" and instance.may_deliver(index):
-            instance.deliver(index)
-            self._decide(stream, 0, instance, step.value)
+        candidate, sender = instance.candidate(step.value), step.nodes.bit_length() - 1
+        if step.do == "receive" and (sender, step.kind, step.value) in self._arrived:
+            instance.receive(sender, step.kind, candidate)
+        elif step.do == "send" and not step.nodes & ~instance.may_send(step.kind, candidate):
+            self.cast(stream, 0, instance, candidate, step.kind, instance.send(step.kind, candidate, step.nodes))
+        elif step.do == "deliver" and instance.may_deliver(candidate):
+            instance.deliver(candidate)
+            self.decide(stream, 0, instance, candidate)
         else:
             raise Refused(f"its rules do not allow it to {step.do} now")
 
+    def _release(self, stream: Stream, instance: Instance, crashers: int) -> None:
+        self._steered = False
+        for candidate in list(instance.candidates.values()):
+            self.act(stream, 0, instance, candidate, stream.program.rules)
+        for sender, kind, value in sorted(self._arrived):
+            if not crashers >> sender & 1:
+                self.receive(stream, 0, instance, instance.candidate(value), sender, kind)
 
-class SteeredRuntime(DisturbedRuntime):
-    engine_class = SteeredEngine
-    engine: SteeredEngine
 
-    def prepare(self, seed: int) -> None:
-        super().prepare(seed)
-        self.engine.prepare()
+class SteeredMachine(DisturbedMachine):
+    voting_class = SteeredVoting
+    voting: SteeredVoting
+
+    def take(self, step: Step, *, lies: bool) -> None:
+        if lies:
+            for node in ranks(step.nodes):
+                self.say(self._config.names[node], Votes(step.stream, [(0, step.kind, step.value, b"")]))
+        else:
+            self.voting.take(step)

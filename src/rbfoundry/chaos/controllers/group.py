@@ -13,7 +13,7 @@ from typing import IO
 import msgspec
 from msgspec.structs import replace
 
-from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program, as_bytes, start_options
+from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program, as_bytes, read_output, start_command
 from rbfoundry.chaos.history import DiskState, Event, NodeOutput, Recorder
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.controller.group import Member, make_group
@@ -36,17 +36,23 @@ class Group(Processes):
         history: Recorder,
         cleanup: contextlib.ExitStack,
         images: bool,
+        history_mib: int,
     ) -> None:
         self.names = [f"node-{number + 1}" for number in range(model.n)]
         super().__init__(folder, self.names, cleanup, images)
         self.programs = {name: Program(name, index % 2 == 0) for index, name in enumerate(self.names)}
         self.next_disks: dict[str, DiskState] = dict.fromkeys(self.names, "new")
-        self.epoch = 0
+        self.epoch, self.history_mib = 0, history_mib
+        self.lying_options: list[str] = []
         self._protocol, self._model, self._history = protocol, model, history
         self._addresses = {name: self._reserve() for name in self.names}
         self._rosters: dict[str, tuple[Member, ...]] = {}
         self._pipes: dict[str, _Pipes] = {}
         (folder / "keys").mkdir()
+
+    @property
+    def honest(self) -> list[str]:
+        return [name for name in self.names if not self.programs[name].lies]
 
     async def wire(self) -> None:
         for name in self.names:
@@ -75,7 +81,8 @@ class Group(Processes):
         start = self.programs[name].next_start(self.next_disks.pop(name, "kept"))
         self._add(name, start)
         group, keys = self._files(name)
-        command = ["node", str(self._protocol), str(group), f"--keys={keys}", *start_options(start)]
+        command = [*start_command(start), str(self._protocol), str(group), f"--keys={keys}"]
+        command += self.lying_options if start.lies else [f"--history={self.history_mib}"]
         command += [f"--data={self.disks[name].folder}", f"--listen={self._addresses[name]}"]
         path = self.log(name).with_suffix(".out")
         with path.open("wb") as output:
@@ -104,7 +111,7 @@ class Group(Processes):
         if pipes := self._pipes.get(name):
             *lines, pipes.unread = (pipes.unread + pipes.output.read()).split(b"\n")
             for line in lines:
-                self._add(name, NodeOutput(name, msgspec.json.decode(line)))
+                self._add(name, read_output(name, line))
 
     def _add(self, name: str, event: Event) -> None:
         self._history.add(event)

@@ -33,29 +33,30 @@ LAST = "/last/"
 """Marks each member's final line. Origins keep their order, so whoever has every final line has all."""
 LINGER_SECONDS = 5.0
 """It serves the others a little longer, and would see a stray delivery."""
+_LONGEST_LINE = 8 << 20
 
 
 async def record_member(
-    file: Path, name: str, members: int, arguments: Sequence[str], disk: DiskState, load: Load
+    file: Path, name: str, lies: bool, honest: int, arguments: Sequence[str], disk: DiskState, load: Load
 ) -> None:
     """`arguments` are those of `rbfoundry node`. SIGHUP is passed on, and SIGTERM ends the load."""
-    program = Program(name, keeps_position=True)
+    program = Program(name, keeps_position=True, lies=lies)
     for event in History.read([file]).events if disk != "new" else ():
         program.note(event)
     with contextlib.closing(Recorder(file, load.seed, resume=disk != "new")) as history:
-        await _Member(program, history, members, load).run(arguments, disk)
+        await _Member(program, history, honest, load).run(arguments, disk)
 
 
 class _Member:
-    def __init__(self, program: Program, history: Recorder, members: int, load: Load) -> None:
-        self._program, self._history, self._members, self._load = program, history, members, load
+    def __init__(self, program: Program, history: Recorder, honest: int, load: Load) -> None:
+        self._program, self._history, self._honest, self._load = program, history, honest, load
         self._stop = asyncio.Event()
 
     async def run(self, arguments: Sequence[str], disk: DiskState) -> None:
         start = self._program.next_start(disk)
         self._add(start)
-        command = ["-m", "rbfoundry", "node", *arguments, *programs.start_options(start)]
-        node = await asyncio.create_subprocess_exec(sys.executable, *command, stdin=PIPE, stdout=PIPE)
+        command = ["-m", "rbfoundry", *programs.start_command(start), *arguments]
+        node = await asyncio.create_subprocess_exec(sys.executable, *command, stdin=PIPE, stdout=PIPE, limit=_LONGEST_LINE)
         if node.stdin is None or node.stdout is None:
             raise OSError("the controller has no pipes")
         loop = asyncio.get_running_loop()
@@ -74,7 +75,7 @@ class _Member:
 
     async def _listen(self, output: asyncio.StreamReader) -> None:
         while (line := await output.readline()).endswith(b"\n"):
-            self._add(NodeOutput(self._program.name, msgspec.json.decode(line)))
+            self._add(programs.read_output(self._program.name, line))
         await asyncio.sleep(programs.QUIET_SECONDS)  # A machine's processes do not all die in one instant.
         self._stuck("ended without being killed")
 
@@ -84,9 +85,12 @@ class _Member:
             if given := program.next_input(self._load.rate):
                 self._give(given, pipe)
             await asyncio.sleep(programs.TICK_SECONDS)
+        if program.lies:
+            self._add(GroupSettled())
+            return
         self._give(NodeInput(program.name, [f"{program.name}{LAST}{program.given}"]), pipe)
         deadline = time.monotonic() + self._load.patience
-        while len({text.partition(LAST)[0] for text in program.got if LAST in text}) < self._members:
+        while len({text.partition(LAST)[0] for text in program.got if LAST in text}) < self._honest:
             if time.monotonic() > deadline:
                 self._stuck(f"lacked a member's last line after {self._load.patience} s")
                 break

@@ -3,8 +3,11 @@
 It does no I/O. All that it knows comes from the history's events, so a later start can work it out again.
 """
 
+import hashlib
 from dataclasses import dataclass, field
 from typing import Any
+
+import msgspec
 
 from rbfoundry.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted
 
@@ -14,6 +17,7 @@ QUIET_SECONDS = 1.0
 MAX_UNACCEPTED = 500
 MAX_BURST = 100
 """Lines in one write. A pipe takes a small write whole."""
+_LONGEST_TEXT = 200
 
 
 @dataclass(slots=True)
@@ -22,6 +26,9 @@ class Program:
 
     name: str
     keeps_position: bool
+    lies: bool = False
+    attacking: bool = False
+    large_bytes: int = 0
     position: int | None = None
     given: int = 0
     sent: list[str] = field(default_factory=list)
@@ -32,18 +39,19 @@ class Program:
     health: dict[str, Any] = field(default_factory=dict)
 
     def next_start(self, disk: DiskState) -> NodeStarted:
-        return NodeStarted(self.name, disk, self.position if self.keeps_position and disk == "kept" else None)
+        resumes = self.keeps_position and disk == "kept" and not self.lies
+        return NodeStarted(self.name, disk, self.position if resumes else None, self.lies)
 
     def next_input(self, rate: float) -> NodeInput | None:
         """One tick's lines, unless too many wait to be accepted."""
-        if len(self.sent) - len(self.accepted) >= MAX_UNACCEPTED:
+        if self.lies or len(self.sent) - len(self.accepted) >= MAX_UNACCEPTED:
             return None
         count = min(max(round(rate * TICK_SECONDS), 1), MAX_BURST)
         return NodeInput(self.name, [f"{self.name}/{self.given + offset}" for offset in range(count)])
 
     def note(self, event: Event) -> None:
         if isinstance(event, NodeStarted):
-            self.sent, self.accepted, self.health = [], [], {}
+            self.sent, self.accepted, self.health, self.attacking = [], [], {}, False
             if event.disk != "kept":
                 self.position, self.got = None, set()
         elif isinstance(event, NodeInput):
@@ -56,15 +64,27 @@ class Program:
                 self.accepted.append(self.sent[printed["line"] - 1])
             elif printed["event"] == "health":
                 self.health = printed
+            elif printed["event"] == "attacking":
+                self.attacking = True
             elif "text" in printed:
                 self.got.add(printed["text"])
+                self.large_bytes += printed.get("size", 0)
 
 
-def start_options(start: NodeStarted) -> list[str]:
-    """What `rbfoundry node` is told about this start."""
+def read_output(name: str, line: bytes) -> NodeOutput:
+    """Of a liar's long text, the history keeps the size and a hash."""
+    printed = msgspec.json.decode(line)
+    if len(text := printed.get("text", "")) > _LONGEST_TEXT:
+        printed |= {"text": hashlib.sha256(text.encode()).hexdigest(), "size": len(text)}
+    return NodeOutput(name, printed)
+
+
+def start_command(start: NodeStarted) -> list[str]:
+    """The `rbfoundry` command for this start, without its files."""
+    command = ["chaos", "liar"] if start.lies else ["node"]
     if start.disk == "new":
-        return ["--first-start"]
-    return [] if start.after is None else [f"--after={start.after}"]
+        return [*command, "--first-start"]
+    return command if start.after is None else [*command, f"--after={start.after}"]
 
 
 def as_bytes(given: NodeInput) -> bytes:

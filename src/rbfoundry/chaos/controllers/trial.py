@@ -1,7 +1,8 @@
 """The faults of a group of controllers, and one whole run of them.
 
 Any number may be killed, paused or cut off. At most f lose their disks at once, and only in a group that has
-caught up with what was accepted before.
+caught up with what was accepted before. Last, as many members as the model allows are taken over, and attack
+while the others are struck.
 """
 
 import asyncio
@@ -13,10 +14,12 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry.chaos.controllers.group import Group
-from rbfoundry.chaos.controllers.program import QUIET_SECONDS
+from rbfoundry.chaos.controllers.liar import ATTACKS
+from rbfoundry.chaos.controllers.program import QUIET_SECONDS, Program
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.record import Load
 from rbfoundry.chaos.steps import CLOCK_JUMPS, NotRecovering
+from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
 
 FAULTS = (
@@ -27,6 +30,12 @@ FAULTS = (
 POWER_LOSSES = ("power loss", "power loss of all")
 """These need images: a controller overwrites its files in place, and syncs them in native code."""
 STORM_FAULTS = 6
+LAST_QUIET_SECONDS = Timing().stall + 2 * Timing().ask_again
+"""Long enough for a member to give up on a liar that has gone, and to ask the others."""
+STALL_SHARE = 1 / 12
+"""Of the patience: how long liars alone may hold up a correct member's line."""
+_MIB_PER_LINE_A_SECOND = 0.06
+"""About twice what the busiest origin adds to the history in a round."""
 
 
 async def run_group(
@@ -35,20 +44,21 @@ async def run_group(
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
-        group = Group(folder, protocol, model, history, cleanup, images)
+        share = max(round(load.rate * rounds * _MIB_PER_LINE_A_SECOND), 8)
+        group = Group(folder, protocol, model, history, cleanup, images, share * (model.liars + 2))
         await group.wire()
         group.make_epoch()
         try:
             group.start(group.names)
-            await _Striker(group, history, model.f, load).run(rounds)
+            await _Striker(group, history, model, load).run(rounds)
         finally:
             await group.kill(group.names)
     return file
 
 
 class _Striker:
-    def __init__(self, group: Group, history: Recorder, f: int, load: Load) -> None:
-        self._group, self._history, self._f, self._load = group, history, f, load
+    def __init__(self, group: Group, history: Recorder, model: Model, load: Load) -> None:
+        self._group, self._history, self._model, self._load = group, history, model, load
         self._random = Random(load.seed)
 
     async def run(self, rounds: int) -> None:
@@ -62,18 +72,55 @@ class _Striker:
                         await self._caught_up()
                         await self._strike(fault)
                 await self._caught_up()
+                if self._model.liars:
+                    await self._let_liars_attack(rounds)
                 feeding.cancel()
-                programs = self._group.programs.values()
-                await self._until(
-                    "lines were not accepted", lambda: all(p.sent == p.accepted for p in programs)
-                )
-                await self._caught_up()
-                await asyncio.sleep(QUIET_SECONDS)
+                await self._finish()
             except NotRecovering as error:
                 self._history.add(Stuck(time.monotonic(), str(error)))
             feeding.cancel()
             listening.cancel()
         self._history.add(GroupSettled())
+
+    async def _finish(self) -> None:
+        group = self._group
+        programs = [group.programs[name] for name in group.honest]
+        await self._until("lines were not accepted", lambda: all(p.sent == p.accepted for p in programs))
+        await self._caught_up()
+        await group.kill(set(group.names) - set(group.honest))
+        # The liars' last broadcasts may still be spreading.
+        size = None
+        while size != (size := sum(len(program.got) for program in programs)):
+            await asyncio.sleep(LAST_QUIET_SECONDS if self._model.liars else QUIET_SECONDS)
+
+    async def _let_liars_attack(self, rounds: int) -> None:
+        group, random = self._group, self._random
+        liars = random.sample(group.names[1:], self._model.liars)
+        others = ["kill", "stop", "pause", "cut off", "cut off one way", *(POWER_LOSSES if group.images else ())]
+        for name in liars:
+            group.programs[name].lies = True
+        for attack in [attack for _ in range(rounds) for attack in random.sample(list(ATTACKS), len(ATTACKS))]:
+            await group.kill(liars)
+            group.lying_options = [f"--attack={attack}", f"--seed={random.getrandbits(32)}"]
+            group.start(liars)
+            await self._until("no attack began", lambda: all(group.programs[name].attacking for name in liars))
+            self._history.add(Struck(time.monotonic(), f"liars: {attack}", ("node",), tuple(liars)))
+            await asyncio.sleep(QUIET_SECONDS)
+            await self._caught_up(STALL_SHARE)
+            if attack == "spam":
+                await self._outlast_history()
+            else:
+                await self._strike("new epoch" if attack == "epochs" else random.choice(others))
+            await self._caught_up()
+
+    async def _outlast_history(self) -> None:
+        """One member is away while the liars broadcast more than the others' history holds."""
+        group = self._group
+        away, present = self._random.sample(group.honest, 2)
+        await group.kill([away])
+        enough = group.programs[present].large_bytes + (group.history_mib + 4 << 20)
+        await self._until("the spam did not arrive", lambda: group.programs[present].large_bytes > enough)
+        group.start([away])
 
     async def _strike(self, fault: str) -> None:
         group, random = self._group, self._random
@@ -84,9 +131,10 @@ class _Striker:
                 )
                 await asyncio.sleep(random.uniform(0.0, 1.5))
             return
-        most = self._f if fault.endswith(("empty disk", "old disk")) else len(group.names) - 1
+        most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
         everyone = fault in ("kill all", "power loss of all", "new epoch")
-        victims = random.sample(group.names, len(group.names) if everyone else random.randint(1, most))
+        candidates = group.names if fault == "new epoch" else group.honest
+        victims = random.sample(candidates, len(candidates) if everyone else random.randint(1, most))
         seconds = random.uniform(0.0, 2.0)
         self._history.add(Struck(time.monotonic(), fault, ("node",), tuple(victims)))
         if fault == "pause":
@@ -135,24 +183,26 @@ class _Striker:
         await asyncio.sleep(seconds)
         group.start(victims)
 
-    async def _caught_up(self) -> None:
-        """Wait until all see each other, and have the latest broadcast that each has accepted."""
+    async def _caught_up(self, share: float = 1.0) -> None:
+        """Wait until all that are honest see each other, and have the latest broadcast that each has accepted."""
         group = self._group
-        programs, well = group.programs.values(), (group.epoch, dict.fromkeys(group.names, "up"))
-        await self._until(
-            "the members were not all up and accepting lines",
-            lambda: all(
-                p.accepted and (p.health.get("epoch"), p.health.get("members")) == well for p in programs
-            ),
-        )
-        latest = {program.accepted[-1] for program in programs}
-        await self._until(f"not all had {sorted(latest)}", lambda: all(latest <= p.got for p in programs))
+        programs = [group.programs[name] for name in group.honest]
 
-    async def _until(self, otherwise: str, holds: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + self._load.patience
+        def is_well(program: Program) -> bool:
+            states = {program.health.get("members", {}).get(name) for name in group.honest}
+            return bool(program.accepted) and program.health.get("epoch") == group.epoch and states == {"up"}
+
+        await self._until("the members were not all up and accepting lines", lambda: all(map(is_well, programs)), share)
+        latest = {program.accepted[-1] for program in programs}
+        await self._until(f"not all had {sorted(latest)}", lambda: all(latest <= p.got for p in programs), share)
+
+    async def _until(self, otherwise: str, holds: Callable[[], bool], share: float = 1.0) -> None:
+        """It may take this `share` of the patience."""
+        seconds = self._load.patience * share
+        deadline = time.monotonic() + seconds
         while not holds():
             if crashed := self._group.crashed(self._group.names):
                 raise NotRecovering(f"{', '.join(crashed)} ended without being killed: see its log")
             if time.monotonic() > deadline:
-                raise NotRecovering(f"after {self._load.patience} s {otherwise}")
+                raise NotRecovering(f"after {seconds:g} s {otherwise}")
             await asyncio.sleep(0.05)

@@ -33,7 +33,8 @@ def judge(history: History) -> Report:
     if history.of(NodeStarted):
         group = controllers.GroupFacts(history)
         summary = f"{len(group.sent):,} broadcasts by {len(group.got)} controllers, {faults}"
-        return _report(group, controllers.PROMISES, summary)
+        against_liars = controllers.AGAINST_LIARS if group.liars else {}
+        return _report(group, controllers.PROMISES | against_liars, summary)
     facts, calls = Facts(history), history.of(Call)
     seconds = max((call.ended for call in calls), default=0) - min((c.started for c in calls), default=0)
     summary = f"{len(calls):,} calls in {seconds:.0f} s, {len(facts.stored):,} verdicts read back, {faults}"

@@ -36,13 +36,22 @@ class GroupFacts:
         self.accepted: dict[str, str] = {}
         self.got: dict[str, list[Got]] = defaultdict(list)
         self.lost_disks: Counter[str] = Counter()
+        self.liars = {start.node for start in history.of(NodeStarted) if start.lies}
+        self.lies: dict[str, list[dict[str, Any]]] = {}
+        """What each correct member got of origins that lie. None of it is in `got`."""
+        self.missed: Counter[str] = Counter()
+        self.confirmed: set[str] = set()
+        self.outputs = [output for output in history.of(NodeOutput) if output.node not in self.liars]
         starts: dict[str, NodeStarted] = {}
         lines: dict[str, list[str]] = {}
         for event in history.events:
+            if isinstance(event, NodeStarted | NodeInput | NodeOutput) and event.node in self.liars:
+                continue
             if isinstance(event, NodeStarted):
                 starts[event.node], lines[event.node] = event, []
                 self.lost_disks[event.node] += event.disk in ("old", "empty")
                 self.got.setdefault(event.node, [])
+                self.lies.setdefault(event.node, [])
             elif isinstance(event, NodeInput):
                 lines[event.node] += event.lines
                 self.sent |= dict.fromkeys(event.lines, (event.node, self.lost_disks[event.node]))
@@ -50,6 +59,12 @@ class GroupFacts:
                 printed, node = event.printed, event.node
                 if printed["event"] == "accepted":
                     self.accepted[lines[node][printed["line"] - 1]] = printed["id"]
+                elif printed["event"] == "confirmed":
+                    self.confirmed.add(printed["id"])
+                elif printed["event"] == "missed":
+                    self.missed[node] += printed["count"]
+                elif printed.get("origin") in self.liars:
+                    self.lies[node].append(printed)
                 elif printed["event"] in ("delivery", "replayed"):
                     self.got[node].append(
                         Got(printed.get("text", ""), printed, starts[node], self.lost_disks[node])
@@ -163,12 +178,62 @@ def each_origin_keeps_its_order(facts: GroupFacts, finding: Finding) -> None:
 
 def the_group_recovers(facts: GroupFacts, finding: Finding) -> None:
     finding.breaches += [stuck.problem for stuck in facts.history.of(Stuck)]
-    for output in facts.history.of(NodeOutput):
-        states = output.printed.get("members", {}).values()
-        wrong = output.printed["event"] in ("missed", "refused") or "liar" in states
-        finding.demand(not wrong, f"{output.node} printed {output.printed}")
+    for output in facts.outputs:
+        printed = output.printed
+        accused = {name for name, state in printed.get("members", {}).items() if state == "liar"}
+        # A gap in a member's own log has no origin. If it hides a correct origin's line, that line is lacking.
+        excused = facts.liars and printed.get("origin") in (None, *facts.liars)
+        wrong = printed["event"] == "refused" or (printed["event"] == "missed" and not excused)
+        finding.demand(not wrong and accused <= facts.liars, f"{output.node} printed {printed}")
     finding.rests_on(facts.faults.total(), "faults")
     finding.rests_on(facts.settled, "whole histories")
+
+
+def confirmed_lines_arrive(facts: GroupFacts, finding: Finding) -> None:
+    """Even if their origin then lost its disk."""
+    confirmed = {text for text, line_id in facts.accepted.items() if line_id in facts.confirmed}
+    _demand_everywhere(facts, finding, confirmed, "confirmed")
+
+
+def health_warns(facts: GroupFacts, finding: Finding) -> None:
+    healths = [output for output in facts.outputs if output.printed.get("faults_left", 0) < 0]
+    for output in healths:
+        finding.demand(output.printed["warnings"], f"{output.node} gave no warning in {output.printed}")
+    finding.rests_on(len(healths), "reports of too many faults")
+
+
+def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
+    """A member may lack only as many of their broadcasts as it has reported missed."""
+    texts: dict[str, Any] = {}
+    for node, lies in facts.lies.items():
+        for lie in lies:
+            text = lie["origin"], lie.get("text"), lie.get("base64")
+            finding.demand(texts.setdefault(lie["id"], text) == text, f"id {lie['id']} names two payloads")
+        times = Counter(lie["id"] for lie in lies if lie["event"] == "delivery")
+        finding.breaches += [f"{node} delivered {one} again" for one, count in times.items() if count > 1]
+    for node, lies in facts.lies.items() if facts.settled else ():
+        if len(lacking := texts.keys() - {lie["id"] for lie in lies}) > facts.missed[node]:
+            finding.breaches.append(f"{node} lacks {len(lacking)} of the liars' broadcasts, such as {min(lacking)}")
+    attacks = {output.printed.get("attack") for output in facts.history.of(NodeOutput)} - {None}
+    finding.rests_on(len(attacks), "kinds of attack")
+    finding.rests_on(len(texts), "broadcasts of liars", 20)
+
+
+def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
+    """Each program keeps the value with the highest version, as the manual's sample does."""
+    ends: defaultdict[str, dict[str, tuple[str, str]]] = defaultdict(dict)
+    for node, lies in facts.lies.items():
+        for lie in lies:
+            setting, _, value = lie.get("text", "").partition("=")
+            if value and lie["version"] > ends[setting].get(node, ("",))[0]:
+                ends[setting][node] = lie["version"], value
+    whole = [node for node in facts.lies if not facts.missed[node]]
+    for setting, values in ends.items() if facts.settled else ():
+        found = {node: values.get(node, ("", "unset"))[1] for node in whole}
+        finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
+    finding.rests_on(len(ends), "settings of liars")
+    finding.rests_on(len(whole), "members that missed nothing", 2)
+    finding.rests_on(sum(bool(lie.get("late")) for lies in facts.lies.values() for lie in lies), "late deliveries")
 
 
 PROMISES = {
@@ -178,4 +243,10 @@ PROMISES = {
     "4. Nothing is delivered twice": nothing_comes_twice,
     "5. Each origin's broadcasts keep their order": each_origin_keeps_its_order,
     "6. The group recovers by itself": the_group_recovers,
+    "7. A confirmed line reaches every controller": confirmed_lines_arrive,
+    "8. Health warns when the group is outside its proof": health_warns,
+}
+AGAINST_LIARS = {
+    "9. All deliver the same broadcasts of a liar, each once and under its own id": liars_split_no_sets,
+    "10. All end with the same settings, even if a liar forks its order": settings_end_alike,
 }
