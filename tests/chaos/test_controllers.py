@@ -33,7 +33,9 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert done.returncode == 0, done.stdout + done.stderr
     history = h.History.read([tmp_path / "history.jsonl"])
     events, outputs = list(history.events), history.of(h.NodeOutput)
-    deliveries = [one for one in outputs if one.printed["event"] == "delivery"]
+    (liar,) = {start.node for start in history.of(h.NodeStarted) if start.lies}
+    got = [one for one in outputs if one.printed["event"] == "delivery" and one.node != liar]
+    deliveries = [one for one in got if one.printed["origin"] != liar]
     last = deliveries[-1]
     printed, text = last.printed, last.printed["text"]
     earlier = [d for d in deliveries if d.node == last.node and d.printed["origin"] == printed["origin"]][-2]
@@ -47,7 +49,18 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert "never sent it" in judged(3, [*events, h.NodeOutput(last.node, printed | {"text": "open/1"})])
     assert f"delivered {text} again" in judged(4, [*events, last])
     assert "out of order" in judged(5, [*(event for event in events if event is not earlier), earlier])
-    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, {"event": "missed", "count": 1})])
+    missed = {"event": "missed", "origin": printed["origin"], "count": 1}
+    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, missed)])
+    assert f"{text} was confirmed, and never reached {last.node}" in judged(7, without)
+    silent = {"event": "health", "members": {}, "epoch": 1, "faults_left": -1, "warnings": []}
+    assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])
+    whole = {one.node for one in got} - {one.node for one in outputs if one.printed["event"] == "missed"}
+    lie = next(one for one in got if one.node in whole and one.printed["text"].startswith("breaker"))
+    only_here = lie.printed | {"id": "new", "text": f"{lie.printed['text']}?", "version": "z"}
+    assert "lacks 1 of the liars'" in judged(9, [*events, h.NodeOutput(lie.node, only_here)])
+    assert "two payloads" in judged(9, [*events, h.NodeOutput(lie.node, lie.printed | {"text": "other"})])
+    assert "again" in judged(9, [*events, lie])
+    assert "ends as" in judged(10, [*events, h.NodeOutput(lie.node, only_here)])
     assert judge(h.History(events[:-1])).outcome == "untested"
 
 
@@ -101,8 +114,8 @@ def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> Non
 
     events = list(h.History.read([tmp_path / f"{name}.jsonl" for name in names]).events)
     report = judge(h.History(events))
-    assert [finding.breaches for finding in report.findings] == [[]] * 6
-    assert [finding.outcome for finding in report.findings] == [
-        *("held", "untested", "held", "untested", "untested", "held")
+    assert [finding.breaches for finding in report.findings] == [[]] * 8
+    assert [finding.outcome for finding in report.findings[:7]] == [
+        *("held", "untested", "held", "untested", "untested", "held", "held")
     ], "no disk was lost, and the epoch never changed"
     assert judge(h.History(events[:-1])).findings[0].outcome == "untested"

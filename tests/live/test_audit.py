@@ -36,6 +36,17 @@ def test_faulty_nodes_are_held_to_less():
     assert found([], log("xy"), log("x"), liars=frozenset({0})) == {"totality"}
 
 
+def test_a_liars_id_names_one_payload_and_ends_with_one_version():
+    def got(payload, version, kind="delivery"):
+        return Delivered(0, "n0", "id", payload, kind, version)
+
+    low, high, liar = got("x", "1"), got("x", "2"), frozenset({0})
+    assert found([], [low, got("x", "2", "replayed")], [high], liars=liar) == set()
+    assert found([], [low], [high], liars=liar) == {"consistency"}
+    assert found([], [low], [got("y", "1")], liars=liar) == {"consistency"}
+    assert found([], [low, high], [high], liars=liar) == {"duplicate"}
+
+
 @pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"totality"})])
 def test_a_crashers_delivery_counts_only_if_uniform(uniform, expected):
     assert (

@@ -50,6 +50,8 @@ def test_a_verified_protocol_is_confirmed(tmp_path, name, n, fault, seed):
     assert result.outcome == "confirmed", result.summary()
     assert result.messages == result.expected_messages
     assert result.deliveries > 0
+    assert result.placements_covered == result.placements > 0
+    assert {"change of epoch", "flood", *(["fork"] if n > 1 else [])} <= set(result.faults)
     assert json.loads((tmp_path / "report.json").read_text()) == result.to_json()
     assert len(list(tmp_path.glob("node-*.jsonl"))) == n
     assert not (tmp_path / "nodes").exists()
@@ -161,7 +163,7 @@ BUGS = {
     "counts a sender twice": (
         {"integrity", "consistency", "totality"},
         """
-from rbfoundry.controller.instances import Instance
+from rbfoundry.controller.machine.streams import Instance
 def receive(self, sender, kind, value):
     heard = self.received.get((kind, value), 0)
     self.received[kind, value] = heard | (~heard & heard + 1 if heard >> sender & 1 else 1 << sender)
@@ -169,23 +171,23 @@ def receive(self, sender, kind, value):
 Instance.receive = receive
 """,
     ),
-    "trusts the name in the payload": (
+    "takes a first vote for the origin's": (
         {"integrity"},
         """
-from rbfoundry.controller.engine import Engine
-from rbfoundry.controller.wire import Batch
-honest = Engine.receive
-def receive(self, sender, batch):
-    for item in batch.items:
-        named = self._instances.stream(batch.stream).origin
-        honest(self, named if item[1] == 0 else sender, Batch(batch.stream, [item]))
-Engine.receive = receive
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.wire import StreamName, Votes
+honest = Voting.on_votes
+def on_votes(self, peer, votes):
+    named = self._peers.get(StreamName.read(votes.stream).origin, peer)
+    for vote in votes.items:
+        honest(self, named if vote[1] == 0 else peer, Votes(votes.stream, [vote]))
+Voting.on_votes = on_votes
 """,
     ),
     "goes quiet after delivery": (
         {"validity", "totality", "cost"},
         """
-from rbfoundry.controller.instances import Instance
+from rbfoundry.controller.machine.streams import Instance
 honest = Instance.run
 Instance.run = lambda self, *step: ([], False) if self.delivered is not None else honest(self, *step)
 """,
@@ -193,36 +195,56 @@ Instance.run = lambda self, *step: ([], False) if self.delivered is not None els
     "delivers a repeat": (
         {"duplicate"},
         """
-from rbfoundry.controller.history import History
-History.holds = lambda *_: False
+from rbfoundry.controller.machine import log, store
+honest = store.MemoryStore.get
+store.MemoryStore.get = lambda self, key: None if key.startswith(store.SEEN) else honest(self, key)
+""",
+    ),
+    "gives a fork's payloads one id": (
+        {"consistency"},
+        """
+from rbfoundry.controller.machine.wire import Value
+Value.id = lambda self, flow: self.tag
 """,
     ),
     "swaps two alarms": (
         {"order"},
         """
-from rbfoundry.controller.controller import Controller
-honest = Controller._read
+from rbfoundry.controller.machine.member import Machine
+from msgspec.structs import replace
+honest = Machine.read
 def read(self, position):
     events, position = honest(self, position)
-    return events[::-1], position
-Controller._read = read
+    return [replace(one, position=other.position) for one, other in zip(events[::-1], events)], position
+Machine.read = read
 """,
     ),
     "never catches up": (
         {"catch-up"},
         """
-from rbfoundry.controller.catchup import CatchUp
-from rbfoundry.controller import origin
-CatchUp.on_witness = lambda *_: None
-origin._RECOVERY_SECONDS = 0
+from rbfoundry.controller.machine.catchup import CatchUp
+honest = CatchUp.on_witness
+CatchUp.on_witness = lambda self, *said: self._order._doubt.first_start and honest(self, *said)
+""",
+    ),
+    "forgets its own broadcasts in a new epoch": (
+        {"validity"},
+        """
+from rbfoundry.controller.machine.origin import Origin
+honest = Origin._enter
+def enter(self, lane, name):
+    honest(self, lane, name)
+    if name.epoch > 1:
+        lane.unplaced.clear()
+Origin._enter = enter
 """,
     ),
     "sends a message too many": (
         {"cost"},
         """
-from rbfoundry.controller.engine import Engine
-honest = Engine.send
-Engine.send = lambda self, stream, seq, kind, value, ranks: honest(self, stream, seq, kind, value, ranks | 1)
+from rbfoundry.controller.machine.voting import Voting
+honest = Voting.cast
+Voting.cast = lambda self, *step: honest(self, *step[:-1], step[-1] | 1)
 """,
     ),
 }
@@ -243,11 +265,20 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.origin import Origin\nOrigin.busy = True\n",
+            "from rbfoundry.controller.machine.member import Machine\nMachine.busy = True\n",
+            120,
+            "still had work to do",
+        ),
+        (
+            "from rbfoundry.controller.links import Links\nLinks.send = lambda *_: None\n",
             2,
             "not quiet after 2 seconds",
         ),
-        ("from rbfoundry.controller.order import Order\nOrder._deliver = None\n", 120, "stopped on an error"),
+        (
+            "from rbfoundry.controller.machine.order import Order\nOrder._deliver = None\n",
+            120,
+            "stopped on an error",
+        ),
         ("raise SystemExit\n", 120, "node"),
     ],
 )

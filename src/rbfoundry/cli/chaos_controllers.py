@@ -11,7 +11,7 @@ from rbfoundry.chaos.controllers.member import record_member
 from rbfoundry.chaos.controllers.trial import run_group
 from rbfoundry.chaos.history import DiskState
 from rbfoundry.chaos.record import Load
-from rbfoundry.cli.commands.node import load_member
+from rbfoundry.cli.commands.node import _load as load_member
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import fault_option, json_option, n_option
 from rbfoundry.cli.proofs import prove_bundle
@@ -69,7 +69,9 @@ def _member_options(command: Command) -> Command:
         click.argument("group", metavar="GROUP.json", type=FILE),
         click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file."),
         click.option("--data", metavar="DIR", required=True, help="This member's own folder."),
-        click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file."),
+        click.option(
+            "--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file."
+        ),
     )
     for option in reversed(options):
         command = option(command)

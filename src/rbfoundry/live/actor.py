@@ -9,6 +9,7 @@ import signal
 import socket
 import traceback
 from contextlib import suppress
+from operator import lt
 from pathlib import Path
 from random import Random
 from typing import Literal
@@ -18,26 +19,26 @@ import uvloop
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.channel import framed
+from rbfoundry.controller.channel import Channel, Owner, framed
 from rbfoundry.controller.config import Config, Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Event, Missed, Replayed
-from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.group import Group, Keys, split_address
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.machine.wire import encode
-from rbfoundry.core.protocol import mask
+from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.language.parse import parse
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.faults import DisturbedMachine
 from rbfoundry.live.liar import Liar
-from rbfoundry.live.orders import WINDOW, Delivered, Line, Reply, Setup, Status, fingerprint
+from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, fingerprint
 from rbfoundry.live.steering import Refused, SteeredMachine
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
-# The quotas are small enough for a short flood to fill. Nodes send no heartbeats, so silence means nothing.
-_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=86_400)
+# The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats.
+_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=30)
 _AWAIT_SECONDS = 0.05
 _FLOOD_PAGES = 3
 
@@ -56,7 +57,6 @@ class Actor(Controller):
         self._bundle = Bundle(setup.source, len(self._names), ())
         self._protocol = parse(setup.source, setup.group.models[0])
         self._log = (folder / LOG).open("a+b", buffering=0)
-        self._lines: list[Line] = []
         self._read_up_to = 0
         self._unsent: list[bytes] = []
         self._stirred, self._ordered = asyncio.Event(), asyncio.Event()
@@ -80,7 +80,8 @@ class Actor(Controller):
     def start_program(self, tasks: asyncio.TaskGroup) -> None:
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
-        machine.prepare(self._setup.seed, self._lines.append, self._stirred.set)
+        machine.prepare(self._setup.seed, self._stirred.set)
+        self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
         self._log.seek(0)
         data = self._log.read()
@@ -116,10 +117,7 @@ class Actor(Controller):
         machine = self.machine
         match order:
             case orders.Await():
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_AWAIT_SECONDS):
-                        while not self._has_all(order):
-                            await self._next_change()
+                await self._await(order)
                 return
             case orders.Tick():
                 machine.move_clock(order.seconds)
@@ -148,6 +146,8 @@ class Actor(Controller):
                 self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
             case orders.Listen():
                 machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
+            case orders.Pose():
+                await self._pose(order)
             case orders.Attack():
                 self._attack()
             case orders.Step() if isinstance(machine, SteeredMachine):
@@ -165,6 +165,21 @@ class Actor(Controller):
                 liar.boast()
             liar.flood(_FLOOD_PAGES)
 
+    async def _pose(self, order: orders.Pose) -> None:
+        """Connect to one honest node in the name of another, with the only key at hand."""
+        config = self.machine.epochs.newest.config
+        target = config.group.members[order.target]
+        channel = Channel(
+            Owner(config.keys.pairs[target.name]), self._names[order.posed], config.digest, target.name
+        )
+        with suppress(OSError):
+            await asyncio.get_running_loop().create_connection(
+                lambda: channel, *split_address(target.address)
+            )
+            await channel.greeted.wait()
+            if channel.is_open:
+                raise RuntimeError(f"{target.name} has let an impostor in")
+
     def _die(self) -> None:
         """Be killed half way through writing a frame."""
         self._write_log()
@@ -178,13 +193,19 @@ class Actor(Controller):
         finally:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    def _has_all(self, order: orders.Await) -> bool:
-        counts = zip(self.machine.received, order.frames, strict=True)
-        return self._connected() == order.peers and all(have >= want for have, want in counts)
+    async def _await(self, order: orders.Await) -> None:
+        try:
+            async with asyncio.timeout(_AWAIT_SECONDS):
+                while self._connected() != order.peers or any(map(lt, self.machine.received, order.frames)):
+                    await self._next_change()
+        except TimeoutError:
+            for node in ranks(self._connected() & ~order.peers):  # a machine that lost power closed nothing
+                self.links.drop(self._names[node])
 
     def _connected(self) -> int:
-        peers = self.machine.peers
-        return mask(node for node, name in enumerate(self._names) if name in peers and peers[name].outbox)
+        """Under the newest keys, since a connection under older ones is about to be replaced."""
+        newest = self.machine.epochs.newest
+        return mask(self._names.index(peer.name) for peer in newest.members() if peer.outbox is not None)
 
     async def _next_change(self) -> None:
         self._stirred.clear()

@@ -83,9 +83,7 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
             seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
             if idle := [node for node in record.correct if node not in values]:
                 seen.append(f"nodes {idle} delivered nothing")
-            yield Finding(
-                violation, f"in instance {stream}/{slot} of node {origin}, {', and '.join(seen)}"
-            )
+            yield Finding(violation, f"in instance {stream}/{slot} of node {origin}, {', and '.join(seen)}")
 
 
 def _audit_deliveries(record: Record) -> Iterator[Finding]:
@@ -112,7 +110,9 @@ def _audit_sets(record: Record, got: list[list[Delivered]]) -> Iterator[Finding]
     correct = record.correct
     for (origin, alarm_id), seen in versions.items():
         if lacking := [node for node in correct if node not in seen]:
-            yield Finding("totality", f"nodes {list(seen)} have alarm {alarm_id} of {origin}, but not {lacking}")
+            yield Finding(
+                "totality", f"nodes {list(seen)} have alarm {alarm_id} of {origin}, but not {lacking}"
+            )
         elif len({seen[node] for node in correct}) > 1:
             yield Finding("consistency", f"the nodes end with different versions of {alarm_id} of {origin}")
 

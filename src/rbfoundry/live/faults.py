@@ -19,7 +19,7 @@ from rbfoundry.live.drills.plans import draw_part
 from rbfoundry.live.drills.player import Player
 from rbfoundry.live.drills.wire import MARK, frames_of, messages_in
 from rbfoundry.live.liar import Liar
-from rbfoundry.live.orders import Decided, Drills, Park, fingerprint
+from rbfoundry.live.orders import Decided, Drills, Line, Park, fingerprint
 
 _PARKED_SHARE = 0.15  # of the streams, at each node
 
@@ -27,14 +27,16 @@ _PARKED_SHARE = 0.15  # of the streams, at each node
 class DisturbedVoting(Voting):
     """Logs each deliver step. In a crasher it also loses votes."""
 
-    record: Callable[[Decided], None]
+    lines: list[Line]
     seed = 0
     crashers: tuple[str, ...] = ()
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         value, (epoch, generation, lane, origin) = candidate.value, stream.name
         payload = fingerprint(value.body, hashed=bool(value.size))
-        self.record(Decided(origin, f"{epoch}.{generation:x}.{lane}", slot, fingerprint(candidate.raw), payload))
+        self.lines.append(
+            Decided(origin, f"{epoch}.{generation:x}.{lane}", slot, fingerprint(candidate.raw), payload)
+        )
         super().decide(stream, slot, instance, candidate)
 
     def cast(
@@ -76,9 +78,11 @@ class DisturbedMachine(Machine):
         self._parking = "none"
         self._slow_senders: dict[bytes, int] = {}  # by stream
         self._drills_due = False
+        self.voting.lines = []
+        self.prepare(0, lambda: None)
 
-    def prepare(self, seed: int, record: Callable[[Decided], None], on_flush: Callable[[], None]) -> None:
-        self.voting.record, self._on_flush = record, on_flush
+    def prepare(self, seed: int, on_flush: Callable[[], None]) -> None:
+        self._on_flush = on_flush
         self._seed = self.voting.seed = seed
         self._rng = Random(f"{seed} {self.name}")
 
@@ -141,7 +145,11 @@ class DisturbedMachine(Machine):
         if self._parking == "origin":  # one node hears from the origin last of all
             origin = self._index[StreamName.read(stream).origin]
             return 1 << origin if (origin + 1 + (self._seed + origin) % (n - 1)) % n == me else 0
-        return self._rng.getrandbits(n) if self._parking == "random" and self._rng.random() < _PARKED_SHARE else 0
+        return (
+            self._rng.getrandbits(n)
+            if self._parking == "random" and self._rng.random() < _PARKED_SHARE
+            else 0
+        )
 
     def flush(self) -> Effects:
         held, self._held = self._held, []

@@ -6,6 +6,7 @@ Each attack is one burst, and may be repeated. Liars collude: all draw the same 
 import hashlib
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import cycle
 from random import Random
 
 from msgspec.structs import replace
@@ -77,7 +78,7 @@ class Liar:
         """Be an origin that tells two camps different things, and back each camp up in some way."""
         protocol = self._config.protocol
         first_types = {rule.type for rule in protocol.rules if not rule.tests}
-        for origin, generation in zip(self._liars * 2, _DIVIDED * len(self._liars), strict=True):
+        for origin, generation in zip(cycle(self._liars), _DIVIDED):
             stream, slot, plan = self._next_slot(generation, origin=origin)
             zero, one = (self._value(plan, b"valve%d=%b" % (slot, state)) for state in (b"OPEN", b"CLOSED"))
             camp = self._some(plan)
@@ -92,12 +93,12 @@ class Liar:
 
         Then repeat one of them in a later slot.
         """
-        *left, plan = self._next_slot(_FORKED[0])
-        *right, _ = self._next_slot(_FORKED[1])
+        left, right = map(self._next_slot, _FORKED)
+        plan = left[-1]
         opened = self._value(plan, b"breaker%d=OPEN" % plan.randrange(4))
         closed = replace(opened, body=opened.body.replace(b"OPEN", b"CLOSED"))
         for number, victim in enumerate(self._victims):
-            for (stream, slot), value in ((left, opened), (right, closed))[:: 1 if number % 2 else -1]:
+            for (stream, slot, _), value in ((left, opened), (right, closed))[:: 1 if number % 2 else -1]:
                 self._vote_for(stream, slot, value, [victim])
         self._vote_for(*self._next_slot(plan.choice(_FORKED))[:2], opened, self._victims)
 
@@ -121,7 +122,10 @@ class Liar:
         streams = [(own, 1), *((stream, slot) for stream, (slot, _) in self._seen.items())]
         for _ in range(pages if kinds else 0):
             stream, slot = rng.choice(streams)
-            start, size = rng.choice((slot, slot + rng.randrange(1000), 1 << 60)), rng.choice((0, MAX_PAYLOAD))
+            start, size = (
+                rng.choice((slot, slot + rng.randrange(1000), 1 << 60)),
+                rng.choice((0, MAX_PAYLOAD)),
+            )
             junk = (Value(rng.randbytes(TAG.size), 0, rng.randbytes(32), size) for _ in range(PAGE))
             votes = [(start + rng.randrange(8), rng.randrange(kinds), encode(value), b"") for value in junk]
             requests = Again(stream, 0, 1 << 60), Ask(stream, 0, 1 << 60), Want(0, stream, slot, bytes(32))

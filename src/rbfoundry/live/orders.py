@@ -94,6 +94,11 @@ class Listen(Struct, tag=True):
     liars: list[int]
 
 
+class Pose(Struct, tag=True):
+    target: int
+    posed: int
+
+
 class Attack(Struct, tag=True):
     pass
 
@@ -109,7 +114,21 @@ class Step(Struct, tag=True):
 
 
 Order = (
-    Await | Tick | Broadcast | Disturb | Die | Park | Cut | Reconfigure | Drills | Phase | EndDrills | Listen | Attack | Step
+    Await
+    | Tick
+    | Broadcast
+    | Disturb
+    | Die
+    | Park
+    | Cut
+    | Reconfigure
+    | Drills
+    | Phase
+    | EndDrills
+    | Listen
+    | Pose
+    | Attack
+    | Step
 )
 
 

@@ -172,6 +172,8 @@ class Script:
             rng.choice((first, second))[node].append(orders.Reconfigure(stage.group, stage.keys[node]))
         self._note("the group moves to a new epoch, about half of it at a time", "change of epoch")
 
+        if stage.liars and len(correct) > 1:
+            await stage.tell(stage.liars[0], orders.Pose(*rng.sample(correct, 2)))
         await stage.signal(paused, "pause")
         await together(stage.tell(node, *first[node]) for node in stage.nodes if node != paused)
         await stage.signal(paused, "resume")

@@ -61,7 +61,14 @@ class Stage:
         self._source, self._seed, self._hosts = source, seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
 
-    async def open(self, liars: Sequence[int], crashers: Sequence[int], restarting: Sequence[int], *, steered: bool = False) -> None:
+    async def open(
+        self,
+        liars: Sequence[int],
+        crashers: Sequence[int],
+        restarting: Sequence[int],
+        *,
+        steered: bool = False,
+    ) -> None:
         self.liars, self.crashers, self._restarting = list(liars), list(crashers), restarting
         reserve = (self._insist(orders.Reserve(self._run, node, self._lease)) for node in self.nodes)
         members = [
@@ -133,7 +140,7 @@ class Stage:
         return orders.Await(mask(self.alive - {node}), frames)
 
     async def run_out_timers(self) -> list[int]:
-        """Settle, and move the nodes' clocks for as long as one waits for its own. Returns those that still do."""
+        """Settle, and move the clocks of the nodes that wait for them. Returns those that still wait."""
         await self.settle()
         for seconds in _TICK_SECONDS:
             await together(self.tell(node, orders.Tick(seconds)) for node in self._waiting())

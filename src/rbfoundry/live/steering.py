@@ -57,7 +57,9 @@ class SteeredVoting(DisturbedVoting):
         if step.do == "receive" and (sender, step.kind, step.value) in self._arrived:
             instance.receive(sender, step.kind, candidate)
         elif step.do == "send" and not step.nodes & ~instance.may_send(step.kind, candidate):
-            self.cast(stream, 0, instance, candidate, step.kind, instance.send(step.kind, candidate, step.nodes))
+            self.cast(
+                stream, 0, instance, candidate, step.kind, instance.send(step.kind, candidate, step.nodes)
+            )
         elif step.do == "deliver" and instance.may_deliver(candidate):
             instance.deliver(candidate)
             self.decide(stream, 0, instance, candidate)

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program, as_bytes, read_output, start_command
-from rbfoundry.chaos.history import DiskState, Event, NodeOutput, Recorder
+from rbfoundry.chaos.history import DiskState, Event, Recorder
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model

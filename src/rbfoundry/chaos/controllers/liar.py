@@ -107,7 +107,10 @@ async def lie(controller: LyingController, load: Load, attacks: Sequence[str], s
                 await controller.reconfigure(*load())
             attack = attacks[int((time.monotonic() - began) / ATTACK_SECONDS) % len(attacks)]
             machine.withholds_votes = attack in _WITHHOLDING
-            if sum(peer.listed for peer in machine.peers.connected()) + 1 >= machine.epochs.newest.config.quorum:
+            if (
+                sum(peer.listed for peer in machine.peers.connected()) + 1
+                >= machine.epochs.newest.config.quorum
+            ):
                 ATTACKS[attack](attacker)
                 controller.wake()
                 if attack != announced:

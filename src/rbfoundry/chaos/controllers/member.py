@@ -13,8 +13,6 @@ from asyncio.subprocess import PIPE
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
-
 from rbfoundry.chaos.controllers import program as programs
 from rbfoundry.chaos.controllers.program import Program
 from rbfoundry.chaos.history import (
@@ -23,7 +21,6 @@ from rbfoundry.chaos.history import (
     GroupSettled,
     History,
     NodeInput,
-    NodeOutput,
     Recorder,
     Stuck,
 )
@@ -56,7 +53,9 @@ class _Member:
         start = self._program.next_start(disk)
         self._add(start)
         command = ["-m", "rbfoundry", *programs.start_command(start), *arguments]
-        node = await asyncio.create_subprocess_exec(sys.executable, *command, stdin=PIPE, stdout=PIPE, limit=_LONGEST_LINE)
+        node = await asyncio.create_subprocess_exec(
+            sys.executable, *command, stdin=PIPE, stdout=PIPE, limit=_LONGEST_LINE
+        )
         if node.stdin is None or node.stdout is None:
             raise OSError("the controller has no pipes")
         loop = asyncio.get_running_loop()

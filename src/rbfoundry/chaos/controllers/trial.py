@@ -96,14 +96,25 @@ class _Striker:
     async def _let_liars_attack(self, rounds: int) -> None:
         group, random = self._group, self._random
         liars = random.sample(group.names[1:], self._model.liars)
-        others = ["kill", "stop", "pause", "cut off", "cut off one way", *(POWER_LOSSES if group.images else ())]
+        others = [
+            "kill",
+            "stop",
+            "pause",
+            "cut off",
+            "cut off one way",
+            *(POWER_LOSSES if group.images else ()),
+        ]
         for name in liars:
             group.programs[name].lies = True
-        for attack in [attack for _ in range(rounds) for attack in random.sample(list(ATTACKS), len(ATTACKS))]:
+        for attack in [
+            attack for _ in range(rounds) for attack in random.sample(list(ATTACKS), len(ATTACKS))
+        ]:
             await group.kill(liars)
             group.lying_options = [f"--attack={attack}", f"--seed={random.getrandbits(32)}"]
             group.start(liars)
-            await self._until("no attack began", lambda: all(group.programs[name].attacking for name in liars))
+            await self._until(
+                "no attack began", lambda: all(group.programs[name].attacking for name in liars)
+            )
             self._history.add(Struck(time.monotonic(), f"liars: {attack}", ("node",), tuple(liars)))
             await asyncio.sleep(QUIET_SECONDS)
             await self._caught_up(STALL_SHARE)
@@ -184,7 +195,7 @@ class _Striker:
         group.start(victims)
 
     async def _caught_up(self, share: float = 1.0) -> None:
-        """Wait until all that are honest see each other, and have the latest broadcast that each has accepted."""
+        """Wait until the honest see each other, and have the latest broadcast that each has accepted."""
         group = self._group
         programs = [group.programs[name] for name in group.honest]
 
@@ -192,9 +203,13 @@ class _Striker:
             states = {program.health.get("members", {}).get(name) for name in group.honest}
             return bool(program.accepted) and program.health.get("epoch") == group.epoch and states == {"up"}
 
-        await self._until("the members were not all up and accepting lines", lambda: all(map(is_well, programs)), share)
+        await self._until(
+            "the members were not all up and accepting lines", lambda: all(map(is_well, programs)), share
+        )
         latest = {program.accepted[-1] for program in programs}
-        await self._until(f"not all had {sorted(latest)}", lambda: all(latest <= p.got for p in programs), share)
+        await self._until(
+            f"not all had {sorted(latest)}", lambda: all(latest <= p.got for p in programs), share
+        )
 
     async def _until(self, otherwise: str, holds: Callable[[], bool], share: float = 1.0) -> None:
         """It may take this `share` of the patience."""

@@ -181,7 +181,7 @@ def the_group_recovers(facts: GroupFacts, finding: Finding) -> None:
     for output in facts.outputs:
         printed = output.printed
         accused = {name for name, state in printed.get("members", {}).items() if state == "liar"}
-        # A gap in a member's own log has no origin. If it hides a correct origin's line, that line is lacking.
+        # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
         excused = facts.liars and printed.get("origin") in (None, *facts.liars)
         wrong = printed["event"] == "refused" or (printed["event"] == "missed" and not excused)
         finding.demand(not wrong and accused <= facts.liars, f"{output.node} printed {printed}")
@@ -213,7 +213,9 @@ def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
         finding.breaches += [f"{node} delivered {one} again" for one, count in times.items() if count > 1]
     for node, lies in facts.lies.items() if facts.settled else ():
         if len(lacking := texts.keys() - {lie["id"] for lie in lies}) > facts.missed[node]:
-            finding.breaches.append(f"{node} lacks {len(lacking)} of the liars' broadcasts, such as {min(lacking)}")
+            finding.breaches.append(
+                f"{node} lacks {len(lacking)} of the liars' broadcasts, such as {min(lacking)}"
+            )
     attacks = {output.printed.get("attack") for output in facts.history.of(NodeOutput)} - {None}
     finding.rests_on(len(attacks), "kinds of attack")
     finding.rests_on(len(texts), "broadcasts of liars", 20)
@@ -233,7 +235,9 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
     finding.rests_on(len(whole), "members that missed nothing", 2)
-    finding.rests_on(sum(bool(lie.get("late")) for lies in facts.lies.values() for lie in lies), "late deliveries")
+    finding.rests_on(
+        sum(bool(lie.get("late")) for lies in facts.lies.values() for lie in lies), "late deliveries"
+    )
 
 
 PROMISES = {
