@@ -224,19 +224,15 @@ Machine.read = read
         """
 from rbfoundry.controller.machine.catchup import CatchUp
 honest = CatchUp.on_witness
-CatchUp.on_witness = lambda self, *said: self._order._doubt.first_start and honest(self, *said)
+CatchUp.on_witness = lambda self, *said: self._order._doubt._first_start and honest(self, *said)
 """,
     ),
-    "forgets its own broadcasts in a new epoch": (
+    "cannot broadcast in a new epoch": (
         {"validity"},
         """
 from rbfoundry.controller.machine.origin import Origin
-honest = Origin._enter
-def enter(self, lane, name):
-    honest(self, lane, name)
-    if name.epoch > 1:
-        lane.unplaced.clear()
-Origin._enter = enter
+honest = Origin._place_one
+Origin._place_one = lambda self, lane, stream: stream.name.epoch == 1 and honest(self, lane, stream)
 """,
     ),
     "sends a message too many": (

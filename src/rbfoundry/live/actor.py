@@ -40,7 +40,6 @@ LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 # The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats.
 _LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=30)
 _AWAIT_SECONDS = 0.05
-_FLOOD_PAGES = 3
 
 _decode_setup = msgspec.msgpack.Decoder(Setup).decode
 _decode_orders = msgspec.msgpack.Decoder(list[orders.Order]).decode
@@ -148,22 +147,15 @@ class Actor(Controller):
                 machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
             case orders.Pose():
                 await self._pose(order)
-            case orders.Attack():
-                self._attack()
+            case orders.Attack() if machine.liar:
+                machine.withholds_votes = True
+                machine.liar.attack()
+            case orders.Straddle() if machine.liar:
+                machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):
                 machine.take(order, lies=self._setup.liar)
         machine.unflushed = True
         self.wake()
-
-    def _attack(self) -> None:
-        if (liar := self.machine.liar) is not None:
-            self.machine.withholds_votes = True
-            liar.equivocate()
-            liar.forge()
-            if liar.leads:
-                liar.fork()
-                liar.boast()
-            liar.flood(_FLOOD_PAGES)
 
     async def _pose(self, order: orders.Pose) -> None:
         """Connect to one honest node in the name of another, with the only key at hand."""

@@ -57,10 +57,6 @@ class Liar:
     def _victims(self) -> list[str]:
         return [name for name in self._config.names if name not in self._liars]
 
-    @property
-    def leads(self) -> bool:
-        return self._config.name == self._liars[0]
-
     def hear(self, peer: Peer, section: Section) -> bool:
         """Returns whether it has dealt with the section."""
         if isinstance(section, Votes) and peer.name not in self._liars:
@@ -73,6 +69,15 @@ class Liar:
                 peer.say(Chunk(section.request, payload[start : start + _CHUNK_BYTES]))
             return True
         return False
+
+    def attack(self) -> None:
+        """A little of most attacks, for a live run."""
+        self.equivocate()
+        self.forge()
+        if self._config.name == self._liars[0]:
+            self.fork()
+            self.boast()
+        self.flood(pages=3)
 
     def equivocate(self) -> None:
         """Be an origin that tells two camps different things, and back each camp up in some way."""

@@ -99,6 +99,10 @@ class Pose(Struct, tag=True):
     posed: int
 
 
+class Straddle(Struct, tag=True):
+    """A liar broadcasts in the epoch that is ending, and in the new one."""
+
+
 class Attack(Struct, tag=True):
     pass
 
@@ -127,6 +131,7 @@ Order = (
     | EndDrills
     | Listen
     | Pose
+    | Straddle
     | Attack
     | Step
 )

@@ -21,6 +21,8 @@ _CRASHER_ALARMS = 2  # each loses different messages
 _LOST_DISKS: tuple[Disk, ...] = ("old", "empty")
 _LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
+_Orders = dict[int, list[orders.Order]]
+
 
 class Script:
     """`findings` is filled by the first audit that finds anything, and the run stops there."""
@@ -48,6 +50,9 @@ class Script:
     def _some(self, nodes: Iterable[int], count: int) -> list[int]:
         nodes = list(nodes)
         return self._rng.sample(nodes, min(count, len(nodes)))
+
+    async def _tell(self, given: _Orders) -> None:
+        await together(self._stage.tell(node, *own) for node, own in given.items())
 
     async def _tell_all(self, *given: orders.Order) -> None:
         await together(self._stage.tell(node, *given) for node in self._stage.nodes)
@@ -114,13 +119,13 @@ class Script:
         self._note("all are connected")
         reconnections, talkers = stage.reconnections, self._some(stage.nodes, _TALKERS)
         for number in range(len(PHASES)):
-            given: dict[int, list[orders.Order]] = {node: [orders.Phase(number)] for node in stage.nodes}
+            given: _Orders = {node: [orders.Phase(number)] for node in stage.nodes}
             for node in talkers if number == 0 else ():
                 given[node].append(self._order_to_broadcast(node, 1))
             for node in stage.nodes if number == 1 else ():
                 given[node].append(orders.Park("none"))
             if number < 2 or stage.model.liars:  # only a liar brings in another value
-                await together(stage.tell(node, *given[node]) for node in stage.nodes)
+                await self._tell(given)
                 await stage.settle()
         await self._tell_all(orders.EndDrills())
         await stage.settle()
@@ -139,53 +144,60 @@ class Script:
         return not self.findings
 
     async def _storm(self) -> bool:
-        """Every fault at once, during a rolling change of epoch. Each node's orders come in two rounds."""
         stage, rng = self._stage, self._rng
         honest = [node for node in stage.nodes if node not in stage.liars]
         correct = [node for node in honest if node not in stage.crashers]
-        first: dict[int, list[orders.Order]] = {node: [] for node in stage.nodes}
-        second: dict[int, list[orders.Order]] = {node: [orders.Cut([])] for node in stage.nodes}
-        for node in honest:
-            first[node] += orders.Disturb(stage.crashers), orders.Park("random")
+        given: _Orders = {node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in honest}
         self._note("votes are delayed and reordered from here on", "delay", "reordering")
         for node in stage.liars:
-            first[node].append(orders.Attack())
-            second[node].append(orders.Attack())
+            given[node] = [orders.Attack()]
             self._note(f"node {node} lies", *_LIES)
-        for node in stage.crashers:
-            first[node].append(self._order_to_broadcast(node, _CRASHER_ALARMS))
-            second[node].append(self._order_to_broadcast(node, 1))
-            self._note(f"node {node} is to be killed in a send", "kill in mid-send", "lost messages")
-        unusual = [b"twice", b"twice", b""], [rng.randbytes(2000)]
-        for node, payloads in zip(rng.sample(correct, len(correct)), unusual, strict=False):
-            first[node].append(self._order_to_broadcast(node, 0, *payloads))
-        for node in self._some(correct, 1):
-            first[node].append(self._order_to_broadcast(node, WINDOW + 1))
-            self._note(f"node {node} broadcasts more than its window holds", "flood")
-        for node in self._some(correct, _TALKERS):
-            second[node].append(self._order_to_broadcast(node, 1))
-        cut, paused = rng.choice(honest), rng.choice(honest)
-        first[cut].append(orders.Cut(peers := self._some(set(stage.nodes) - {cut}, 3)))
-        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
-        stage.make_epoch()
-        for node in stage.nodes:
-            rng.choice((first, second))[node].append(orders.Reconfigure(stage.group, stage.keys[node]))
-        self._note("the group moves to a new epoch, about half of it at a time", "change of epoch")
-
         if stage.liars and len(correct) > 1:
-            await stage.tell(stage.liars[0], orders.Pose(*rng.sample(correct, 2)))
-        await stage.signal(paused, "pause")
-        await together(stage.tell(node, *first[node]) for node in stage.nodes if node != paused)
-        await stage.signal(paused, "resume")
-        await stage.tell(paused, *first[paused])
+            given[stage.liars[0]].append(orders.Pose(*rng.sample(correct, 2)))
         for node in stage.crashers:
-            second[node].append(orders.Die())
-        await together(stage.tell(node, *second[node]) for node in stage.nodes)
+            given[node].append(self._order_to_broadcast(node, _CRASHER_ALARMS))
+            self._note(f"node {node} loses some of its votes", "lost messages")
+        flooder, other = rng.choice(correct), rng.choice(correct)
+        given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 2, b"twice", b"twice", b""))
+        given[other].append(self._order_to_broadcast(other, 0, rng.randbytes(2000)))
+        self._note(f"node {flooder} broadcasts more than its window holds", "flood")
+        await self._tell(given)
+        await stage.settle()
+        await self._change_epoch(honest, correct)
+        self._note("quiet; the votes that were held back arrive, and the clocks run")
+        await self._tell(
+            {
+                node: [orders.Straddle() if node in stage.liars else orders.Park("none")]
+                for node in stage.nodes
+            }
+        )
+        return await self._audit_at_rest()
+
+    async def _change_epoch(self, honest: list[int], correct: list[int]) -> None:
+        """Under traffic, while the crashers die, and with one node cut off and one that moves last."""
+        stage, rng = self._stage, self._rng
+        stage.make_epoch()
+        cut, paused = rng.choice(honest), rng.choice(correct)
+        given: _Orders = {node: [] for node in rng.sample(stage.nodes, len(stage.nodes))}
+        given[cut].append(orders.Cut(peers := self._some(set(stage.nodes) - {cut}, 3)))
+        for node in (*stage.crashers, *self._some(correct, 2)):
+            given[node].append(self._order_to_broadcast(node, 1))
+        for node, own in given.items():
+            own.append(
+                orders.Die() if node in stage.crashers else orders.Reconfigure(stage.group, stage.keys[node])
+            )
+        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
+        self._note("the group moves to a new epoch", "change of epoch")
+        if stage.crashers:
+            self._note(f"nodes {stage.crashers} are killed in the middle of a frame", "kill in mid-send")
+        await stage.signal(paused, "pause")
+        last = given.pop(paused)
+        await self._tell(given)
+        await stage.signal(paused, "resume")
+        await stage.tell(paused, *last)
+        await stage.tell(cut, orders.Cut([]))
         await together(stage.signal(node, "kill") for node in stage.crashers)
         await stage.settle()
-        self._note("quiet; the votes that were held back arrive, and the clocks run")
-        await together(stage.tell(node, orders.Park("none")) for node in honest)
-        return await self._audit_at_rest()
 
     async def _repair(self, restarting: list[int]) -> bool:
         """Under traffic, the crashers start again, or else one liar is replaced by an honest node.
