@@ -45,6 +45,7 @@ class Liar:
         self._machine, self._liars, self._seed = machine, liars, seed
         self._rng = Random(f"{seed} {self._config.name}")
         self._used: Counter[bytes] = Counter()  # slots, by stream
+        self._open: dict[tuple[bytes, int], Value] = {}  # what it wants decided, by stream and slot
         self._holes: list[tuple[bytes, int]] = []
         self._payloads: dict[bytes, bytes] = {}  # the large ones that it will serve, by digest
         self._seen: dict[bytes, tuple[int, bytes]] = {}  # in each honest stream: the latest slot, and a value
@@ -65,8 +66,10 @@ class Liar:
                     if slot > self._seen.get(section.stream, (-1,))[0]:
                         self._seen[section.stream] = slot, value
         elif isinstance(section, Want) and (payload := self._payloads.get(section.digest)):
-            for start in range(0, len(payload), _CHUNK_BYTES):
-                peer.say(Chunk(section.request, payload[start : start + _CHUNK_BYTES]))
+            starts = range(0, len(payload), _CHUNK_BYTES)
+            chunks = (Chunk(section.request, payload[start : start + _CHUNK_BYTES]) for start in starts)
+            if peer.outbox is not None:
+                peer.outbox.serve(section.stream, section.digest, chunks)
             return True
         return False
 
@@ -105,7 +108,8 @@ class Liar:
         for number, victim in enumerate(self._victims):
             for (stream, slot, _), value in ((left, opened), (right, closed))[:: 1 if number % 2 else -1]:
                 self._vote_for(stream, slot, value, [victim])
-        self._vote_for(*self._next_slot(plan.choice(_FORKED))[:2], opened, self._victims)
+                self._open[stream, slot] = value
+        self._propose(*self._next_slot(_FORKED[0])[:2], opened)
 
     def forge(self) -> None:
         """Get ahead of honest origins with made-up and replayed values, and vouch for them."""
@@ -144,7 +148,7 @@ class Liar:
         """Have `behind` values decided after a slot that stays empty, and fill the hole of the last time."""
         while self._holes:
             stream, slot = self._holes.pop()
-            self._vote_for(stream, slot, self._value(self._plan(stream, slot), b"hole"), self._victims)
+            self._propose(stream, slot, self._value(self._plan(stream, slot), b"hole"))
         self._holes.append(self._next_slot(_HOLED)[:2])
         for _ in range(behind):
             self._broadcast(_HOLED, b"waiting", size=size)
@@ -155,7 +159,7 @@ class Liar:
 
     def open_streams(self) -> None:
         """Broadcast in every stream that it may have, and in some that cannot exist."""
-        for generation in (*_FORKED, _HOLED, _SPAMMED, _JUNK):
+        for generation in (*_FORKED, *_DIVIDED, _HOLED, _JUNK):
             self._broadcast(generation, b"stream", lane=LANES[-1])
         rng, config = self._rng, self._config
         for _ in range(PAGE):
@@ -165,22 +169,25 @@ class Liar:
             self._say(self._victims, Report([(stream, 0, 1)]), Witness(stream, 0, [encode(value)]))
 
     def straddle_epochs(self) -> None:
-        """Broadcast in the present epoch and in the one before, to a few members first."""
+        """Broadcast in the present epoch and in the one before, to only some members until it repeats."""
         present = self._config.group.epoch
         for epoch in range(max(present - 1, 1), present + 1):
-            stream, slot, plan = self._next_slot(_SPAMMED, epoch=epoch)
+            stream, slot, plan = self._next_slot(_SPAMMED, lane=LANES[-1], epoch=epoch)
             value = self._value(plan, b"epoch%d=%d" % (epoch, slot))
             self._vote_for(stream, slot, value, self._some(plan))
-            self._vote_for(stream, slot, value, self._victims)
+            self._open[stream, slot] = value
 
-    def ahead_by(self) -> int:
-        """How many of its large broadcasts some member has not reported yet."""
-        reported = (
-            used - min(self._reported(stream), default=0)
-            for stream, used in self._used.items()
-            if StreamName.read(stream)[:3] == (self._config.group.epoch, _SPAMMED, ORDINARY)
-        )
-        return max(reported, default=0)
+    def repeat(self) -> int:
+        """Say again what a reset connection may have lost. Returns how many broadcasts some member lacks."""
+        for (stream, slot), value in list(self._open.items()):
+            if slot < min(self._reported(stream), default=0) or self._is_stale(stream):
+                del self._open[stream, slot]
+            else:
+                self._vote_for(stream, slot, value, self._victims)
+        return len(self._open)
+
+    def _is_stale(self, stream: bytes) -> bool:
+        return self._machine.epochs.find(StreamName.read(stream).epoch) not in self._machine.epochs.open
 
     def _reported(self, stream: bytes) -> list[int]:
         return [peer.taken(stream) for peer in self._machine.peers.connected() if peer.name in self._victims]
@@ -201,7 +208,11 @@ class Liar:
             self._payloads[hashlib.sha256(payload).digest()] = payload
             while len(self._payloads) > PAGE:
                 del self._payloads[next(iter(self._payloads))]
-        self._vote_for(stream, slot, self._value(plan, payload), self._victims)
+        self._propose(stream, slot, self._value(plan, payload))
+
+    def _propose(self, stream: bytes, slot: int, value: Value) -> None:
+        self._open[stream, slot] = value
+        self._vote_for(stream, slot, value, self._victims)
 
     def _plan(self, stream: bytes, slot: int) -> Random:
         return Random(f"{self._seed} {stream.hex()} {slot}")

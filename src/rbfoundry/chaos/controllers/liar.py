@@ -1,7 +1,6 @@
 """A member that has been taken over. It runs the real controller, and attacks the runtime beside that."""
 
 import asyncio
-import itertools
 import json
 import signal
 import time
@@ -20,7 +19,7 @@ BURST_SECONDS = 0.05
 ATTACK_SECONDS = 3.0
 """For each attack in turn, if there are several."""
 _SPAM_AHEAD = 8
-_HOLE_BURSTS = 60
+_REPEAT_BURSTS, _HOLE_BURSTS = 10, 60
 
 
 class LyingMachine(Machine):
@@ -39,11 +38,17 @@ class LyingController(Controller):
 
 
 class _Attacker:
-    """Each method is one burst of one attack."""
+    """The attacks, a burst at a time."""
 
     def __init__(self, controller: LyingController, liar: Liar, seed: int) -> None:
         self._controller, self._liar, self._rng = controller, liar, Random(seed)
-        self._bursts = itertools.count()
+        self._bursts = -1
+
+    def burst(self, attack: str) -> None:
+        self._bursts += 1
+        if self._bursts % _REPEAT_BURSTS == 0:
+            self._liar.repeat()
+        ATTACKS[attack](self)
 
     def flood(self) -> None:
         self._liar.flood(pages=32)
@@ -63,11 +68,11 @@ class _Attacker:
 
     def hole(self) -> None:
         """More bytes wait behind the hole than a member keeps for one origin."""
-        if next(self._bursts) % _HOLE_BURSTS == 0:
+        if self._bursts % _HOLE_BURSTS == 0:
             self._liar.leave_a_hole(behind=20, size=MAX_PAYLOAD)
 
     def spam(self) -> None:
-        while self._liar.ahead_by() < _SPAM_AHEAD:
+        for _ in range(_SPAM_AHEAD - self._liar.repeat()):
             self._liar.spam(MAX_PAYLOAD)
 
     def streams(self) -> None:
@@ -111,7 +116,7 @@ async def lie(controller: LyingController, load: Load, attacks: Sequence[str], s
                 sum(peer.listed for peer in machine.peers.connected()) + 1
                 >= machine.epochs.newest.config.quorum
             ):
-                ATTACKS[attack](attacker)
+                attacker.burst(attack)
                 controller.wake()
                 if attack != announced:
                     print(json.dumps({"event": "attacking", "attack": (announced := attack)}), flush=True)

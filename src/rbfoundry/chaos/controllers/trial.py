@@ -110,7 +110,7 @@ class _Striker:
             attack for _ in range(rounds) for attack in random.sample(list(ATTACKS), len(ATTACKS))
         ]:
             await group.kill(liars)
-            group.lying_options = [f"--attack={attack}", f"--seed={random.getrandbits(32)}"]
+            group.lying_options = [f"--attack={attack}", f"--seed={self._load.seed}"]
             group.start(liars)
             await self._until(
                 "no attack began", lambda: all(group.programs[name].attacking for name in liars)
