@@ -20,14 +20,13 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.channel import Channel, Owner, framed
-from rbfoundry.controller.config import Config, Limits
+from rbfoundry.controller.config import Config, Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Event, Missed, Replayed
 from rbfoundry.controller.group import Group, Keys, split_address
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.protocol import mask, ranks
-from rbfoundry.language.parse import parse
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.faults import DisturbedMachine
@@ -38,7 +37,7 @@ from rbfoundry.live.steering import Refused, SteeredMachine
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
 # The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats.
-_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=30)
+_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=30, timing=Timing(redial=0.01))
 _AWAIT_SECONDS = 0.05
 
 _decode_setup = msgspec.msgpack.Decoder(Setup).decode
@@ -53,8 +52,7 @@ class Actor(Controller):
     def __init__(self, setup: Setup, folder: Path, listening: socket.socket) -> None:
         self.machine_class = SteeredMachine if setup.steered else DisturbedMachine
         self._setup, self._names = setup, setup.group.names
-        self._bundle = Bundle(setup.source, len(self._names), ())
-        self._protocol = parse(setup.source, setup.group.models[0])
+        self._bundle = Bundle("", len(self._names), ())
         self._log = (folder / LOG).open("a+b", buffering=0)
         self._read_up_to = 0
         self._unsent: list[bytes] = []
@@ -71,7 +69,7 @@ class Actor(Controller):
         )
 
     def configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
-        return Config(self._protocol, group, keys, _LIMITS)
+        return Config(self._setup.protocol, group, keys, _LIMITS)
 
     def open_store(self, folder: Path) -> Store:
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()

@@ -94,8 +94,13 @@ class DisturbedMachine(Machine):
         super().tick()
 
     @property
+    def busy(self) -> bool:
+        """So the controller's timer keeps its slow pace."""
+        return False
+
+    @property
     def wants_tick(self) -> bool:
-        unfinished = self.busy or bool(self.origin.unconfirmed) or len(self.epochs.open) > 1
+        unfinished = super().busy or bool(self.origin.unconfirmed) or len(self.epochs.open) > 1
         return unfinished and not self.withholds_votes
 
     def connect(self, name: str, epoch: int) -> bool:

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.core.protocol import Protocol
 
 WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can overflow it
 
@@ -15,7 +16,7 @@ Disk = Literal["current", "old", "empty"]
 
 
 class Setup(Struct):
-    source: str
+    protocol: Protocol
     group: Group
     keys: Keys
     seed: int

@@ -76,7 +76,7 @@ async def run_live_async(
     except BaseException:
         await local.close()
         raise
-    stage = Stage(text, model, seed, hosts or [local], seconds)
+    stage = Stage(protocol, model, seed, hosts or [local], seconds)
     script, unfinished = Script(stage, protocol, seed, expected), ""
     try:
         async with asyncio.timeout(seconds):

@@ -11,7 +11,7 @@ import msgspec
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import mask, ranks
+from rbfoundry.core.protocol import Protocol, mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.host import Host
 from rbfoundry.live.orders import Disk, Reply, Setup, Status
@@ -48,7 +48,9 @@ async def together(jobs: Iterable[Awaitable[Result]]) -> list[Result]:
 class Stage:
     """A faulty node may vanish at any time. Any other that does ends the run."""
 
-    def __init__(self, source: str, model: Model, seed: int, hosts: Sequence[Host], seconds: float) -> None:
+    def __init__(
+        self, protocol: Protocol, model: Model, seed: int, hosts: Sequence[Host], seconds: float
+    ) -> None:
         self.model = model
         self.nodes = range(model.n)
         self.liars: list[int] = []
@@ -58,7 +60,7 @@ class Stage:
         self.reconnections: dict[int, int] = {}
         self.statuses: dict[int, Status] = {}
         self._restarting: Sequence[int] = ()
-        self._source, self._seed, self._hosts = source, seed, hosts
+        self._protocol, self._seed, self._hosts = protocol, seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
 
     async def open(
@@ -85,7 +87,9 @@ class Stage:
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._restarting
-        setup = Setup(self._source, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk)
+        setup = Setup(
+            self._protocol, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
+        )
         request = orders.Start(self._run, node, setup, self._lease)
         self.alive.add(node)
         self.statuses.pop(node, None)
