@@ -261,7 +261,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.machine.member import Machine\nMachine.busy = True\n",
+            "from rbfoundry.controller.machine.epochs import Epochs\nEpochs.seal_if_due = lambda *_: False\n",
             120,
             "still had work to do",
         ),

@@ -33,6 +33,7 @@ from rbfoundry.live.faults import DisturbedMachine
 from rbfoundry.live.liar import Liar
 from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, fingerprint
 from rbfoundry.live.steering import Refused, SteeredMachine
+from rbfoundry.system.durable import write_file
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
@@ -107,8 +108,12 @@ class Actor(Controller):
         if self._lines:
             self._log.write(msgspec.json.Encoder().encode_lines(self._lines))
             self._lines.clear()
-            if self._setup.keeps_disk:  # the log must survive whatever the disk does
-                os.fdatasync(self._log.fileno())
+
+    def _copy_disk(self) -> None:
+        """The copy must survive a power loss, and so must the log of what the copy counts as handled."""
+        self._write_log()
+        os.fdatasync(self._log.fileno())
+        shutil.copytree(self._folder, self._folder.with_name(OLD_DATA), copy_function=_copy_durably)
 
     async def obey(self, order: orders.Order) -> None:
         machine = self.machine
@@ -121,6 +126,9 @@ class Actor(Controller):
             case orders.Broadcast():
                 self._unsent += order.payloads
                 self._ordered.set()
+            case orders.CopyDisk():
+                await self._rest()
+                self._copy_disk()
             case orders.Disturb():
                 machine.reorders = True
                 machine.voting.crashers = tuple(self._names[node] for node in order.crashers)
@@ -222,6 +230,7 @@ class Actor(Controller):
             received=machine.received,
             reconnections=machine.reconnections,
             wants_tick=machine.wants_tick,
+            midway=bool(self._unsent) or machine.midway,
             votes=machine.voting.messages_received,
         )
         if isinstance(machine, SteeredMachine):
@@ -235,6 +244,10 @@ def _line_of(event: Event) -> Delivered:
     kind: Literal["delivery", "late", "replayed"]
     kind = "replayed" if isinstance(event, Replayed) else "late" if event.late else "delivery"
     return Delivered(event.position, event.origin, event.id, fingerprint(event.payload), kind, event.version)
+
+
+def _copy_durably(source: str, target: str) -> None:
+    write_file(Path(target), Path(source).read_bytes())
 
 
 def _complain(text: str) -> None:

@@ -40,6 +40,13 @@ class Record:
     def correct(self) -> list[int]:
         return [node for node in range(len(self.names)) if node not in self.liars | self.crashers]
 
+    @property
+    def drill_results(self) -> list[tuple[int, int]]:
+        """Empty unless every node lived to the end of the drills: a lost one would be a fault too many."""
+        lines = [line for log in self.logs for line in log if isinstance(line, Drilled)]
+        whole = len(lines) == len(self.names)
+        return [(int.from_bytes(line.zero), int.from_bytes(line.one)) for line in lines if whole]
+
 
 def audit(record: Record) -> list[Finding]:
     """Some examples of each violation, the four properties first."""
@@ -51,10 +58,7 @@ def audit(record: Record) -> list[Finding]:
 
 
 def _audit_drills(record: Record) -> Iterator[Finding]:
-    """Only if every node lived to the end of them: a lost one would be a fault too many."""
-    lines = [line for log in record.logs for line in log if isinstance(line, Drilled)]
-    if record.drills is not None and len(lines) == len(record.names):
-        delivered = [(int.from_bytes(line.zero), int.from_bytes(line.one)) for line in lines]
+    if record.drills and (delivered := record.drill_results):
         yield from starmap(Finding, broken_drills(record.drills, delivered, record.uniform))
 
 

@@ -100,8 +100,12 @@ class DisturbedMachine(Machine):
 
     @property
     def wants_tick(self) -> bool:
-        unfinished = super().busy or bool(self.origin.unconfirmed) or len(self.epochs.open) > 1
+        unfinished = super().busy or bool(self.origin.unconfirmed) or self.midway
         return unfinished and not self.withholds_votes
+
+    @property
+    def midway(self) -> bool:
+        return (self.recovering or len(self.epochs.open) > 1) and not self.withholds_votes
 
     def connect(self, name: str, epoch: int) -> bool:
         if welcome := super().connect(name, epoch):

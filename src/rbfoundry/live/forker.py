@@ -20,15 +20,20 @@ from rbfoundry.system.processes import Child, fork, spawn
 
 _MESSAGE_BYTES = 8192
 
-_Request = tuple[bytes, int, int]  # a new node's folder, or else a process id and a signal for it
+_START = 0  # in place of a signal's number
+
+_decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's folder, and a signal for it
 
 
 class Forker:
-    """The host's end. `nice` lowers the nodes' priority."""
+    """The host's end. `nice` lowers the nodes' priority.
+
+    It gets no answers, so one fork follows another without a pause. A node that has ended, or was never
+    started, shows as the end of its `control` socket.
+    """
 
     def __init__(self, nice: int) -> None:
         self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._turn = asyncio.Lock()
         self._wait: Callable[[], object]
         with theirs:
             arguments, keep = (str(theirs.fileno()), str(nice)), [theirs.fileno()]
@@ -37,40 +42,34 @@ class Forker:
                 self._wait = partial(os.waitpid, pid, 0)
             else:
                 self._wait = spawn(serve, *arguments, keep=keep).wait
-        self._line.setblocking(False)
         self.ended = False
 
-    async def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> int:
-        return await self._ask((os.fsencode(folder), 0, 0), [control.fileno(), listening.fileno()])
+    def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
+        self._send(folder, _START, [control.fileno(), listening.fileno()])
 
-    async def signal(self, pid: int, number: signal.Signals) -> None:
-        await self._ask((b"", pid, int(number)), [])
+    def signal(self, folder: Path, number: signal.Signals) -> None:
+        self._send(folder, int(number), [])
 
     async def close(self) -> None:
         """Returns once it and all its nodes are gone."""
-        async with self._turn:
-            if not self.ended:
-                self._line.shutdown(socket.SHUT_WR)
-                await asyncio.get_running_loop().sock_recv(self._line, _MESSAGE_BYTES)
-                self._reap()
+        if not self.ended:
+            self._line.shutdown(socket.SHUT_WR)
+            self._line.setblocking(False)
+            with suppress(ConnectionError):
+                await asyncio.get_running_loop().sock_recv(self._line, 1)
+            self._reap()
 
     def _reap(self) -> None:
-        if not self.ended:
-            self.ended = True
-            self._line.close()
-            self._wait()
+        self.ended = True
+        self._line.close()
+        self._wait()
 
-    async def _ask(self, request: _Request, descriptors: list[int]) -> int:
-        async with self._turn:
-            answer = b""
-            if not self.ended:
-                with suppress(ConnectionError):
-                    socket.send_fds(self._line, [msgspec.msgpack.encode(request)], descriptors)
-                    answer = await asyncio.get_running_loop().sock_recv(self._line, _MESSAGE_BYTES)
-            if not answer:
-                self._reap()
-                raise ConnectionError("the process that starts nodes has ended")
-        return msgspec.msgpack.decode(answer, type=int)
+    def _send(self, folder: Path, number: int, descriptors: list[int]) -> None:
+        try:
+            socket.send_fds(self._line, [msgspec.msgpack.encode((os.fsencode(folder), number))], descriptors)
+        except ConnectionError:
+            self._reap()
+            raise ConnectionError("the process that starts nodes has ended") from None
 
 
 def serve(descriptor: str, nice: str) -> None:
@@ -78,26 +77,22 @@ def serve(descriptor: str, nice: str) -> None:
     os.nice(int(nice))
     host = socket.socket(fileno=int(descriptor))
     warm_up()
-    children: set[int] = set()  # not waited for yet, so their ids cannot have been reused
+    nodes: dict[int, bytes] = {}  # folders, by process ids that are not waited for yet, and so not reused
     try:
-        while True:
-            data, descriptors, _, _ = socket.recv_fds(host, _MESSAGE_BYTES, 2)
-            if not data:
-                return
-            children = {pid for pid in children if os.waitpid(pid, os.WNOHANG)[0] == 0}
-            folder, pid, number = msgspec.msgpack.decode(data, type=_Request)
-            if descriptors:
+        while (received := socket.recv_fds(host, _MESSAGE_BYTES, 2))[0]:
+            (folder, number), descriptors = _decode_request(received[0]), received[1]
+            if number == _START:
+                while nodes and (ended := os.waitpid(-1, os.WNOHANG)[0]):
+                    del nodes[ended]
                 run = partial(be_node, Path(os.fsdecode(folder)), *descriptors)
-                children.add(pid := fork(Child("live node", run, descriptors)))
-                for received in descriptors:
-                    os.close(received)
-            elif pid in children:
-                os.kill(pid, number)
-            host.send(msgspec.msgpack.encode(pid))
-    except ConnectionError:
-        pass
+                nodes[fork(Child("live node", run, descriptors))] = folder
+                for one in descriptors:
+                    os.close(one)
+            else:
+                for pid in (pid for pid in nodes if nodes[pid] == folder):
+                    os.kill(pid, number)
     finally:
-        for pid in children:
+        for pid in nodes:
             os.kill(pid, signal.SIGKILL)
-        for pid in children:
+        for pid in nodes:
             os.waitpid(pid, 0)

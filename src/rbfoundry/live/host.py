@@ -15,22 +15,17 @@ import msgspec
 
 from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
-from rbfoundry.controller.files import write_new
 from rbfoundry.controller.group import split_address
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
-from rbfoundry.live.actor import DATA, ERRORS, LOG, OLD_DATA
+from rbfoundry.live.actor import ERRORS, LOG
 from rbfoundry.live.forker import Forker
 from rbfoundry.live.orders import Reply, read_framed
 
-_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
+_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 _PORT_TRIES = 256
 _decode_request = msgspec.msgpack.Decoder(orders.Request).decode
-
-
-def _copy_durably(source: str, target: str) -> None:
-    write_new(Path(target), Path(source).read_bytes())
 
 
 class Host(Protocol):
@@ -42,9 +37,9 @@ class Host(Protocol):
 
 @dataclass
 class _Node:
+    folder: Path
     listening: socket.socket  # held across the node's restarts, so that its port stays its own
     expiry: asyncio.TimerHandle
-    pid: int = 0
     control: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -112,13 +107,10 @@ class LocalHost:
             await self._start(request)
         elif isinstance(request, orders.Signal):
             node = self._node(run, index)
-            await (
-                self._kill(node)
-                if request.action == "kill"
-                else self.forker().signal(node.pid, _SIGNALS[request.action])
-            )
-        elif isinstance(request, orders.CopyDisk):
-            shutil.copytree(folder / DATA, folder / OLD_DATA, copy_function=_copy_durably)
+            if request.action == "kill":
+                await self._kill(node)
+            else:
+                self.forker().signal(folder, _SIGNALS[request.action])
         elif isinstance(request, orders.ReadLog):
             return (folder / (LOG if request.name == "log" else ERRORS)).read_bytes()
         else:
@@ -140,9 +132,11 @@ class LocalHost:
             task.add_done_callback(self._expiries.discard)
 
         if (run, index) not in self._nodes:
-            self._folder_of(run, index).mkdir(parents=True, exist_ok=True, mode=0o700)
+            (folder := self._folder_of(run, index)).mkdir(parents=True, exist_ok=True, mode=0o700)
             listening = self._listen([port] if port else self._ports)
-            self._nodes[run, index] = _Node(listening, asyncio.get_running_loop().call_later(seconds, expire))
+            self._nodes[run, index] = _Node(
+                folder, listening, asyncio.get_running_loop().call_later(seconds, expire)
+            )
         return self._nodes[run, index]
 
     def _listen(self, ports: Sequence[int]) -> socket.socket:
@@ -161,8 +155,7 @@ class LocalHost:
             with theirs:
                 control = await asyncio.open_unix_connection(sock=ours)
                 try:
-                    folder = self._folder_of(request.run, request.node)
-                    node.pid = await self.forker().start_node(folder, theirs, node.listening)
+                    self.forker().start_node(node.folder, theirs, node.listening)
                 except OSError:
                     control[1].close()
                     raise
@@ -185,7 +178,7 @@ class LocalHost:
             (reader, writer), node.control = node.control, None
             with suppress(OSError):
                 if self._forker is not None:
-                    await self._forker.signal(node.pid, signal.SIGKILL)
+                    self._forker.signal(node.folder, signal.SIGKILL)
                     async with node.turn:
                         await reader.read()
             writer.close()

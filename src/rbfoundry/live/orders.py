@@ -22,7 +22,7 @@ class Setup(Struct):
     seed: int
     liar: bool
     steered: bool
-    keeps_disk: bool  # only a node that may start again has a use for one
+    keeps_disk: bool  # only a node that will read its disk again has a use for one
     disk: Disk | None = None  # what a restart finds
 
 
@@ -44,6 +44,10 @@ class Tick(Struct, tag=True):
 
 class Broadcast(Struct, tag=True):
     payloads: list[bytes]
+
+
+class CopyDisk(Struct, tag=True):
+    pass
 
 
 class Disturb(Struct, tag=True):
@@ -122,6 +126,7 @@ Order = (
     Await
     | Tick
     | Broadcast
+    | CopyDisk
     | Disturb
     | Die
     | Park
@@ -146,6 +151,7 @@ class Status(Struct):
     received: list[int]
     reconnections: int  # connections begun or ended
     wants_tick: bool
+    midway: bool  # in a recovery or a change of epoch, or with broadcasts that wait for room
     votes: int  # received from other nodes
     stream: bytes = b""  # a steered origin's
     value: bytes = b""
@@ -180,10 +186,6 @@ class Signal(_Request):
     action: Literal["pause", "resume", "kill"]
 
 
-class CopyDisk(_Request):
-    pass
-
-
 class ReadLog(_Request):
     name: Literal["log", "errors"]
 
@@ -192,7 +194,7 @@ class Finish(_Request):
     pass
 
 
-Request = Reserve | Start | Tell | Signal | CopyDisk | ReadLog | Finish
+Request = Reserve | Start | Tell | Signal | ReadLog | Finish
 
 
 class Reply(Struct):

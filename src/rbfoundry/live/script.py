@@ -18,7 +18,7 @@ from rbfoundry.live.stage import NodeLost, Stage, name_of, together
 
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
-_LOST_DISKS: tuple[Disk, ...] = ("old", "empty")
+_DISKS: tuple[Disk, ...] = ("current", "old", "empty")
 _LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
 _Orders = dict[int, list[orders.Order]]
@@ -75,6 +75,9 @@ class Script:
             caught_up=caught_up,
         )
         self.findings = audit(record)
+        if drills and record.drill_results:
+            self.drills, self.placements_covered = drills.drills, drills.covered
+            self._note(f"judged {self.drills} drills")
         self.deliveries = sum(
             isinstance(line, orders.Delivered) for node in record.correct for line in logs[node]
         )
@@ -82,8 +85,12 @@ class Script:
         return not self.findings
 
     async def _audit_at_rest(self) -> bool:
-        restless = await self._stage.run_out_timers()
-        if await self._audit(caught_up=True) and restless:
+        """What is lacking counts only once every timeout has passed. Most runs lack nothing before that."""
+        restless = await self._stage.run_timers(to_the_end=False)
+        if not await self._audit(caught_up=True):
+            restless = await self._stage.run_timers(to_the_end=True)
+            await self._audit(caught_up=True)
+        if restless and not self.findings:
             raise NodeLost(f"nodes {restless} still had work to do after all their timeouts had passed")
         return not self.findings
 
@@ -95,14 +102,19 @@ class Script:
             neighbours = [(first + offset) % model.n for offset in range(count)]
             faulty = rng.sample(neighbours if rng.random() < 0.7 else stage.nodes, count)
         liars, crashers = sorted(faulty[: model.liars]), sorted(faulty[model.liars :])
-        can_catch_up = model.n - len(faulty) > model.liars
-        restarting = (crashers or self._some(liars, 1)) if can_catch_up else []
-        await stage.open(liars, crashers, restarting)
+        disks = self._pick_disks(liars, crashers) if model.n - len(faulty) > model.liars else {}
+        await stage.open(liars, crashers, [node for node, disk in disks.items() if disk != "empty"])
         self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
-        if await self._calm():
-            await together(map(stage.copy_disk, crashers if restarting else ()))
-            if await self._storm() and restarting:
-                await self._repair(restarting)
+        old = [node for node, disk in disks.items() if disk == "old"]
+        if await self._calm() and await self._storm(old) and disks:
+            await self._repair(disks)
+
+    def _pick_disks(self, liars: list[int], crashers: list[int]) -> dict[int, Disk]:
+        """For the nodes that will start again: the crashers, or else an honest node in place of one liar."""
+        if not crashers:
+            return dict.fromkeys(self._some(liars, 1), "empty")
+        disks = {node: self._rng.choice(_DISKS) for node in crashers}
+        return disks | {self._rng.choice(crashers): self._rng.choice(_DISKS[1:])}
 
     async def _calm(self) -> bool:
         """The drills, and beside them a few broadcasts with no fault but delay, to count the messages.
@@ -129,12 +141,9 @@ class Script:
                 await stage.settle()
         await self._tell_all(orders.EndDrills())
         await stage.settle()
-        if len(stage.alive) == len(stage.nodes):
-            self.drills, self.placements_covered = placed.drills, placed.covered
-        self._note(f"ran {self.drills} drills" if self.drills else "no drill was run to its end")
-        undisturbed = bool(self.drills) and reconnections == stage.reconnections
+        undisturbed = len(stage.alive) == len(stage.nodes) and reconnections == stage.reconnections
         if not undisturbed:  # a new connection repeats votes, and brings reports that end instances early
-            await stage.run_out_timers()
+            await stage.run_timers(to_the_end=True)
         if await self._audit(caught_up=not undisturbed, drills=placed) and undisturbed:
             total = sum(status.votes for status in stage.statuses.values())
             self.messages = round(total / len(talkers))
@@ -143,11 +152,13 @@ class Script:
                 self.findings = [Finding("cost", detail)]
         return not self.findings
 
-    async def _storm(self) -> bool:
+    async def _storm(self, old: list[int]) -> bool:
         stage, rng = self._stage, self._rng
         honest = [node for node in stage.nodes if node not in stage.liars]
         correct = [node for node in honest if node not in stage.crashers]
         given: _Orders = {node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in honest}
+        for node in old:
+            given[node].append(orders.CopyDisk())
         self._note("votes are delayed and reordered from here on", "delay", "reordering")
         for node in stage.liars:
             given[node] = [orders.Attack()]
@@ -199,14 +210,9 @@ class Script:
         await together(stage.signal(node, "kill") for node in stage.crashers)
         await stage.settle()
 
-    async def _repair(self, restarting: list[int]) -> bool:
-        """Under traffic, the crashers start again, or else one liar is replaced by an honest node.
-
-        One at least has lost its disk, so its next broadcast forks its own order.
-        """
-        stage, rng = self._stage, self._rng
-        self._disks = {node: rng.choice(("current", *_LOST_DISKS)) for node in restarting}
-        self._disks[rng.choice(restarting)] = rng.choice(_LOST_DISKS) if stage.crashers else "empty"
+    async def _repair(self, disks: dict[int, Disk]) -> bool:
+        """Under traffic, nodes start again. One at least has lost its disk, and so forks its own order."""
+        stage, self._disks = self._stage, disks
         for node, disk in self._disks.items():
             self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)", "fork")
 
@@ -216,8 +222,8 @@ class Script:
 
         correct = [node for node in stage.nodes if node not in stage.liars + stage.crashers]
         await together(
-            (restart if node in restarting else stage.tell)(node, self._order_to_broadcast(node, 1))
-            for node in (*restarting, *self._some(correct, 1))
+            (restart if node in disks else stage.tell)(node, self._order_to_broadcast(node, 1))
+            for node in (*disks, *self._some(correct, 1))
         )
         return await self._audit_at_rest()
 

@@ -59,7 +59,7 @@ class Stage:
         self.alive: set[int] = set()
         self.reconnections: dict[int, int] = {}
         self.statuses: dict[int, Status] = {}
-        self._restarting: Sequence[int] = ()
+        self._with_disks: Sequence[int] = ()
         self._protocol, self._seed, self._hosts = protocol, seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
 
@@ -67,17 +67,18 @@ class Stage:
         self,
         liars: Sequence[int],
         crashers: Sequence[int],
-        restarting: Sequence[int],
+        with_disks: Sequence[int],
         *,
         steered: bool = False,
     ) -> None:
-        self.liars, self.crashers, self._restarting = list(liars), list(crashers), restarting
+        self.liars, self.crashers, self._with_disks = list(liars), list(crashers), with_disks
         reserve = (self._insist(orders.Reserve(self._run, node, self._lease)) for node in self.nodes)
         members = [
             Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
         ]
         self.group, self.keys = make_group("live", members, [self.model.fault])
-        await together(self.start(node, steered=steered) for node in self.nodes)
+        slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
+        await together(self.start(node, steered=steered) for node in slowest_first)
 
     def make_epoch(self) -> None:
         """A node moves to it when it is told to, or when it starts again."""
@@ -86,7 +87,7 @@ class Stage:
 
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
-        liar, keeps_disk = node in self.liars and disk is None, node in self._restarting
+        liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
         setup = Setup(
             self._protocol, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
         )
@@ -108,26 +109,33 @@ class Stage:
         if action == "kill":
             self.alive.discard(node)
 
-    async def copy_disk(self, node: int) -> None:
-        await self._about(orders.CopyDisk(self._run, node))
-
     async def settle(self) -> None:
         """Return when every frame between living nodes has been taken, and no node will send another.
 
         A node at rest acts only on a frame or an order. So it is enough that both ends of each connection
         gave the same counts, even at different moments, and only those that disagree are asked again.
         """
-        while unsettled := self._unsettled():
-            await together(self.tell(node, self._expected_at(node)) for node in unsettled)
+        while True:
+            reconnections = {
+                node: self.statuses[node].reconnections for node in self.alive & self.statuses.keys()
+            }
+            if reconnections.keys() != self.alive or reconnections != self.reconnections:
+                self.reconnections = reconnections  # two counts may be of different connections: ask all anew
+                expected = dict.fromkeys(self.alive, [0] * len(self.nodes))
+            else:
+                expected = {node: self._sent_to(node) for node in self._unsettled()}
+            if not expected:
+                return
+            await together(
+                self.tell(node, orders.Await(mask(self.alive - {node}), frames))
+                for node, frames in expected.items()
+            )
+
+    def _sent_to(self, node: int) -> list[int]:
+        return [self.statuses[peer].sent[node] if peer in self.alive else 0 for peer in self.nodes]
 
     def _unsettled(self) -> set[int]:
         statuses, alive = self.statuses, mask(self.alive)
-        if unheard := self.alive - statuses.keys():
-            return unheard
-        reconnections = {node: statuses[node].reconnections for node in self.alive}
-        if reconnections != self.reconnections:  # two counts may be of different connections
-            self.reconnections = reconnections
-            return set(self.alive)
         unsettled = set()
         for node in self.alive:
             status = statuses[node]
@@ -138,21 +146,20 @@ class Stage:
                     unsettled.add(node if ahead > 0 else peer)
         return unsettled
 
-    def _expected_at(self, node: int) -> orders.Await:
-        known = self.alive & self.statuses.keys()
-        frames = [self.statuses[peer].sent[node] if peer in known else 0 for peer in self.nodes]
-        return orders.Await(mask(self.alive - {node}), frames)
+    async def run_timers(self, *, to_the_end: bool) -> list[int]:
+        """Settle, and move the clocks of the nodes that wait for them. Returns those that still wait.
 
-    async def run_out_timers(self) -> list[int]:
-        """Settle, and move the clocks of the nodes that wait for them. Returns those that still wait."""
+        Unless it goes on `to_the_end`, it stops as soon as no node is midway through anything.
+        """
         await self.settle()
         for seconds in _TICK_SECONDS:
-            await together(self.tell(node, orders.Tick(seconds)) for node in self._waiting())
+            statuses = {node: self.statuses[node] for node in sorted(self.alive)}
+            waiting = [node for node, status in statuses.items() if status.wants_tick]
+            if not waiting or not (to_the_end or any(status.midway for status in statuses.values())):
+                return []
+            await together(self.tell(node, orders.Tick(seconds)) for node in waiting)
             await self.settle()
-        return self._waiting()
-
-    def _waiting(self) -> list[int]:
-        return [node for node in sorted(self.alive) if self.statuses[node].wants_tick]
+        return waiting
 
     async def logs(self) -> list[bytes]:
         async def read(node: int) -> bytes:

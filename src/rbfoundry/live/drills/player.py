@@ -16,35 +16,48 @@ Message = tuple[int, int, int]  # type, value, and the drills in which it is sen
 
 class Player:
     def __init__(self, protocol: Protocol, me: int, part: Part, drills: int) -> None:
-        self._n, self._me, self._part = protocol.n, me, part
+        self._me, self._part = me, part
         self._rules = Program(protocol, me).rules
         self._honest = (1 << drills) - 1 ^ part.lying
         self._phase = -1
+        self._news = False  # something has arrived, or a phase has begun, since the rules last ran
         self._arrived: defaultdict[tuple[int, int, int], int] = defaultdict(int)  # by type, value and sender
+        self._fired: defaultdict[tuple[int, int], int] = defaultdict(int)  # by rule and value
         self._sent: defaultdict[tuple[int, int, int], int] = defaultdict(int)  # by type, value and receiver
         self._locks = [[0, 0] for _ in protocol.types]  # by type and value
+        self._listeners = [0] * len(protocol.types)  # by type: the nodes at which this one's word counts
+        for rule in protocol.rules:
+            for test in rule.tests:
+                self._listeners[test.type] |= rule.at if test.senders >> me & 1 else 0
+        self._unsent: dict[
+            tuple[int, int, int], int
+        ] = {  # by type, value and receiver: all its lies, at first
+            (kind, value, receiver): part.lying & part.reach[kind][receiver][value]
+            for kind, listeners in enumerate(self._listeners)
+            for receiver in ranks(listeners & ~(1 << me))
+            for value in (0, 1)
+        }
 
     def enter(self, phase: int) -> None:
-        self._phase = phase
+        self._phase, self._news = phase, True
 
     def receive(self, sender: int, message: Message) -> None:
         """It waits here until its phase."""
         kind, value, drills = message
         self._arrived[kind, value, sender] |= drills
+        self._news |= self._phase >= 0 and value == PHASES[self._phase]
 
     def run(self) -> dict[int, list[Message]]:
         """Take every send step of this phase. Returns the new messages by receiver."""
+        while self._news:
+            self._news = False
+            self._run_rules(PHASES[self._phase])
         outgoing: defaultdict[int, list[Message]] = defaultdict(list)
-        while self._phase >= 0:
-            value = PHASES[self._phase]
-            for (kind, receiver), drills in self._sends(value).items():
-                if fresh := drills & ~self._sent[kind, value, receiver]:
-                    self._sent[kind, value, receiver] |= fresh
-                    outgoing[receiver].append((kind, value, fresh))
-            if self._me not in outgoing:
-                break
-            for message in outgoing.pop(self._me):
-                self.receive(self._me, message)
+        for (kind, value, receiver), drills in self._unsent.items():
+            if fresh := drills & ~self._sent[kind, value, receiver]:
+                self._sent[kind, value, receiver] |= fresh
+                outgoing[receiver].append((kind, value, fresh))
+        self._unsent = {}
         return outgoing
 
     def deliver(self) -> tuple[int, int]:
@@ -58,25 +71,26 @@ class Player:
         one = may[1] & (self._part.prefers_one | ~may[0])
         return may[0] & ~one, one
 
-    def _sends(self, value: int) -> dict[tuple[int, int], int]:
-        """All that has left this node with `value` so far, by type and receiver."""
-        part = self._part
-        wanted: defaultdict[tuple[int, int], int] = defaultdict(int)
+    def _run_rules(self, value: int) -> None:
         counted: dict[tuple[int, int], list[int]] = {}
-        for rule in self._rules:
-            if rule.action is not Action.DELIVER and rule.targets:
-                locks, holds = self._locks[rule.type], self._holds(rule, value, counted)
-                unlocked = holds & ~locks[1 - value]
+        for number, rule in enumerate(self._rules):
+            if rule.action is Action.DELIVER or not rule.targets:
+                continue
+            if fresh := self._holds(rule, value, counted) & ~self._fired[number, value]:
+                self._fired[number, value] |= fresh
+                locks = self._locks[rule.type]
+                unlocked = fresh & ~locks[1 - value]
                 locks[value] |= unlocked
-                for receiver in ranks(rule.targets):
-                    wanted[rule.type, receiver] |= holds if rule.action is Action.RELAY else unlocked
-        for kind, reach in enumerate(part.reach):
-            for receiver in range(self._n):
-                if receiver != self._me and (part.lying or (kind, receiver) in wanted):
-                    allowed = reach[receiver][value]
-                    kept = wanted[kind, receiver] & (allowed | ~part.crashing)
-                    wanted[kind, receiver] = kept | part.lying & allowed
-        return wanted
+                self._send(rule.type, value, rule.targets, fresh if rule.action is Action.RELAY else unlocked)
+
+    def _send(self, kind: int, value: int, receivers: int, drills: int) -> None:
+        """A message that no rule counts is left out."""
+        for receiver in ranks(receivers & self._listeners[kind]):
+            if receiver == self._me:
+                self.receive(receiver, (kind, value, drills))
+            else:
+                kept = drills & (self._part.reach[kind][receiver][value] | ~self._part.crashing)
+                self._unsent[kind, value, receiver] = self._unsent.get((kind, value, receiver), 0) | kept
 
     def _holds(self, rule: LocalRule, value: int, counted: dict[tuple[int, int], list[int]]) -> int:
         drills = self._honest if rule.tests or value == 0 else 0
