@@ -11,7 +11,7 @@ from rbfoundry.chaos.controllers.member import record_member
 from rbfoundry.chaos.controllers.trial import run_group
 from rbfoundry.chaos.history import DiskState
 from rbfoundry.chaos.record import Load
-from rbfoundry.cli.commands.node import _load as load_member
+from rbfoundry.cli.commands.node import load_member
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.options import fault_option, json_option, n_option
 from rbfoundry.cli.proofs import prove_bundle
