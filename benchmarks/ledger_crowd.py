@@ -110,7 +110,7 @@ async def urgent_calls(layout: Layout, winners: Iterator[Evidence], span: range)
 
     await asyncio.sleep(span.start - time.monotonic())
     while time.monotonic() < span.stop:
-        name, question = f"request-{version}", api.Question(5, ("crash:1",), 20, first=True)
+        name, question = f"request-{version.version}", api.Question(5, ("crash:1",), 20, first=True)
         news = asyncio.create_task(coordinator.query(commands.GetChanges(version), wait=10))
         await asyncio.sleep(random.uniform(0.005, 0.02))
         submit = coordinator.submit(commands.Submit(name, "engineer", question, None))
@@ -118,7 +118,7 @@ async def urgent_calls(layout: Layout, winners: Iterator[Evidence], span: range)
         winner = next(winners)
         receipt = await timed("save a winner", worker.submit(commands.Offer(stamp, (winner,))))
         report = await timed("look up", coordinator.query(commands.ShowKey(winner.verdict.key)))
-        if [r.id for r in changes.requests] != [name] or not receipt.proven or report.standing != "verified":
+        if list(changes.requests) != [name] or not receipt.proven or report.standing != "verified":
             raise RuntimeError(f"wrong answers: {changes}, {receipt}, {report}")
         await coordinator.submit(commands.Cancel(name, api.Engineer("engineer")))
         version = (await coordinator.query(commands.GetChanges(version))).cursor
