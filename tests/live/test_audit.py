@@ -54,6 +54,12 @@ def test_a_crashers_delivery_counts_only_if_uniform(uniform, expected):
     )
 
 
+@pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"integrity", "consistency"})])
+def test_a_slot_that_an_origin_used_again_after_losing_its_disk(uniform, expected):
+    decided = [[Decided("n0", "s", 0, payload, payload)] for payload in "abb"]
+    assert found(*decided, crashers=frozenset({0}), uniform=uniform) == expected
+
+
 def test_two_values_in_one_instance():
     decided = [[Decided("n0", "s", 0, "t", payload)] for payload in "xy"]
     assert found([], *decided, liars=frozenset({0})) == {"consistency"}

@@ -72,7 +72,9 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
                 instances[line.origin, line.stream, line.slot].setdefault(node, (line.id, line.payload))
     for (name, stream, slot), values in instances.items():
         origin = record.names.index(name)
-        true = [value for value in values.values() if value[1] in record.broadcast.get(origin, ())]
+        # An origin that has lost its disk may have put two of its broadcasts in one slot.
+        correct_first = sorted(values, key=lambda node: node in record.crashers)
+        true = [values[node] for node in correct_first if values[node][1] in record.broadcast.get(origin, ())]
         numbers = {true[0]: 0} if true else {}
         for value in values.values():
             numbers.setdefault(value, len(numbers) + 1)
