@@ -384,7 +384,8 @@ void walk_run(Walk *walk, int work) {
             try_anchor(walk);
         } else if (hopeful && walk->clock - walk->probed > tactics->probe_gap) {
             probe(walk), walk->probed = walk->clock;
-        } else if (progress->lowest && walk->clock - walk->anchored > tactics->patience) {
+        } else if (progress->lowest &&
+                   walk->clock - walk->anchored > tactics->anchor_gap + tactics->patience) {
             go_back(walk);
         } else {
             try_move(walk), walk->clock++;

@@ -50,7 +50,7 @@ typedef struct {
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
     int probes;                 /* that an anchor must survive */
-    int patience;               /* work without a new anchor, before going back to the last */
+    int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a proof: since the last gain, and since the last proof */
     float proof_rest;           /* and more work since that proof, as a multiple of its own */
     int doubts;                 /* refutations in a row, before going back to the last proved net */
