@@ -12,6 +12,7 @@ import json
 import math
 import os
 import random
+import re
 import statistics
 import time
 from collections import defaultdict
@@ -43,8 +44,12 @@ TRAINING = [
     Request(9, "byzantine:2 crash:3"),
     Request(9, "byzantine:2 crash:3", 4),
     Request(13, "byzantine:2 crash:3"),
-    Request(8, "crash:3,uniform"),
+    Request(9, "byzantine:2", 4),
+    Request(7, "crash:3,uniform", 3),
+    Request(7, "crash:3,uniform", 4),
     Request(9, "crash:3,uniform", 3),
+    Request(14, "crash:3,uniform", 3),
+    Request(10, "crash:4,uniform"),
 ]
 MOMENTS = (0.5, 1.0, 1.0)  # as shares of a run
 VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
@@ -86,10 +91,12 @@ def loss(seconds: float, changes: Changes, request: Request, seed: int) -> float
     return statistics.fmean(costs_at(searcher, request, [seconds * share for share in MOMENTS]))
 
 
-def sample_until(deadline: float, seconds: float, changes: Changes, _: int) -> list[dict[str, object]]:
+def sample_until(
+    deadline: float, seconds: float, changes: Changes, only: list[int], _: int
+) -> list[dict[str, object]]:
     runs: list[dict[str, object]] = []
     while time.time() + seconds < deadline:
-        steps, index = random.choices((-1, 0, 1), (2, 1, 2), k=len(DEFAULTS)), random.randrange(len(TRAINING))
+        steps, index = random.choices((-1, 0, 1), (2, 1, 2), k=len(DEFAULTS)), random.choice(only)
         result = loss(seconds, moved(changes, [*steps]), TRAINING[index], random.getrandbits(60))
         runs.append({"request": index, "steps": steps, "loss": result})
     return runs
@@ -104,9 +111,11 @@ def main() -> None: ...
 @click.option("--seconds", default=2.0, help="Of CPU time, for each run.")
 @click.option("--cores", default=os.cpu_count())
 @click.option("--changes", default="{}")
+@click.option("--only", default="", help="A pattern that the requests must match.")
 @click.option("--out", type=click.File("a"), required=True)
-def sample(minutes: float, seconds: float, cores: int, changes: str, out: TextIO) -> None:
-    work = partial(sample_until, time.time() + 60 * minutes, seconds, json.loads(changes))
+def sample(minutes: float, seconds: float, cores: int, changes: str, only: str, out: TextIO) -> None:
+    chosen = [index for index, request in enumerate(TRAINING) if re.search(only, str(request))]
+    work = partial(sample_until, time.time() + 60 * minutes, seconds, json.loads(changes), chosen)
     with ProcessPoolExecutor(cores) as pool:
         out.writelines(json.dumps(run) + "\n" for run in chain(*pool.map(work, range(cores))))
 
