@@ -7,7 +7,7 @@
 
 Half of the alarms come from one node, at random times. A delay runs from when an alarm was due until a node's
 program has it, so it includes the origin's and the receiver's syncs. Every node's deliveries are compared
-with what each origin sent, in order. Without --protocol, the search finds one first.
+with what each origin sent, in order. The default protocol is a discovered one of 99 messages in 3 steps.
 """
 
 import argparse
@@ -31,12 +31,15 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.live_campaign import discover
 from rbfoundry.cli.proofs import prove_bundle
-from rbfoundry.controller.runtime import Runtime
-from rbfoundry.controller.wire import TAG_BYTES, Batch
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.wire import Again, Ask, Hello, Value, Votes, encode
 from rbfoundry.core.model import Model
-from rbfoundry.live import Controller, Delivery, Limits, Member, make_group
 
 DUE = struct.Struct("d")
 HALF = int("01" * 16, 2)
@@ -45,74 +48,72 @@ MEMORY_SAMPLES = 10
 RESTART_SECONDS = 1.0
 
 
-class Conflicting(Runtime):
+class TwoFaced(Voting):
     """Sends what the protocol says to half of the nodes, and another value to the rest."""
 
-    def route(self, receivers, batch):
-        super().route(receivers & (HALF | 1 << self.config.me), batch)
-        forged = [(seq, kind, value[:-1] + b"?") for seq, kind, value in batch.items]
-        super().route(receivers & ~(HALF | 1 << self.config.me), Batch(batch.stream, forged))
-        self.stream = batch.stream
+    def _send(self, outgoing):
+        for (stream, ranks), votes in outgoing.items():
+            forged = [
+                (slot, kind, raw[:5] + bytes([raw[5] ^ 1]) + raw[6:], b"") for slot, kind, raw, _ in votes
+            ]
+            super()._send({(stream, ranks & HALF): votes})
+            super()._send({(stream, ranks & ~HALF): forged})
 
 
-class Flooding(Conflicting):
-    """Also opens instances that will never finish, as fast as its peers will take them."""
-
-    stream = None
-
-    def _tick(self):
-        super()._tick()
-        for peer, link in self.links.by_peer.items():
-            for _ in range(8 if self.stream and link.outbox.backlog_bytes < 1 << 20 else 0):
-                first = random.randrange(1 << 40, 1 << 60)
-                self.send(
-                    peer, Batch(self.stream, [(first + seq, 0, bytes(TAG_BYTES)) for seq in range(256)])
-                )
+class Conflicting(Machine):
+    voting_class = TwoFaced
 
 
-class Spamming(Flooding):
-    """Floods as an origin, so that honest nodes answer each message with messages of their own."""
-
-    def _tick(self):
-        self.stream = self.origin._name
-        super()._tick()
-
-
-class Fickle(Conflicting):
-    """Tells each peer that it has another life, so that every value is held until enough nodes report it."""
-
-    async def start(self, listening):
-        greeting = self.links.greeting
-
-        def lie(channel):
-            self.links._life = channel.peer.encode()
-            return greeting(channel)
-
-        self.links.greeting = lie
-        await super().start(listening)
+async def flood(node):
+    """Junk votes in every stream's window and beyond it, and every request, as fast as the peers read."""
+    machine = node.machine
+    while True:
+        for stream in machine.streams:
+            kinds = range(stream.program.types)
+            junk = [encode(Value.of(random.randbytes(24), 0, bytes(300))) for _ in range(32)]
+            votes = [(stream.base + random.randrange(2048), random.choice(kinds), raw, b"") for raw in junk]
+            asks = [Again(stream.id, 0, 1 << 40), Ask(stream.id, 0, 1 << 40), Hello(machine.life, True)]
+            frame = encode([Votes(stream.id, votes), *asks])
+            for channel in list(node.links.channels.values()):
+                if channel.unread_bytes < 1 << 16:
+                    channel.send(frame)
+            await asyncio.sleep(0)
+        await asyncio.sleep(0.001)
 
 
-class Silent(Runtime):
-    def transmit(self, peer, frame):
-        pass
+async def spam(node):
+    """Valid broadcasts as fast as the group takes them, so that every member answers and saves each."""
+    while True:
+        await node.submit(bytes(300))
 
 
+async def reconnect(node):
+    """Dials every peer again as soon as it is connected, and asks it for everything."""
+    node.machine.recovery.wants_answer = lambda peer: True
+    config = node.machine.epochs.newest.config
+
+    async def pester(name):
+        while True:
+            await node.links._connect(config, name)
+            await asyncio.sleep(0.002)
+
+    await asyncio.gather(*map(pester, node.machine.peers))
+
+
+async def stay_silent(node):
+    node.links.send = lambda name, frames: None
+
+
+# By name: a liar's machine, and what it does besides.
 LIARS = {
-    "conflict": Conflicting,
-    "flood": Flooding,
-    "spam": Spamming,
-    "fickle": Fickle,
-    "silent": Silent,
-    "honest": Runtime,
-    "restart": Runtime,
+    "conflict": (Conflicting, None),
+    "flood": (Conflicting, flood),
+    "spam": (Machine, spam),
+    "reconnect": (Conflicting, reconnect),
+    "silent": (Machine, stay_silent),
+    "honest": (Machine, None),
+    "restart": (Machine, None),
 }
-
-
-class Liar(Controller):
-    kind = Runtime
-
-    def _make_runtime(self, config, scratch):
-        return self.kind(config, self._history, scratch, self._lives, self)
 
 
 async def send(node, count, options, rng, start):
@@ -130,12 +131,14 @@ async def send(node, count, options, rng, start):
     return checksum
 
 
-async def receive(node, total):
+async def receive(node, total, origins):
     # Allocated and touched now, so that the measurement itself does not grow.
     delays, checksums, memory, seen = array("f", [1.0]) * total, Counter(), [], 0
     async for event in node.deliveries():
         if not isinstance(event, Delivery) or event.late:
             raise RuntimeError(f"unexpected event: {event}")
+        if event.origin not in origins:
+            continue
         delays[seen] = time.monotonic() - DUE.unpack_from(event.payload)[0]
         checksums[event.origin] = zlib.crc32(event.payload, checksums[event.origin])
         seen += 1
@@ -147,10 +150,9 @@ async def receive(node, total):
 
 async def member(index, setting, pipe, first_start):
     options, bundle, group, keys, sockets, folder, counts, start = setting
-    Liar.kind = LIARS[options.liars]
-    kind = Controller if index in counts else Liar
+    Controller.machine_class, mischief = (Machine, None) if index in counts else LIARS[options.liars]
     limits = Limits(history_bytes=options.history << 20)
-    node = kind(
+    node = Controller(
         bundle,
         group,
         keys[index],
@@ -161,7 +163,9 @@ async def member(index, setting, pipe, first_start):
     )
     async with node:
         if index in counts:
-            receiving = asyncio.create_task(receive(node, sum(counts.values())))
+            receiving = asyncio.create_task(
+                receive(node, sum(counts.values()), {f"n{each}" for each in counts})
+            )
             await asyncio.sleep(start - time.monotonic())
             cpu = time.process_time()
             sent = await send(node, counts[index], options, random.Random(f"{options.seed} {index}"), start)
@@ -174,6 +178,9 @@ async def member(index, setting, pipe, first_start):
                 health.messages_sent + health.messages_received,
             )
             await asyncio.to_thread(pipe.send, result)
+        elif mischief is not None:
+            await asyncio.sleep(start - time.monotonic() - 0.5)
+            await mischief(node)
         await asyncio.to_thread(pipe.recv)
 
 
@@ -242,8 +249,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--protocol", type=Path)
-    parser.add_argument("--budget", type=int, default=99, help="for the search")
+    parser.add_argument("--protocol", type=Path, default=Path(__file__).parent / "data/discovered-16.rbp")
     parser.add_argument("--n", type=int, default=16)
     parser.add_argument("--fault", default="byzantine:2")
     parser.add_argument("--liars", choices=LIARS, default="conflict")
@@ -256,11 +262,7 @@ def main():
     options = parser.parse_args()
     options.alarms = options.alarms or int(options.rate * options.seconds)
     with tempfile.TemporaryDirectory(prefix="live-load-") as name:
-        folder, path = Path(name), options.protocol
-        if path is None:
-            path = folder / "found.rbp"
-            path.write_text(discover(Model.parse(options.n, options.fault), options.budget, 3, options.seed))
-        print(json.dumps(measure(options, path, folder)))
+        print(json.dumps(measure(options, options.protocol, Path(name))))
 
 
 if __name__ == "__main__":
