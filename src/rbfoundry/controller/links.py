@@ -7,7 +7,7 @@ whatever it sends and however often it connects. Past that it is read more slowl
 import asyncio
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -34,7 +34,8 @@ class Links(Owner):
         self.blocked: set[str] = set()  # peers that are neither dialled nor let in
         self.refused = 0
         self._machine, self._run = machine, run
-        self._strangers: dict[Channel, None] = {}
+        self._strangers: dict[Channel, None] = {}  # accepted, oldest first
+        self._dialled: dict[Channel, None] = {}  # neither has finished its handshake
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._pokes: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._pauses: dict[str, float] = {}  # before each peer is next dialled
@@ -62,7 +63,7 @@ class Links(Owner):
             self._server.close()
         for dialer in self._dialers.values():
             dialer.cancel()
-        for channel in [*self._strangers, *self.channels.values()]:
+        for channel in [*self._strangers, *self._dialled, *self.channels.values()]:
             channel.close()
 
     def drop(self, name: str) -> None:
@@ -77,7 +78,7 @@ class Links(Owner):
 
     def tick(self) -> None:
         silent_since = time.monotonic() - self._machine.limits.silence_seconds
-        for channel in [*self._strangers, *self.channels.values()]:
+        for channel in [*self._strangers, *self._dialled, *self.channels.values()]:
             if channel.heard_at < silent_since or channel.unread_bytes > _UNREAD_BYTES:
                 channel.close()
 
@@ -95,11 +96,12 @@ class Links(Owner):
         return max(self._paid_until[name] - now, 0.0)
 
     def _accept(self, peer: str = "", digest: bytes = b"") -> Channel:
-        if len(self._strangers) >= _MAX_STRANGERS:
-            next(iter(self._strangers)).close()
+        if not peer and len(self._strangers) >= _MAX_STRANGERS:
+            hosts = Counter(channel.host for channel in self._strangers)
+            max(self._strangers, key=lambda channel: hosts[channel.host]).close()  # a crowd pushes out itself
         digest = digest or self._machine.epochs.newest.config.digest
         channel = Channel(self, self._machine.name, digest, peer, MAX_FRAME_BYTES)
-        self._strangers[channel] = None
+        (self._dialled if peer else self._strangers)[channel] = None
         if self._closed:
             channel.close()
         return channel
@@ -161,7 +163,7 @@ class Links(Owner):
         if config is None or self.key_of(channel) is None or self._charge(name, 0) > _BURST_SECONDS:
             channel.close()
             return
-        del self._strangers[channel]
+        self._forget_handshake(channel)
         self.drop(name)
         self.channels[name] = channel
         channel.pause_seconds = self._charge(name, _CONNECTION_SECONDS)
@@ -177,8 +179,12 @@ class Links(Owner):
         if channel.peer not in self.blocked:
             self._run(self._machine.refuse, channel.peer, reason)
 
-    def on_close(self, channel: Channel) -> None:
+    def _forget_handshake(self, channel: Channel) -> None:
         self._strangers.pop(channel, None)
+        self._dialled.pop(channel, None)
+
+    def on_close(self, channel: Channel) -> None:
+        self._forget_handshake(channel)
         if self.channels.get(channel.peer) is channel:
             del self.channels[channel.peer]
             self._pokes[channel.peer].set()

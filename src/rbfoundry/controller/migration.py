@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.doubt import Trust
 from rbfoundry.controller.machine.log import ENTRY_OVERHEAD, Entry, Highest, Kind, seen_key
+from rbfoundry.controller.machine.origin import pending_key
 from rbfoundry.controller.machine.payloads import part_rows
 from rbfoundry.controller.machine.store import slot_key
 from rbfoundry.controller.machine.streams import VALUE_ROW, StreamRow
@@ -82,7 +83,7 @@ def migrate(db: sqlite3.Connection, version: int, redo: Redo) -> Iterator[Rows]:
         streams[row].delivered = min(streams[row].delivered, slot)
         yield streams[row].rows(slot, held[: TAG.size], held[TAG.size :], position, False)[1]
     for tag, payload in db.execute("SELECT * FROM outgoing"):
-        yield {tables.PENDING + bytes([ORDINARY]) + tag: encode((_value(tag, payload).time, payload))}
+        yield {pending_key(ORDINARY, tag): encode((_value(tag, payload).time, payload, False))}
 
     stable = dict(notes.get("after", []))
     for each in streams.values():

@@ -60,10 +60,18 @@ class CatchUp:
                 floor, taken = max(floor, before[0]), max(taken, before[1])
             peer.reports[stream_id] = floor, taken
             if stream is not None:
-                if taken > stream.stable or taken > stream.witnessed:
+                stream.ahead += taken > stream.stable
+                if taken > stream.taken and taken > stream.witnessed:
                     self.reported[stream] = None
+                else:
+                    self.weigh_if_stable(stream)
             elif self._vouched(stream_id, name.epoch, 1):
                 self.reported[self._streams.open(stream_id)] = None
+
+    def weigh_if_stable(self, stream: Stream) -> None:
+        """Most reports change nothing, and it is cheap to see that."""
+        if stream.ahead + 1 >= self._epochs.smallest_quorum:
+            self.reported[stream] = None
 
     def _vouched(self, stream_id: bytes, epoch_number: int, which: int) -> int:
         """The highest floor (`which` is 0) or count (1) that some correct peer has reported."""
@@ -77,14 +85,15 @@ class CatchUp:
     def weigh_reports(self, now: float) -> None:
         reported, self.reported = self.reported, {}
         for stream in reported:
-            stable = stream.stable
+            stable, said = stream.stable, list[int]()
             for epoch in self._epochs.judges(stream.name.epoch):
                 counts = sorted([peer.taken(stream.id) for peer in epoch.members()], reverse=True)
-                liars, quorum = epoch.config.liars, epoch.config.quorum
+                liars, quorum, said = epoch.config.liars, epoch.config.quorum, said + counts
                 if len(counts) > liars and counts[liars] > stream.witnessed:
                     stream.witnessed = counts[liars]
                 if len(counts) + 1 >= quorum:
                     stable = max(stable, sorted([*counts, stream.saved])[-quorum])
+            stream.ahead = sum(count > stable for count in said)
             if stable > stream.stable:
                 stream.stable = stable
                 self._order.advance(stream)

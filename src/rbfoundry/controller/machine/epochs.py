@@ -144,6 +144,7 @@ class Epochs:
         self._save()
 
     def _save(self) -> None:
+        self.smallest_quorum = min(epoch.config.quorum for epoch in self.running)
         write_note(self._store, "epochs", [_saved(epoch) for epoch in self.running])
 
 

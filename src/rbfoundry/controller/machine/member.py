@@ -319,7 +319,7 @@ class Machine:
         for stream, taken in commit.taken:
             self._unreported[stream] = self._unreported.get(stream, 0) + taken - stream.saved
             stream.saved = taken
-            self.catch_up.reported[stream] = None
+            self.catch_up.weigh_if_stable(stream)
         self.voting.on_synced()
 
     def flush(self) -> Effects:
@@ -375,6 +375,8 @@ class Machine:
     def _on_recovered(self, now: float) -> None:
         self.doubt.on_recovered()
         self.bookmark.on_recovered()
+        self.catch_up.reported |= dict.fromkeys(self.streams)
+        self.catch_up.weigh_reports(now)
         self.recovery.begin_catching_up(now)
         self.voting.recovered = self.order.delivering = True
         for stream in self.streams:

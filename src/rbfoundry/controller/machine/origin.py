@@ -35,7 +35,11 @@ from rbfoundry.controller.machine.wire import (
     flow_of,
 )
 
-_decode_pending = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
+_decode_pending = msgspec.msgpack.Decoder(tuple[int, bytes, bool]).decode  # time, payload, and `provisional`
+
+
+def pending_key(lane: int, tag: bytes) -> bytes:
+    return tables.PENDING + bytes([lane]) + tag
 
 
 @dataclass(slots=True)
@@ -44,6 +48,7 @@ class _Pending:
     payload: bytes
     since: float
     sent: bool  # it may be in some slot already
+    provisional: bool  # accepted before the member knew its highest version, so its own may have to rise
 
 
 @dataclass
@@ -83,9 +88,10 @@ class Origin:
         self._number = 0
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
-            time, payload = _decode_pending(data)
-            self._add(self._lanes[key[0]], Value.of(key[1:], time, payload), payload, sent=True)
-            self._rise_above(time)
+            time, payload, provisional = _decode_pending(data)
+            value, self._time = Value.of(key[1:], time, payload), max(self._time, time)
+            self._add(self._lanes[key[0]], _Pending(value, payload, world.monotonic(), True, provisional))
+        self._time = max([self._time, *(stream.latest for stream in streams.by_origin.get(self._name, ()))])
 
     @property
     def unconfirmed(self) -> int:
@@ -112,20 +118,21 @@ class Origin:
         self._number += 1
         self._time = min(max(self._world.time_ns(), self._time + 1), LAST_TIME)
         value = Value.of(TAG.pack(self._time, self._life, self._number), self._time, payload)
-        self._save(lane, value, payload)
-        return self._add(lane, value, payload, sent=False)
+        pending = _Pending(value, payload, self._world.monotonic(), False, not self.ready)
+        self._save(lane, pending)
+        return self._add(lane, pending)
 
-    def _add(self, lane: _Lane, value: Value, payload: bytes, sent: bool) -> bytes:
-        value_id = value.id(lane.flow)
-        lane.pending[value_id] = _Pending(value, payload, self._world.monotonic(), sent)
-        lane.pending_bytes += len(payload)
+    def _add(self, lane: _Lane, pending: _Pending) -> bytes:
+        value_id = pending.value.id(lane.flow)
+        lane.pending[value_id] = pending
+        lane.pending_bytes += len(pending.payload)
         lane.unplaced.append(value_id)
         return value_id
 
-    def _save(self, lane: _Lane, value: Value, payload: bytes | None) -> None:
-        row = None if payload is None else encode((value.time, payload))
-        self._store.put(tables.PENDING + bytes([lane.number]) + value.tag, row)
-        self._commits.wanted |= payload is not None
+    def _save(self, lane: _Lane, pending: _Pending) -> None:
+        row = encode((pending.value.time, pending.payload, pending.provisional))
+        self._store.put(pending_key(lane.number, pending.value.tag), row)
+        self._commits.wanted = True
 
     def _rise_above(self, time: int) -> None:
         """Versions must rise across restarts, even if the clock went back when the disk was lost."""
@@ -150,7 +157,7 @@ class Origin:
         if (pending := lane.pending.pop(value_id, None)) is None:
             return None
         lane.pending_bytes -= len(pending.payload)
-        self._save(lane, pending.value, None)
+        self._store.put(pending_key(lane.number, pending.value.tag), None)
         return value_id
 
     def tick(self, now: float) -> None:
@@ -170,6 +177,8 @@ class Origin:
                     self._enter(lane, stream.name._replace(generation=stream.name.generation + 1))
 
     def propose(self) -> None:
+        if self.ready and not (self._lanes[0].pending or self._lanes[1].pending):
+            return
         own = self._streams.by_origin.get(self._name, [])
         if not self.ready:
             if not self._voting.recovered or any(stream.quiet_below for stream in own):
@@ -222,10 +231,11 @@ class Origin:
         if slot >= stream.base + max(self._limits.slots // 2, 1) or (instance and instance.awaits_payload):
             return False
         lane.unplaced.popleft()
-        if not pending.sent and pending.value.time <= self._earlier_time < LAST_TIME:
-            pending.value = replace(pending.value, time=self._earlier_time + 1)
-            self._time = max(self._time, pending.value.time)
-            self._save(lane, pending.value, pending.payload)
+        if pending.provisional or (not pending.sent and pending.value.time <= self._earlier_time):
+            time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
+            pending.value, pending.provisional = replace(pending.value, time=time), False
+            self._time = max(self._time, time)
+            self._save(lane, pending)
         value = pending.value
         if pending.sent or lane.greet or lane.follow:
             value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))

@@ -84,6 +84,7 @@ class Stream:
         self.saved = 0  # on disk, and reported to the peers
         self.stable = 0  # reported by n - f members
         self.witnessed = 0  # reported by more peers than there can be liars
+        self.ahead = 0  # at least the number of peers that report more than `stable`
         self.voted = 0  # no vote of this member is in a later slot
         self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
