@@ -232,7 +232,10 @@ class Origin:
             return False
         lane.unplaced.popleft()
         if pending.provisional or (not pending.sent and pending.value.time <= self._earlier_time):
-            time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
+            time = pending.value.time
+            # From an old disk it may have been overtaken since. Only a clock that is behind says otherwise.
+            if not pending.sent or self._world.time_ns() <= self._earlier_time:
+                time = min(max(time, self._earlier_time + 1), LAST_TIME)
             pending.value, pending.provisional = replace(pending.value, time=time), False
             self._time = max(self._time, time)
             self._save(lane, pending)
