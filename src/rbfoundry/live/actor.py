@@ -9,10 +9,11 @@ import signal
 import socket
 import traceback
 from contextlib import suppress
+from functools import partial
 from operator import lt
 from pathlib import Path
 from random import Random
-from typing import Literal
+from typing import Literal, cast
 
 import msgspec
 import uvloop
@@ -24,6 +25,7 @@ from rbfoundry.controller.config import Config, Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Event, Missed, Replayed
 from rbfoundry.controller.group import Group, Keys, split_address
+from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.protocol import mask, ranks
@@ -51,7 +53,10 @@ class Actor(Controller):
     machine: DisturbedMachine
 
     def __init__(self, setup: Setup, folder: Path, listening: socket.socket) -> None:
-        self.machine_class = SteeredMachine if setup.steered else DisturbedMachine
+        later = Config(setup.protocol, setup.moved.group, setup.moved.keys, _LIMITS) if setup.moved else None
+        kind = SteeredMachine if setup.steered else DisturbedMachine
+        self.machine_class = cast(type[Machine], partial(kind, later=later))
+        self._epoch = setup.group.epoch  # that all are known to have
         self._setup, self._names = setup, setup.group.names
         self._bundle = Bundle("", len(self._names), ())
         self._log = (folder / LOG).open("a+b", buffering=0)
@@ -143,6 +148,7 @@ class Actor(Controller):
                     self.links.drop(name)
             case orders.Reconfigure():
                 await self.reconfigure(self._bundle, order.group, order.keys)
+                self._epoch = order.group.epoch
             case orders.Drills():
                 machine.begin_drills(order)
             case orders.Phase():
@@ -165,7 +171,7 @@ class Actor(Controller):
 
     async def _pose(self, order: orders.Pose) -> None:
         """Connect to one honest node in the name of another, with the only key at hand."""
-        config = self.machine.epochs.newest.config
+        config = self.machine.epochs.open[0].config
         target = config.group.members[order.target]
         channel = Channel(
             Owner(config.keys.pairs[target.name]), self._names[order.posed], config.digest, target.name
@@ -201,9 +207,9 @@ class Actor(Controller):
                 self.links.drop(self._names[node])
 
     def _connected(self) -> int:
-        """Under the newest keys, since a connection under older ones is about to be replaced."""
-        newest = self.machine.epochs.newest
-        return mask(self._names.index(peer.name) for peer in newest.members() if peer.outbox is not None)
+        """A connection under older keys is about to be replaced."""
+        peers = self.machine.peers.connected()
+        return mask(self._names.index(peer.name) for peer in peers if peer.epoch >= self._epoch)
 
     async def _next_change(self) -> None:
         self._stirred.clear()

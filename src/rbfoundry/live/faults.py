@@ -65,7 +65,9 @@ class DisturbedMachine(Machine):
     voting: DisturbedVoting
     player: Player
 
-    def __init__(self, config: Config, store: Store, world: Surroundings, *, first_start: bool) -> None:
+    def __init__(
+        self, config: Config, store: Store, world: Surroundings, *, first_start: bool, later: Config | None
+    ) -> None:
         self._now = 0.0
         super().__init__(config, store, world._replace(monotonic=lambda: self._now), first_start=first_start)
         self.sent, self.received = [0] * config.n, [0] * config.n  # frames, on the present connections
@@ -80,6 +82,8 @@ class DisturbedMachine(Machine):
         self._drills_due = False
         self.voting.lines = []
         self.prepare(0, lambda: None)
+        if later is not None:
+            self.reconfigure(later)
 
     def prepare(self, seed: int, on_flush: Callable[[], None]) -> None:
         self._on_flush = on_flush

@@ -52,7 +52,7 @@ class Liar:
 
     @property
     def _config(self) -> Config:
-        return self._machine.epochs.newest.config
+        return self._machine.epochs.open[0].config  # in which all broadcast
 
     @property
     def _victims(self) -> list[str]:
@@ -170,7 +170,7 @@ class Liar:
 
     def straddle_epochs(self) -> None:
         """Broadcast in the present epoch and in the one before, to only some members until it repeats."""
-        present = self._config.group.epoch
+        present = self._machine.epochs.newest.number
         for epoch in range(max(present - 1, 1), present + 1):
             stream, slot, plan = self._next_slot(_SPAMMED, lane=LANES[-1], epoch=epoch)
             value = self._value(plan, b"epoch%d=%d" % (epoch, slot))

@@ -15,6 +15,13 @@ WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can o
 Disk = Literal["current", "old", "empty"]
 
 
+class Reconfigure(Struct, tag=True):
+    """Move to this epoch, and count a peer as connected only once it has moved too."""
+
+    group: Group
+    keys: Keys
+
+
 class Setup(Struct):
     protocol: Protocol
     group: Group
@@ -24,6 +31,7 @@ class Setup(Struct):
     steered: bool
     keeps_disk: bool  # only a node that will read its disk again has a use for one
     disk: Disk | None = None  # what a restart finds
+    moved: Reconfigure | None = None  # it has this later epoch too before it meets a peer
 
 
 # Orders for a node.
@@ -70,11 +78,6 @@ class Cut(Struct, tag=True):
     """Reset the connections to these peers, and keep them down until the next such order."""
 
     peers: list[int]
-
-
-class Reconfigure(Struct, tag=True):
-    group: Group
-    keys: Keys
 
 
 class Drills(Struct, tag=True):

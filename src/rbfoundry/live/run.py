@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import uvloop
 from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
@@ -138,4 +139,4 @@ async def run_live_async(
 
 def run_live(text: str, model: Model, **options: Any) -> LiveResult:
     """`run_live_async`, for callers without an event loop. Safe in any thread."""
-    return asyncio.run(run_live_async(text, model, **options))
+    return uvloop.run(run_live_async(text, model, **options))

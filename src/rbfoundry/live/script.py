@@ -54,9 +54,6 @@ class Script:
     async def _tell(self, given: _Orders) -> None:
         await together(self._stage.tell(node, *own) for node, own in given.items())
 
-    async def _tell_all(self, *given: orders.Order) -> None:
-        await together(self._stage.tell(node, *given) for node in self._stage.nodes)
-
     async def _audit(self, *, caught_up: bool, drills: Placements | None = None) -> bool:
         """Until the `drills` are over, the nodes that will be faulty are held to everything, if they live."""
         stage = self._stage
@@ -125,13 +122,15 @@ class Script:
         placed = place(self._protocol, stage.model, self._rng)
         self.placements = placed.possible
         drills = orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
-        await self._tell_all(drills, orders.Park("origin"))
-        await together(stage.tell(node, orders.Listen(stage.liars)) for node in stage.liars)
+        given: _Orders = {node: [drills, orders.Park("origin")] for node in stage.nodes}
+        for node in stage.liars:
+            given[node].append(orders.Listen(stage.liars))
+        await self._tell(given)
         await stage.settle()
         self._note("all are connected")
         reconnections, talkers = stage.reconnections, self._some(stage.nodes, _TALKERS)
         for number in range(len(PHASES)):
-            given: _Orders = {node: [orders.Phase(number)] for node in stage.nodes}
+            given = {node: [orders.Phase(number)] for node in stage.nodes}
             for node in talkers if number == 0 else ():
                 given[node].append(self._order_to_broadcast(node, 1))
             for node in stage.nodes if number == 1 else ():
@@ -139,7 +138,7 @@ class Script:
             if number < 2 or stage.model.liars:  # only a liar brings in another value
                 await self._tell(given)
                 await stage.settle()
-        await self._tell_all(orders.EndDrills())
+        await self._tell({node: [orders.EndDrills()] for node in stage.nodes})
         await stage.settle()
         undisturbed = len(stage.alive) == len(stage.nodes) and reconnections == stage.reconnections
         if not undisturbed:  # a new connection repeats votes, and brings reports that end instances early
@@ -187,7 +186,7 @@ class Script:
     async def _change_epoch(self, honest: list[int], correct: list[int]) -> None:
         """Under traffic, while the crashers die, and with one node cut off and one that moves last."""
         stage, rng = self._stage, self._rng
-        stage.make_epoch()
+        stage.change_epoch()
         cut, paused = rng.choice(honest), rng.choice(correct)
         given: _Orders = {node: [] for node in rng.sample(stage.nodes, len(stage.nodes))}
         given[cut].append(orders.Cut(peers := self._some(set(stage.nodes) - {cut}, 3)))
@@ -198,7 +197,7 @@ class Script:
                 orders.Die() if node in stage.crashers else orders.Reconfigure(stage.group, stage.keys[node])
             )
         self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
-        self._note("the group moves to a new epoch", "change of epoch")
+        self._note("the last nodes move to the new epoch", "change of epoch")
         if stage.crashers:
             self._note(f"nodes {stage.crashers} are killed in the middle of a frame", "kill in mid-send")
         await stage.signal(paused, "pause")

@@ -17,7 +17,10 @@ from rbfoundry.live.host import Host
 from rbfoundry.live.orders import Disk, Reply, Setup, Status
 
 # Each passes most of the runtime's timeouts, and the last ones together pass the longest.
-_TICK_SECONDS = (2.5,) * 24 + (100.0,) * 8
+_TICK_SECONDS = (2.5,) * 12 + (100.0,) * 4
+# A run begins in the middle of a rolling change of epoch, with only this many nodes yet to move. They are
+# the first of the roster, who dial. To move the others later too would double the handshakes.
+_LAST_TO_MOVE = 2
 _RETRY_SECONDS = 0.2
 _CLEAN_UP_SECONDS = 20
 
@@ -77,13 +80,13 @@ class Stage:
             Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
         ]
         self.group, self.keys = make_group("live", members, [self.model.fault])
+        self._next = make_group("live", members, [self.model.fault], epoch=self.group.epoch + 1)
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
         await together(self.start(node, steered=steered) for node in slowest_first)
 
-    def make_epoch(self) -> None:
-        """A node moves to it when it is told to, or when it starts again."""
-        epoch = self.group.epoch + 1
-        self.group, self.keys = make_group("live", self.group.members, [self.model.fault], epoch=epoch)
+    def change_epoch(self) -> None:
+        """A node that is not there yet moves when it is told to, or when it starts again."""
+        self.group, self.keys = self._next
 
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
@@ -91,6 +94,8 @@ class Stage:
         setup = Setup(
             self._protocol, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
         )
+        if disk is None and not steered and node >= _LAST_TO_MOVE:
+            setup.moved = orders.Reconfigure(self._next[0], self._next[1][node])
         request = orders.Start(self._run, node, setup, self._lease)
         self.alive.add(node)
         self.statuses.pop(node, None)
@@ -152,14 +157,16 @@ class Stage:
         Unless it goes on `to_the_end`, it stops as soon as no node is midway through anything.
         """
         await self.settle()
-        for seconds in _TICK_SECONDS:
-            statuses = {node: self.statuses[node] for node in sorted(self.alive)}
-            waiting = [node for node, status in statuses.items() if status.wants_tick]
-            if not waiting or not (to_the_end or any(status.midway for status in statuses.values())):
+        for number, seconds in enumerate(_TICK_SECONDS):
+            waiting = [node for node in sorted(self.alive) if self.statuses[node].wants_tick]
+            midway = [node for node in sorted(self.alive) if self.statuses[node].midway]
+            if not (waiting if to_the_end else midway):
                 return []
-            await together(self.tell(node, orders.Tick(seconds)) for node in waiting)
+            tick = orders.Tick(seconds)  # twice, since the first may only start a timer
+            chosen = midway if number < 2 and not to_the_end else {*waiting, *midway}
+            await together(self.tell(node, tick, tick) for node in chosen)
             await self.settle()
-        return waiting
+        return waiting or midway
 
     async def logs(self) -> list[bytes]:
         async def read(node: int) -> bytes:

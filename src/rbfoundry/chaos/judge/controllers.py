@@ -224,20 +224,21 @@ def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
 def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
     """Each program keeps the value with the highest version, as the manual's sample does."""
     ends: defaultdict[str, dict[str, tuple[str, str]]] = defaultdict(dict)
+    outdated = 0
     for node, lies in facts.lies.items():
         for lie in lies:
             setting, _, value = lie.get("text", "").partition("=")
             if value and lie["version"] > ends[setting].get(node, ("",))[0]:
                 ends[setting][node] = lie["version"], value
+            elif value:
+                outdated += 1
     whole = [node for node in facts.lies if not facts.missed[node]]
     for setting, values in ends.items() if facts.settled else ():
         found = {node: values.get(node, ("", "unset"))[1] for node in whole}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
     finding.rests_on(len(whole), "members that missed nothing", 2)
-    finding.rests_on(
-        sum(bool(lie.get("late")) for lies in facts.lies.values() for lie in lies), "late deliveries"
-    )
+    finding.rests_on(outdated, "settings that came after a higher version")
 
 
 PROMISES = {

@@ -2,18 +2,23 @@
 
 import json
 import sys
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+import uvloop
 
+from rbfoundry.cli.files import read_failure, read_protocol
 from rbfoundry.cli.options import fault_option, json_option, n_option
+from rbfoundry.cli.terminal import printable
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.live import LiveResult, run_live_async
+from rbfoundry.live.remote import RemoteHost, read_host_key
 
 if TYPE_CHECKING:
-    from rbfoundry.live import LiveResult
     from rbfoundry.worker.placement import WorkerHost
 
 EXIT_CODES = {"confirmed": 0, "violated": 10, "unfinished": 20}
@@ -82,14 +87,6 @@ def command(
 
     Exits with 0 if the nodes' logs confirm it, 10 if they show a violation, and 20 if the run did not finish.
     """
-    import asyncio
-    import tempfile
-
-    from rbfoundry.cli.files import read_failure, read_protocol
-    from rbfoundry.cli.terminal import printable
-    from rbfoundry.live import run_live_async
-    from rbfoundry.live.remote import RemoteHost, read_host_key
-
     model = Model.parse(n, fault)
     text, _ = read_protocol(file, model)
     checked, trace, violation = read_failure(trace_file, model) if trace_file else (model, None, None)
@@ -110,7 +107,7 @@ def command(
         remotes = _workers(cluster, credentials)[: model.n]
     folder = out or Path(tempfile.mkdtemp(prefix="rbfoundry-live-"))
 
-    async def run() -> "LiveResult":
+    async def run() -> LiveResult:
         try:
             return await run_live_async(
                 text,
@@ -127,7 +124,7 @@ def command(
             for remote in remotes:
                 remote.close()
 
-    result = asyncio.run(run())
+    result = uvloop.run(run())
     if as_json:
         click.echo(json.dumps(result.to_json()))
     else:
@@ -137,6 +134,7 @@ def command(
 
 
 def _workers(cluster: str, folder: Path) -> "list[WorkerHost]":
+    # The cluster's libraries would add to every local run's start, and to each fork of a node.
     from rbfoundry.cli.connect import connected
     from rbfoundry.net.credentials import Credentials, Role
     from rbfoundry.worker.placement import WorkerHost, spread

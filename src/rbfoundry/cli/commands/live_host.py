@@ -1,8 +1,14 @@
 """`rbfoundry live-host`: lend this machine to live runs."""
 
+import asyncio
+import signal
 from pathlib import Path
 
 import click
+
+from rbfoundry.controller.controller import listen
+from rbfoundry.live import LocalHost
+from rbfoundry.live.remote import read_host_key, serve_host
 
 
 @click.command()
@@ -32,13 +38,6 @@ def command(
 
     It runs only nodes, and only for callers that hold the key. Runs until SIGTERM or SIGINT.
     """
-    import asyncio
-    import signal
-
-    from rbfoundry.controller.controller import listen
-    from rbfoundry.live import LocalHost
-    from rbfoundry.live.remote import read_host_key, serve_host
-
     key, listening = read_host_key(host_key), listen(address)
     name = address.rpartition(":")[0]
 
