@@ -69,6 +69,8 @@ class NodeSearch:
     def _run(self) -> Iterator[None]:
         while True:
             limit = self._referee.front.choose_limit(self._random, only_asked=self._referee.clock < _YOUTH)
+            if limit and self._random.random() < self._tactics.loose_lines:
+                limit += 1
             lines = [line for line in self._lines if line.steps == limit]
             trials, others = self._slices[limit, True], self._slices[limit, False]
             if lines and trials > self._tactics.fresh_share * (trials + others):
@@ -136,7 +138,12 @@ class NodeSearch:
         net, sizes, random = start.net(), self._sizes(limit), self._random
         if net is None or not sizes:
             return None
-        tactics = replace(self._tactics, values=values)
+        usual = self._tactics
+        stall, heat = (
+            usual.stall / 2 ** (usual.variety * random.random()),
+            usual.heat * 2 ** (usual.variety * random.uniform(-0.2, 0.2)),
+        )
+        tactics = replace(usual, values=values, stall=stall, heat=heat)
         whole = self._whole
         wanted = sizes[0] + round(2 * random.random() * tactics.spare_nodes * whole.faults)
         size = min(max(wanted, len(net.senders()) + 1), sizes[-1], sizes[0] + 3 * whole.faults)

@@ -12,15 +12,15 @@ class Values(Struct, frozen=True):
     # Of a gate. The native walk takes these first twelve in this order.
     signal_terms: float = 0.31
     second_tests: float = 0.14
-    inputs: float = 0.08  # for every five
-    own_inputs: float = 0.08
+    inputs: float = 0.05  # for every five
+    own_inputs: float = 0.04
     delivery_terms: float = 0.34
     relays: float = -0.24  # a signal that has a relay
     sends_and_relays: float = -0.06
     only_relays: float = 0.13
     pure_echoes: float = 0.15  # a signal that reads the broadcast alone
     forwards: float = 0.23  # one that a single other signal fires
-    least_count: float = 0.11
+    least_count: float = 0.06
     relay_count: float = 0.24
     # Of a signal, by its readers.
     broadcast_readers: float = -0.25
@@ -72,7 +72,7 @@ class Tactics(Struct, frozen=True):
     odds: Odds = Odds()
 
     # The native walk; native/walk.h describes each.
-    heat: float = 0.18
+    heat: float = 0.23
     again: float = 0.06
     twins: float = 0.17
     weight: float = 2.03
@@ -96,12 +96,15 @@ class Tactics(Struct, frozen=True):
     drift: float = 25_500
     kick: float = 6.92  # the most messages that a drift adds
     stall: float = 122_000
+    free_drifts: float = 0.0  # the share of drifts that ignore the limit on steps
     keep: float = 0.78  # how much dearer than its line's best an excursion may end, and be gone on from
 
     # The choice of a line, and of a new line's start.
     trial: float = 47_900  # that a new line is given
     fresh_share: float = 0.49  # of the work, for such trials
     tolerance: float = 1.35  # a line that is this much dearer than the best gets 1/e as many excursions
+    loose_lines: float = 0.0  # the share of the work that goes to a limit of one more step
+    variety: float = 0.0  # in powers of two, by which each line's stall may be less, and its heat differ
     shared_idleness: float = 0.18  # what an excursion of another line of the same cost counts for
 
     # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.

@@ -141,6 +141,9 @@ class Walk:
         if not messages:
             self.progress.fewest = self.progress.lowest = 0
 
+    def limit_steps(self, steps: int | None) -> None:
+        self._tactics.steps = steps or 0
+
     def run(self, work: int) -> None:
         lib.walk_run(self._walk, work)
 
