@@ -288,7 +288,7 @@ def mix(bench: Bench, name: str = "mix") -> None:
 def hits(bench: Bench) -> None:
     """Requests that the ledger answers, sent to one coordinator as fast as it answers."""
     draw = random.Random(f"{bench.seed}/hits")
-    shapes = [Shape(kind, n) for kind in (*SETTLED, OPEN[0]) for n in (7, 12)]
+    shapes = [Shape(kind, n) for kind in SETTLED for n in (7, 10, 12, 16)]
     with bench.cluster() as cluster, ThreadPoolExecutor(len(shapes)) as pool:
         (client,) = cluster.clients(1)
         list(pool.map(lambda shape: bench.ask(client, shape, "loose", 400), shapes))
@@ -296,8 +296,8 @@ def hits(bench: Bench) -> None:
             json.dumps({"n": shape.n, "faults": shape.kind.faults, "budget": 400, "seconds": 0}).encode()
             for shape in draw.choices(shapes, [1 / rank for rank in range(1, len(shapes) + 1)], k=1000)
         ]
-        quiet_until = time.monotonic() + 90
-        while time.monotonic() < quiet_until:  # Until the idle workers have left the cores to the cluster.
+        quiet_until = time.monotonic() + 30
+        while time.monotonic() < quiet_until:  # Until the protocols have been carried to every size.
             time.sleep(2)
             if all(worker.doing == "idle" for worker in client.status().workers):
                 break

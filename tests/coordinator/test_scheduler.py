@@ -318,3 +318,16 @@ def test_idle_workers_audit_and_stop_when_a_request_comes():
     assert world.holders(AuditJob) == []
     world.run(5)
     assert [world.job(name, AuditJob) for name in world.holders(AuditJob)] == [job]
+
+
+def test_live_runs_that_follow_their_answers_take_every_idle_worker_before_the_atlas_does():
+    world = World(3)
+    world.submit("open", faults=("byzantine:2",), seconds=0.1)
+    for n in range(8, 12):
+        world.offer(proved(committee(n), Model(n, liars=1)))
+        world.submit(f"r{n}", n=n, first=True)
+    world.run(3)
+    assert (len(world.holders(LiveJob)), world.sizes()) == (3, {})
+    world.quick += (LiveJob,)
+    world.run(3)
+    assert (world.jobs, world.sizes().keys()) == ([], {7})

@@ -2,19 +2,24 @@
 
 import asyncio
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from rbfoundry.catalog.admission import problem_in_depth, require_fit_to_offer
+from rbfoundry.catalog.carrying import carries
 from rbfoundry.catalog.commands import Offer, Receipt
-from rbfoundry.catalog.records import ProveJob, ResizeJob, Stamp
+from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
 from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from rbfoundry.language.resize import resized
 from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
 from rbfoundry.worker.searching import CellSearch
 from testbed.known import source
+from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence
 
 
@@ -117,3 +122,16 @@ def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_b
     kept = sum(len(own.add([record] * 100)) for _ in range(100))
     assert kept * len(record.body) < session.BURST_BYTES
     assert not own.is_stalled
+
+
+@pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
+def test_resizing_never_does_better_than_the_catalog_foresees(record):
+    n, text = record.models[0].n, record.source
+    savings = jobs._savings(parse(text, record.models[0]))
+    fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=savings)]}
+    for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
+        models = tuple(replace(model, n=size) for model in record.models)
+        hoped = carries(models, fronts)
+        for way in resized(text, n, models):
+            assert hoped[0].messages <= way.messages
+            assert hoped[0].steps <= way.steps

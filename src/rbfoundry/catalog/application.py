@@ -189,7 +189,7 @@ def _verdicts_in(command: _Write) -> int:
 
 
 def _offer(tables: Tables, command: c.Offer) -> bool:
-    fronts.offer(tables, command.stamp.worker, command.evidence, command.grown)
+    fronts.offer(tables, command)
     builds = {made.build for piece in command.evidence for made in (piece.verdict, piece.recheck) if made}
     if (
         command.job is not None

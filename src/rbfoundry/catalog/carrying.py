@@ -30,17 +30,26 @@ def carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Car
     """Those worth trying, given the family's fronts by group size.
 
     Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1). So a new listener costs at
-    least that, while dropping one may save any number. A text that was itself grown has no more to give than
-    the one that it came from.
+    least that, and so does each node of a ring that closes sooner. A text that was itself grown has no more
+    to give than the one that it came from.
     """
     size = models[0].n
     each = max(model.f for model in models) + max(model.liars for model in models) + 1
     own, hopeful = fronts.get(size, ()), []
     for n, front in fronts.items():
         for entry in front if n != size else ():
-            least = min(each, size - 1) * (size - 1) if n > size else entry.messages + each * (size - n)
-            if not entry.grown and not is_beaten(least, entry.steps, own):
-                hopeful.append(Carry(least, entry.steps, n, entry.digest))
+            steps = entry.steps
+            if n < size:
+                least = entry.messages + each * (size - n)
+            elif entry.savings is None:
+                least = min(each, size - 1) * (size - 1)
+            elif len(entry.savings) >= n - size:
+                least = entry.messages - sum(entry.savings[: n - size])
+                steps -= len(entry.savings) == n - size  # The last step may have been the listeners' alone.
+            else:
+                continue
+            if not entry.grown and not is_beaten(least, steps, own):
+                hopeful.append(Carry(least, steps, n, entry.digest))
     return hopeful
 
 

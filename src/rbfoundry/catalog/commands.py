@@ -90,11 +90,12 @@ class SaveVerdicts(Write, frozen=True):
 
 
 class Offer(Write, frozen=True):
-    """Save the evidence on one discovered text, a piece for each model."""
+    """Save the evidence on one discovered text, a piece for each model. `Indexed` explains the rest."""
 
     evidence: tuple[Evidence, ...]
     job: str | None = None
     grown: bool = False
+    savings: tuple[int, ...] | None = None
 
 
 class SaveLive(Write, frozen=True):

@@ -4,13 +4,14 @@ A text enters only with the checker's pass and the re-checker's agreement on tho
 its proofs still stand is asked again at every read, so a dispute, a withdrawal or a restore rewrites nothing.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import cache
 from itertools import combinations
 
 from rbfoundry import api
 from rbfoundry.catalog import batches, verdicts
 from rbfoundry.catalog.carrying import Carry, carries, is_beaten
+from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.parcels import wrap
 from rbfoundry.catalog.records import (
@@ -43,8 +44,9 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
     return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era)
 
 
-def offer(tables: Tables, worker: str, evidence: Sequence[Evidence], grown: bool) -> None:
+def offer(tables: Tables, command: Offer) -> None:
     """Save admitted evidence on a discovered text."""
+    worker, evidence = command.stamp.worker, command.evidence
     source = evidence[0].verdict.source
     proofs = [proof for piece in evidence if (proof := save_evidence(tables, worker, piece))]
     if not proofs:
@@ -67,10 +69,9 @@ def offer(tables: Tables, worker: str, evidence: Sequence[Evidence], grown: bool
         if tables.fronts.get(name) is None:
             if not offered.issuperset(subset):
                 continue  # Nothing has shown that the text is the same protocol under each of these.
-            lines = len(source.splitlines())
-            tables.fronts.put(
-                name, Indexed(digest, protocol.messages, protocol.steps, lines, grown, tables.meta.revision)
-            )
+            costs = protocol.messages, protocol.steps, len(source.splitlines())
+            savings = command.savings and command.savings[:size]
+            tables.fronts.put(name, Indexed(digest, *costs, command.grown, tables.meta.revision, savings))
         tables.touch("cell", scope_of(subset))
 
 

@@ -125,6 +125,7 @@ class Indexed(Record, frozen=True):
     """A proven text in a cell's index. It was `grown` if it was made from one for a smaller group.
 
     Of two with the same cost, the one with the lower `number` came first, and keeps its place on the front.
+    `savings` are the messages that each of its listeners is sent, most first, if that is how it shrinks.
     """
 
     digest: str
@@ -133,6 +134,7 @@ class Indexed(Record, frozen=True):
     lines: int
     grown: bool = False
     number: int = 0
+    savings: tuple[int, ...] | None = None
 
 
 class Aim(Record, frozen=True):

@@ -67,6 +67,10 @@ class Backlog:
             if owner is not None:
                 self.owners.setdefault(job.id, owner)
 
+    @property
+    def has_runs(self) -> bool:
+        return any(isinstance(job, LiveJob) for job in self.jobs.values())
+
     def get(self, job_id: str) -> AnyJob | None:
         return self.derived.get(job_id) or self.jobs.get(job_id)
 
@@ -125,13 +129,11 @@ class Backlog:
 
         # What nobody waits for: promised live runs, and the work of improving the atlas.
         wait = timing.CALM if calm else timing.OVERDUE
-        due: list[AnyJob] = [
-            job for job in waiting if isinstance(job, LiveJob) and now >= self._since[job.id] + wait
-        ]
-        due += [
-            job for job in self.derived.values() if calm and not (job.id in running or job.id in self.owners)
-        ]
-        yield from due[: max(0, max(1, workers // (4 if calm else 16)) - len(spare))]
+        due = [job for job in waiting if isinstance(job, LiveJob) and now >= self._since[job.id] + wait]
+        room = max(1, workers // 16 if not calm else workers // 4 if searching else workers) - len(spare)
+        yield from due[: max(0, room)]
+        carrying = [job for job in self.derived.values() if not (job.id in running or job.id in self.owners)]
+        yield from carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))] if calm else ()
         if calm and not (searching or self.jobs) and BACKGROUND_AUDIT in self._audits:
             for _ in range(max(1, workers // 4) - sum(map(is_background, held))):
                 if cut := self._audits[BACKGROUND_AUDIT].cut():

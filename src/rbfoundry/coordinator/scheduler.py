@@ -12,8 +12,8 @@ Each `plan` starts from what is true now, and not from what was ordered before:
 2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
 3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
    and audits follow, and what nobody waits for comes last, once there has been a moment of calm.
-4. The other workers are divided among the cells that need search (shares.py). If none does, they improve the
-   open cells of the atlas.
+4. The other workers are divided among the cells that need search (shares.py). If none does, and no live run
+   is queued, they improve the open cells of the atlas.
 
 `news` then names the requests that need nothing more. The catalog tests that again as it closes them.
 
@@ -175,7 +175,7 @@ class Scheduler:
         size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
         if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
             size = max(size, (len(ready) + (not self.backlog.owners)) // 2)
-        improving = self.searches.improve(now) if calm else []
+        improving = self.searches.improve(now) if calm and not self.backlog.has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)
         self._place_searches(sorted(ready, key=lambda seat: bool(seat.jobs or seat.lent_to)), size, wanted)
         orders: dict[str, SearchOrder] = {}
