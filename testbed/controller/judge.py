@@ -119,7 +119,7 @@ class Judge:
                 raise Violation("no old command as fresh", what)
             if fresh and event.late and event.origin not in self.forgetful and not program.missed:
                 raise Violation("in order", f"{what} as late")
-            founder = node.lives == 1 and node.name in self.world.epochs[0][1].names
+            founder = node.lives == 1 and node.name in self.world.epochs[0][1].names and not program.missed
             if founder and not fresh and event.id not in program.first and event.origin not in self.forgetful:
                 raise Violation("fresh without a restart", what)
         program.events.append(event)
@@ -225,18 +225,6 @@ class Judge:
                         raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
                     if not program.missed and sent != [key for key in program.first if key in sent]:
                         raise Violation("in order", f"{node.name} got those of {origin.name} in another")
-
-    def check_speed(self, origin, keys, since, seconds):
-        """Whatever liars do, the other correct members have these in time."""
-        self.watch()
-        for node in self.correct:
-            first = self.program(node).first
-            late = [key for key in keys if key not in first or first[key][1] > since + seconds]
-            if late and node is not origin and not self.program(node).missed:
-                detail = (
-                    f"{node.name} lacked {len(late)} of {len(keys)} from {origin.name} after {seconds:.2f} s"
-                )
-                raise Violation("no throttling", detail)
 
     # Health.
 

@@ -1,4 +1,4 @@
-"""One seeded run: liars, traffic and mishaps in random order, then a repair, a test of speed, and the verdict.
+"""One seeded run: liars, traffic and mishaps in random order, then a repair, a trial, and the verdict.
 
 Restarts, partitions and slow links are free, since they are only delays. Liars, members that never come back,
 members that are being removed and members that have lost a disk share the model's f. The last two give their
@@ -14,6 +14,7 @@ from msgspec import structs
 
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.core.model import Model
+from testbed.controller import shares
 from testbed.controller.groups import FAMILIES
 from testbed.controller.judge import Judge
 from testbed.controller.liar import Coalition, Liar
@@ -35,7 +36,6 @@ BRISK = Timing(
 )
 PATIENCE = 120  # seconds in which a repaired group must have finished
 MOST_STEPS = 22
-BURST = 8  # alarms in the test of speed
 STEPS = {
     "talk": 30,
     "lie": 36,
@@ -97,6 +97,7 @@ class Run:
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
+        self._slowest = 0
         self.copies = {}  # of disks, by name
         self.unwell = set()  # have lost a disk, and hold one of the f places
         self.leaving, self.left = [], set()  # are being removed, and the names of those that have been
@@ -125,7 +126,7 @@ class Run:
     def finish(self):
         self.repair()
         if self.rng.random() < 0.4:
-            self.race()
+            self.try_shares()
         self.lie("finish")
         self.world.run(self.rng.choice((0.3, 0.3, 2 * self.timing.stall)))
         self.converge()
@@ -196,6 +197,7 @@ class Run:
             )
         )
         self.slow = dict.fromkeys(chosen, seconds := rng.choice((0.03, 0.3, 2.5)))
+        self._slowest = max(self._slowest, seconds)
         self.note(f"slow by {seconds} s: {' '.join(map(''.join, chosen))}")
 
     def heal(self):
@@ -240,7 +242,7 @@ class Run:
                 node.crash()
 
     def begin_epoch(self):
-        """A member that skips an epoch is missing from it, so the operator finishes one change before the next."""
+        """A member that skips an epoch is missing from it, so each gets one before the next is made."""
         world, rng = self.world, self.rng
         if self.leaving or not all(
             node.up and node.epoch == len(world.epochs) for node in self.judge.correct
@@ -333,23 +335,18 @@ class Run:
             settled = not violation
             pause = 0.25 if settled else min(pause * 1.5, 5)
 
-    def race(self):
-        """A burst of alarms on fast links, while the liars do their worst."""
-        if len(self.world.epochs) > 1:
-            self.world.run(self.world.limits.overlap_seconds + self.timing.recovery + 0.5)
-        self.world.run(2.5 if any("slow by 2.5" in line for line in self.story) else 0)
-        for _ in range(2):
-            self.lie(self.rng.choice((*Tricks.FLOODS, "change_mood")))
-            self.world.run(0.03)
-        origin, since = self.rng.choice(self.judge.correct), self.world.now
-        keys = [key for _ in range(BURST) if (key := self.say(origin))]
-        limits = [node.limits for node in self.judge.correct]
-        roomy = all(each.slots >= 2 * BURST and each.vote_bytes > 1500 * BURST for each in limits)
-        seconds = 0.2 if roomy else 0.5 * BURST
-        self.world.until(lambda: all(key in origin.confirmed for key in keys), seconds)
-        self.world.run(since + min(seconds, self.world.now - since + 1) - self.world.now)
-        self.counts["races"] += 1
-        self.judge.check_speed(origin, keys, since, seconds)
+    def try_shares(self):
+        """Once every timer and slow frame of the past has run out."""
+        world, what = self.world, self.rng.random()
+        changed = len(world.epochs) > 1
+        world.run(self._slowest + changed * (world.limits.overlap_seconds + self.timing.recovery + 0.5))
+        trial, pair = shares.race, len(self.judge.correct) > 1
+        if what < 0.05 and pair and all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct):
+            trial = shares.slow_uplinks
+        elif what < 0.4 and pair and self.coalition.liars and self._has_place():
+            trial = shares.rescue
+        self.counts[trial.__name__] += 1
+        trial(self)
 
     def _running(self, count):
         running = [node for node in (*self.judge.correct, *self.leaving) if node.up]

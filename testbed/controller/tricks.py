@@ -27,6 +27,7 @@ class Tricks:
 
     def __init__(self, world, coalition):
         self.world, self.coalition = world, coalition
+        self.target = None  # the correct origin to forge for, if not any
 
     def play(self, name, rng):
         self.rng, self.liar = rng, rng.choice(self.coalition.liars)
@@ -122,11 +123,11 @@ class Tricks:
     # About the others' streams.
 
     def forge(self):
-        """Votes for what a correct origin never sent: in its next slots, far ahead, or in streams that it does not use."""
+        """Votes for what a correct origin never sent: in its next slots, far ahead, or in unused streams."""
         rng, epoch = self.rng, self.rng.randint(max(len(self.world.epochs) - 1, 1), len(self.world.epochs))
         size, generation = rng.choice((8, 500, 3000)), rng.choice((0, 0, rng.randrange(wire.GENERATIONS)))
         lane, skip = rng.choice((0, 0, 1)), rng.choice((0, 0, 3, 12, 500, 1 << 50))
-        for origin in self.victims if rng.random() < 0.3 else [rng.choice(self.victims)]:
+        for origin in self.victims if rng.random() < 0.3 else [self.target or rng.choice(self.victims)]:
             stream = StreamName(epoch, generation, lane, origin).id
             first = self.coalition.taken.get(stream, 0) + skip
             for start in range(first, first + rng.choice((4, 16)), 4):
