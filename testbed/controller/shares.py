@@ -20,8 +20,8 @@ def race(run):
     """A burst of alarms on fast links, after and while the liars flood. It must not go slot by slot."""
     world, rng, origin = run.world, run.rng, run.rng.choice(run.judge.correct)
     run.tricks.target = origin.name
-    flood = rng.choice((*Tricks.FLOODS, *["forge"] * 4))
-    for trick in ("change_mood", flood, flood, flood, rng.choice(Tricks.FLOODS)):
+    flood = rng.choice((*Tricks.FLOODS, *["crowd_out"] * 4))
+    for trick in (flood, flood, rng.choice(Tricks.FLOODS), rng.choice(("change_mood", "fall_silent"))):
         run.lie(trick)
         world.run(0.04)
     limits, size = [node.limits for node in run.judge.correct], rng.choice((0, 0, 600))
@@ -98,6 +98,9 @@ def _expect(run, origin, keys, nodes, seconds):
 
 def siege(run, trick, most_rounds=12_800):
     """Repeat a trick until doubling its length no longer grows any member. Returns the rounds, memory and disk."""
+    for node in run.judge.correct:
+        run.say(node, 600)
+    run.converge()
     rounds, before = 0, None
     while rounds < most_rounds:
         more = max(rounds, 200)

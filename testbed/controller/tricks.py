@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.wire import LAST_TIME, StreamName, encode
-from testbed.controller.liar import HONEST, HUGE, Liar, draw_mood
+from testbed.controller.liar import FLATTERER, HONEST, HUGE, SILENT, Liar, draw_mood
 
 
 class Tricks:
@@ -12,6 +12,7 @@ class Tricks:
         "spam",
         "leave_a_hole",
         "forge",
+        "crowd_out",
         "open_streams",
         "list_streams",
         "pull",
@@ -22,12 +23,12 @@ class Tricks:
     ALL = (
         *FLOODS,
         *("broadcast", "equivocate", "whisper", "finish", "change_mood") * 3,
-        *("fork_order", "twins", "forge", "garble"),
+        *("fork_order", "twins", "forge", "garble", "fall_silent"),
     )
 
     def __init__(self, world, coalition):
         self.world, self.coalition = world, coalition
-        self.target = None  # the correct origin to forge for, if not any
+        self.target = None  # the correct origin to crowd out, if not any
 
     def play(self, name, rng):
         self.rng, self.liar = rng, rng.choice(self.coalition.liars)
@@ -127,12 +128,22 @@ class Tricks:
         rng, epoch = self.rng, self.rng.randint(max(len(self.world.epochs) - 1, 1), len(self.world.epochs))
         size, generation = rng.choice((8, 500, 3000)), rng.choice((0, 0, rng.randrange(wire.GENERATIONS)))
         lane, skip = rng.choice((0, 0, 1)), rng.choice((0, 0, 3, 12, 500, 1 << 50))
-        for origin in self.victims if rng.random() < 0.3 else [self.target or rng.choice(self.victims)]:
+        for origin in self.victims if rng.random() < 0.3 else [rng.choice(self.victims)]:
             stream = StreamName(epoch, generation, lane, origin).id
             first = self.coalition.taken.get(stream, 0) + skip
             for start in range(first, first + rng.choice((4, 16)), 4):
                 values = [self.coalition.value(self._payload(size), 1) for _ in range(4)]
                 self._vote(self.victims, stream, list(enumerate(values, start)))
+
+    def crowd_out(self):
+        """Fill all the room that a correct origin has with junk that stays, also through correct voters."""
+        rng, epoch = self.rng, len(self.world.epochs)
+        generation, size = rng.choice((0, rng.randrange(wire.GENERATIONS))), rng.choice((500, 500, 3000))
+        stream = StreamName(epoch, generation, wire.ORDINARY, self.target or rng.choice(self.victims)).id
+        first = 1 if generation else self.coalition.taken.get(stream, 0) + 12
+        for victim in self.victims:  # each gets its own, so that it is the first to pass them on
+            values = [self.coalition.value(self._payload(size), 1) for _ in range(16)]
+            self._vote([victim], stream, list(enumerate(values, first)))
 
     def vouch(self):
         """Claim to have taken and pruned what nobody sent, and bear witness to it unasked."""
@@ -182,6 +193,10 @@ class Tricks:
         chosen = {name: rng.choice(moods) for name in self.world.parties}
         for liar in self.coalition.liars if rng.random() < 0.7 else [self.liar]:
             liar.moods = dict(chosen)
+
+    def fall_silent(self):
+        for liar in self.coalition.liars:
+            liar.moods = dict.fromkeys(self.world.parties, self.rng.choice((SILENT, FLATTERER)))
 
     def garble(self):
         """Bytes that are no frame, or nearly one."""
