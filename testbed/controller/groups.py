@@ -11,6 +11,7 @@ on broadcast: send A to voters
 at voters on A from origin: send B to all
 on B from 3 of voters: deliver
 """
+COMMITTEE_OF_5 = COMMITTEE.replace("role listeners = n-5\n", "")
 MIXED = """protocol one-liar-and-one-crash
 on broadcast: send INIT to all
 on INIT from origin: send ECHO to all
@@ -56,7 +57,7 @@ FAMILIES = (
         ("byzantine:1",),
         (
             (COMMITTEE, 6),
-            (COMMITTEE.replace("role listeners = n-5\n", ""), 5),
+            (COMMITTEE_OF_5, 5),
             (HEARSAY, 5),
             (source("bracha"), 4),
         ),

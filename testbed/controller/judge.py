@@ -1,14 +1,13 @@
 """Holds what the members' programs saw against the promises. Looks only at what a user can see.
 
-A member is *correct* unless it lies, has crashed for good or has been removed. One that loses its disk has crashed
-and come back: it owes nothing for what it did before, unless the model is uniform, and is correct from then on.
+A member is *correct* unless it lies, has crashed for good or has been removed. One that loses its disk has
+crashed and come back: what it did before binds nobody, unless the model is uniform. Then it is correct again.
 """
 
 from collections import Counter
 
 from rbfoundry.controller.events import Delivery, Missed
-
-ENTRY_BYTES = 256  # what the history charges for a broadcast besides its payload
+from rbfoundry.controller.machine.log import ENTRY_OVERHEAD
 
 
 class Violation(AssertionError):
@@ -174,7 +173,7 @@ class Judge:
         if origin in self.liars:
             return False
         node = self.world[origin]
-        cost = sum(len(payload) + ENTRY_BYTES for payload, _ in node.submitted.values())
+        cost = sum(len(payload) + ENTRY_OVERHEAD for payload, _ in node.submitted.values())
         share = min(each.limits.history_bytes for each in self.honest) / len(self.world.parties)
         return cost * (len(self.world.epochs) + node.lives - 1) <= share * 0.8
 

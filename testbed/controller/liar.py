@@ -1,7 +1,7 @@
 """Liars that collude and control every byte that they send.
 
-Each runs the real machine as a mask, so that it can behave until the worst moment. Its *mood* says which of the
-mask's sections each peer gets, which are falsified, and how payloads are served. `tricks` adds what no mask sends.
+Each runs the real machine as a mask, so that it can behave until the worst moment. Its *mood* says which of
+the mask's sections each peer gets, which are falsified, and how payloads are served. `tricks` adds the rest.
 """
 
 import random
@@ -110,6 +110,7 @@ class Liar(Node):
                 slots = range(section.start, min(section.stop, section.start + 8))
                 lies = [self.coalition.forgery(slot) for slot in slots]
                 self.tell(peer, wire.Witness(section.stream, section.start, lies))
+                self.tell(peer, wire.Vouch(section.stream, section.start, [*map(wire.digest, lies)]))
             if isinstance(section, wire.Ping) and mood.pong_delay:
                 self.world.at(self.world.now + mood.pong_delay, self.tell, peer, wire.Pong(section.token))
             elif not (isinstance(section, wire.Want) and self._serve(peer, section, mood.service)):
@@ -171,7 +172,7 @@ class Liar(Node):
             case wire.Status():
                 names = [name for name in self.world.parties if rng.random() < 0.5]
                 return wire.Status(rng.choice((0, HUGE)), rng.random() < 0.2, names, rng.randbytes(32))
-            case wire.Witness():
+            case wire.Witness() | wire.Vouch():
                 return replace(section, start=section.start + 1)
             case wire.Chunk():
                 return replace(section, data=section.data[::-1])

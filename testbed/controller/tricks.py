@@ -6,6 +6,8 @@ from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.wire import LAST_TIME, StreamName, encode
 from testbed.controller.liar import FLATTERER, HONEST, HUGE, SILENT, Liar, draw_mood
 
+SIZES = (0, 600, 20_000, 200_000), (60, 20, 18, 2)  # and their weights
+
 
 class Tricks:
     FLOODS = (
@@ -220,7 +222,7 @@ class Tricks:
         """Often with an odd time, an id that it has used, or a claim about what comes before it."""
         rng, coalition = self.rng, self.coalition
         time = rng.choice((int(self.world.now * 1e9),) * 4 + (0, rng.randrange(1 << 42), LAST_TIME))
-        value = coalition.value(payload or self._payload(rng.choice((0, 0, 0, 600, 20_000))), time)
+        value = coalition.value(payload or self._payload(rng.choices(*SIZES)[0]), time)
         what = rng.random()
         if what < 0.2 and coalition.said and payload is None:
             value = replace(rng.choice(coalition.said), time=time, repeat=rng.random() < 0.5)
