@@ -52,6 +52,15 @@ def _after_a_calm_start(trial, *arguments):
     return lambda run: (run.converge(), trial(run, *arguments))
 
 
+def _with_one_roomier_member(run):
+    node = run.judge.correct[0]
+    node.stop()
+    node.limits = Limits(timing=BRISK)
+    node.start()
+    run.repertoire = "leave_a_hole", "leave_a_hole", "broadcast"
+    run.play()
+
+
 def _wrap(patch, owner, name):
     """The decorated function replaces the method, and gets the original as its first argument."""
     original = getattr(owner, name)
@@ -67,7 +76,7 @@ def lost_alarm(patch):
     patch.setattr(Voting, "on_again", lambda *_: None)
 
 
-@breaks("same sets", COMMITTEE, TIGHT)
+@breaks("same sets", COMMITTEE, play=_with_one_roomier_member)
 def split_sets(patch):
     """A full quota shuts out even the slot that everything else waits for."""
 
@@ -136,7 +145,7 @@ def stall(patch):
 @breaks(
     "a share of memory and disk",
     limits=replace(ROOMY, history_bytes=40_000),
-    play=_after_a_calm_start(shares.siege, "open_streams", 800),
+    play=_after_a_calm_start(shares.siege, "open_streams", 400),
 )
 def many_streams(patch):
     patch.setattr(streams, "GENERATIONS", 1 << 64)

@@ -39,6 +39,8 @@ MOST_STEPS = 22
 STEPS = {
     "talk": 30,
     "lie": 36,
+    "ambush": 6,
+    "drown": 1,
     "restart": 7,
     "blackout": 1,
     "partition": 6,
@@ -94,6 +96,7 @@ class Run:
             for node in world.nodes:
                 node.limits = draw_limits(rng, self.timing)
         self.judge, self.tricks = Judge(world, models, liars), Tricks(world, self.coalition)
+        self.repertoire = rng.sample(Tricks.ALL, rng.choice((3, 6, len(Tricks.ALL))))
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
@@ -154,10 +157,48 @@ class Run:
 
     def lie(self, trick=None):
         if self.coalition.liars:
-            trick = trick or self.rng.choice(Tricks.ALL)
+            trick = trick or self.rng.choice(self.repertoire)
             self.note(f"liars: {trick}")
             self.counts["tricks"] += 1
             self.tricks.play(trick, self.rng)
+
+    def ambush(self):
+        """Strike at the very moment when the first member has delivered something."""
+        rng, world = self.rng, self.world
+        rng.choice((self.partition, self.slow_down, lambda: None))()
+        if rng.random() < 0.5:
+            self.slow |= {node.name: 0.03 for node in self._running(rng.randint(1, len(world.parties)))}
+            self._slowest = max(self._slowest, 0.03)
+        before = {node: len(node.events) for node in self.judge.correct}
+        self.lie("whisper") if self.coalition.liars and rng.random() < 0.6 else self.talk()
+        world.run(0.01 * bool(self.coalition.liars))
+        self.lie("finish")
+        world.until(lambda: any(len(node.events) > count for node, count in before.items()), 0.1, 0.001)
+        first = next((node for node, count in before.items() if len(node.events) > count), None)
+        self.lie("fall_silent")
+        blow = rng.random()
+        for node in self._running(len(NAMES)) if blow < 0.7 else ():
+            if node is not first and rng.random() < 0.8:
+                self._stop(node)
+                self._start(node)
+        if blow < 0.35:
+            self.kill(first)
+        elif blow < 0.5 and self._has_place():
+            self.lose_disk(first)
+        elif blow > 0.7:
+            self.begin_epoch()
+            while self.roll():
+                pass
+
+    def drown(self):
+        """An alarm waits for a slow program while liars fill the history."""
+        self.stop_reading()
+        for node in self._running(1):
+            self.say(node)
+        for _ in range(2):
+            self.world.run(0.1)
+            self.lie("spam")
+        self.world.run(0.7)
 
     def restart(self):
         down = [node for node in self.judge.correct if not node.up]
@@ -214,10 +255,11 @@ class Run:
         self.note("copy the disks")
         self.copies = {node.name: node.copy_disk() for node in self.judge.correct}
 
-    def lose_disk(self):
-        node, careful = self.rng.choice(self.judge.correct), not self._has_place()
+    def lose_disk(self, node=None):
+        node, careful = node or self.rng.choice(self.judge.correct), not self._has_place()
         if careful:
             self.repair()
+            self._outwait_overlap()
         if node.up:
             node.crash()
         copy = self.copies.get(node.name, ()) if self.rng.random() < 0.8 else ()
@@ -232,9 +274,9 @@ class Run:
             self._meanwhile(self.rng.randrange(4))
             self.repair()
 
-    def kill(self):
+    def kill(self, node=None):
         if self._has_place() and len(self.judge.correct) > 1:
-            node = self.rng.choice(self.judge.correct)
+            node = node or self.rng.choice(self.judge.correct)
             self.note(f"{node.name} dies")
             self.counts["deaths"] += 1
             self.judge.on_gone(node)
@@ -313,8 +355,7 @@ class Run:
             node.wake()
         self.converge()
         if self.leaving:
-            self.world.run(self.world.limits.overlap_seconds + self.timing.recovery)
-            self.converge()
+            self._outwait_overlap()
         for node in self.leaving:
             self.left.add(node.name)
             if node.up:
@@ -338,8 +379,8 @@ class Run:
     def try_shares(self):
         """Once every timer and slow frame of the past has run out."""
         world, what = self.world, self.rng.random()
-        changed = len(world.epochs) > 1
-        world.run(self._slowest + changed * (world.limits.overlap_seconds + self.timing.recovery + 0.5))
+        world.run(self._slowest)
+        self._outwait_overlap()
         trial, pair = shares.race, len(self.judge.correct) > 1
         if what < 0.05 and pair and all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct):
             trial = shares.slow_uplinks
@@ -347,6 +388,11 @@ class Run:
             trial = shares.rescue
         self.counts[trial.__name__] += 1
         trial(self)
+
+    def _outwait_overlap(self):
+        if len(self.world.epochs) > 1:
+            self.world.run(self.world.limits.overlap_seconds + self.timing.recovery + 0.5)
+            self.converge()
 
     def _running(self, count):
         running = [node for node in (*self.judge.correct, *self.leaving) if node.up]
