@@ -17,6 +17,7 @@ from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.voting import Voting
 from testbed.controller import shares
 from testbed.controller.groups import COMMITTEE_OF_5, Family
@@ -78,12 +79,14 @@ def lost_alarm(patch):
 
 @breaks("same sets", COMMITTEE, play=_with_one_roomier_member)
 def split_sets(patch):
-    """A full quota shuts out even the slot that everything else waits for."""
+    """A flow with too many decided values that wait gets no more, even in a stream that could deliver."""
 
-    @_wrap(patch, Voting, "_has_room")
-    def _(original, voting, peer, stream, *place):
-        full = peer.introduced.get(stream.flow, 0) >= voting._limits.vote_bytes
-        return not full and original(voting, peer, stream, *place)
+    @_wrap(patch, Order, "decide")
+    def _(original, order, stream, *place):
+        siblings = [each for each in order._streams if each.flow == stream.flow]
+        waiting = sum(bool(instance.decided) for each in siblings for instance in each.instances.values())
+        if waiting < order._payloads._limits.slots // 4 or stream.name.origin == order._name:
+            original(order, stream, *place)
 
 
 @breaks("one id, one payload")
@@ -121,11 +124,11 @@ def epoch_split(patch):
 def evicted_history(patch):
     """The oldest values go, whoever has filled the history."""
 
-    def prune(log):
+    def prune(log, handled):
         while log.too_large:
-            rows = [(*row, stream) for stream in log._streams for row in log._oldest(stream, 1)]
+            rows = [(*row, stream) for stream in log._streams for row in log._oldest(stream, stream.base, 1)]
             _, slot, data, stream = min(rows, key=lambda row: row[0])
-            log._remove(stream, slot, data)
+            log._remove(stream, slot, data, handled)
         return []
 
     patch.setattr(Log, "prune", prune)
@@ -151,7 +154,7 @@ def many_streams(patch):
     patch.setattr(streams, "GENERATIONS", 1 << 64)
 
 
-@breaks("same sets", UNIFORM)
+@breaks("same sets", UNIFORM, play=lambda run: run.play(only=("talk", "ambush")))
 def restarts_add_up(patch):
     """A vote leaves before it is on disk, so a restart forgets it."""
 

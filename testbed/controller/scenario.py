@@ -114,11 +114,11 @@ class Run:
     def note(self, text):
         self.story.append(f"{self.world.now - 1000:8.3f} {text}")
 
-    def play(self, left_out=()):
+    def play(self, left_out=(), only=STEPS):
         rng = self.rng
-        weights = [weight * rng.choice((0, 1, 1, 3)) + (name == "talk") for name, weight in STEPS.items()]
-        self.steps = rng.choices(list(STEPS), weights, k=rng.randint(6, MOST_STEPS))
-        for number, step in enumerate(self.steps):
+        weights = [STEPS[name] * rng.choice((0, 1, 1, 3)) + (name == "talk") for name in only]
+        steps = rng.choices(list(only), weights, k=rng.randint(6, MOST_STEPS))
+        for number, step in enumerate(steps):
             if number not in left_out:
                 self.rng = random.Random(f"{self.seed} {number}")
                 getattr(self, step)()
