@@ -34,6 +34,7 @@ class Program:
 
     def __init__(self):
         self.read = 0  # of the member's events
+        self.position = 0  # the last, unless it has started without one since
         self.events = []  # the same, without Missed
         self.first = {}  # by id: the first event, and when it came
         self.missed = Counter()  # by origin, or None
@@ -84,9 +85,18 @@ class Judge:
         program.binding = slice(program.binding.start, stop)
 
     def _excuse(self, node, harmless):
-        """A confirmed broadcast is on n - f disks, which is a promise only if that is more than f."""
-        lasting = harmless or len(self.world.epochs[-1][1].names) > 2 * self.f
-        self.excused |= node.submitted.keys() - (node.confirmed.keys() if lasting else set())
+        kept = node.confirmed.keys() if harmless or self._confirmed_lasts else set()
+        self.excused |= node.submitted.keys() - kept
+
+    @property
+    def _confirmed_lasts(self):
+        """A confirmed broadcast is on n - f disks, which outlasts its origin only if that is more than f."""
+        return all(len(group.names) > 2 * self.f for _, group, _ in self.world.epochs)
+
+    def on_start(self, node):
+        if node.position is None:
+            self.watch()
+            self.program(node).position = 0
 
     # What must hold at every moment.
 
@@ -98,6 +108,11 @@ class Judge:
             program.read = len(node.events)
 
     def _on_event(self, node, program, event, when):
+        if event.position <= program.position:
+            raise Violation(
+                "each position once", f"{node.name} got {event.position} after {program.position}"
+            )
+        program.position = event.position
         if isinstance(event, Missed):
             program.missed[event.origin] += event.count
             return
@@ -147,7 +162,8 @@ class Judge:
             for event in program.events[program.binding]:
                 owed[event.id] = event.origin, "same sets", f"{node.name} got {_short(event)}"
         for node in self.honest:
-            for key in node.confirmed if node.name in self.gone else node.accepted:
+            after_its_end = node.confirmed if self._confirmed_lasts else ()
+            for key in after_its_end if node.name in self.gone else node.accepted:
                 if key not in self.excused and key in node.submitted:
                     why = f"{node.name} accepted {node.submitted[key][0][:16]}"
                     owed[key] = node.name, "accepted everywhere", why

@@ -257,6 +257,8 @@ class Run:
 
     def lose_disk(self, node=None):
         node, careful = node or self.rng.choice(self.judge.correct), not self._has_place()
+        if careful and len(self.judge.correct) == 1:
+            return  # it has the last copy
         if careful:
             self.repair()
             self._outwait_overlap()
@@ -267,7 +269,7 @@ class Run:
         self.counts["lost disks"] += 1
         self.judge.on_disk_lost(node, harmless=careful)
         node.put_disk_back(copy)
-        node.clock_offset -= self.rng.choice((0, 0, 500))
+        node.clock_offset -= self.rng.choice((0, 0, 300))
         self.unwell.add(node.name)
         self._start(node)
         if careful:
@@ -407,7 +409,9 @@ class Run:
         if not node.up:
             self.note(f"{node.name} starts")
             self.counts["restarts"] += 1
+            node.clock_offset += self.rng.choice((0,) * 8 + (-300, 300))
             node.start(resume=self.rng.random() < 0.6)
+            self.judge.on_start(node)
 
     def _meanwhile(self, count):
         for _ in range(count):

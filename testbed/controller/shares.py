@@ -4,7 +4,9 @@ import gc
 import sys
 from types import FunctionType, ModuleType
 
+from rbfoundry.controller.config import Limits
 from testbed.controller.disk import Disk
+from testbed.controller.groups import HEARSAY, Family
 from testbed.controller.judge import Violation
 from testbed.controller.liar import HONEST, Mood
 from testbed.controller.tricks import Tricks
@@ -14,6 +16,8 @@ UPLINK = 250_000  # bytes a second
 ADDED_SECONDS = 0.2  # that a file may add to an alarm's delay
 LEAK_BYTES = 24  # a round: less than any entry that could be left behind
 MOST_BYTES = 64 << 20
+BESIEGED = Family(("byzantine:1",), ((HEARSAY, 5),), 1)
+SIEGE_LIMITS = Limits(history_bytes=40_000, slots=8, vote_bytes=8000, payload_bytes=8000)  # soon full
 
 
 def race(run):

@@ -1,0 +1,68 @@
+"""Controllers against liars in the seeded simulator. `benchmarks.controller_simulation` runs many more seeds."""
+
+from collections import Counter
+
+import pytest
+
+from rbfoundry.check.local import check
+from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from testbed.controller import shares
+from testbed.controller.groups import FAMILIES
+from testbed.controller.judge import Violation
+from testbed.controller.mutants import MUTANTS
+from testbed.controller.scenario import Run, simulate
+from testbed.controller.tricks import Tricks
+from testbed.records import RECORDS
+
+
+@pytest.mark.parametrize("first", range(0, 200, 50))
+def test_every_promise_holds(first):
+    counts = sum(map(simulate, range(first, first + 50)), Counter())
+    assert all(
+        counts[kind] for kind in ("from liars", "replayed", "missed", "epochs", "lost disks", "deaths")
+    )
+
+
+def test_a_seed_gives_the_same_run_again():
+    runs = Run(7), Run(7)
+    for run in runs:
+        run.play()
+    assert runs[0].story == runs[1].story
+    assert runs[0].world.bytes_sent == runs[1].world.bytes_sent
+
+
+@pytest.mark.parametrize("trick", Tricks.FLOODS)
+def test_an_endless_flood_takes_a_bounded_share(trick):
+    run = Run(0, shares.BESIEGED, shares.SIEGE_LIMITS, liars=1)
+    _, memory, disk = shares.siege(run, trick)
+    assert memory < 4 << 20
+    assert disk < 1 << 20
+    run.finish()
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_the_simulator_finds_a_fix_that_is_taken_out(name, monkeypatch):
+    mutant = MUTANTS[name]
+
+    def breaks_it(seed):
+        try:
+            mutant.play(Run(seed, mutant.family, mutant.limits))
+        except Violation as violation:
+            return violation.promise == mutant.promise
+        return False
+
+    with monkeypatch.context() as patch:
+        mutant.plant(patch)
+        seed = next(filter(breaks_it, range(2000)), None)
+    assert seed is not None
+    mutant.play(Run(seed, mutant.family, mutant.limits))  # and with the fix, that seed passes
+
+
+def test_the_protocols_that_are_not_records_are_proven():
+    records = {record.source for record in RECORDS}
+    for family in FAMILIES:
+        for source, n in set(family.designs):
+            for fault in () if source in records else family.faults:
+                model = Model.parse(n, fault)
+                assert check(parse(source, model), model).verdict == "verified", (source, model)
