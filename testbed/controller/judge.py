@@ -84,6 +84,11 @@ class Judge:
         stop = len(program.events) if harmless or self.uniform else 0
         program.binding = slice(program.binding.start, stop)
 
+    def on_replaced(self, node):
+        self.gone.remove(node.name)
+        self.program(node).binding = slice(self.program(node).binding.start, None)
+        self.on_disk_lost(node, harmless=False)
+
     def _excuse(self, node, harmless):
         kept = node.confirmed.keys() if harmless or self._confirmed_lasts else set()
         self.excused |= node.submitted.keys() - kept

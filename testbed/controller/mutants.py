@@ -147,8 +147,9 @@ def stall(patch):
 
 @breaks(
     "a share of memory and disk",
-    limits=replace(ROOMY, history_bytes=40_000),
-    play=_after_a_calm_start(shares.siege, "open_streams", 400),
+    shares.BESIEGED,
+    shares.SIEGE_LIMITS,
+    _after_a_calm_start(shares.siege, "open_streams", 600_000),
 )
 def many_streams(patch):
     patch.setattr(streams, "GENERATIONS", 1 << 64)

@@ -307,6 +307,9 @@ class Run:
         if not faulty:
             self.judge.on_gone(removed, harmless=careful)
             self.leaving.append(removed)
+        for name in names:
+            if name in self.judge.gone and rng.random() < 0.7:
+                self._replace(world[name])
         for name in added:
             self.judge.on_added(world[name])
             world[name].start(first_start=True)
@@ -315,6 +318,15 @@ class Run:
             self._meanwhile(rng.randrange(3))
         if careful:
             self.repair()
+
+    def _replace(self, node):
+        """A new controller takes a dead one's name, with an empty folder and the new epoch's files."""
+        self.note(f"{node.name} is replaced")
+        self.judge.on_replaced(node)
+        node.put_disk_back()
+        node.move()
+        self.unwell.add(node.name)
+        self._start(node)
 
     def roll(self):
         """Give one more member the newest epoch. Returns whether any was left."""

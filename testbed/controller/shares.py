@@ -15,7 +15,7 @@ BURST = 8  # alarms
 UPLINK = 250_000  # bytes a second
 ADDED_SECONDS = 0.2  # that a file may add to an alarm's delay
 LEAK_BYTES = 24  # a round: less than any entry that could be left behind
-MOST_BYTES = 64 << 20
+MOST_ROUNDS = 12_800
 BESIEGED = Family(("byzantine:1",), ((HEARSAY, 5),), 1)
 SIEGE_LIMITS = Limits(history_bytes=40_000, slots=8, vote_bytes=8000, payload_bytes=8000)  # soon full
 
@@ -100,13 +100,13 @@ def _expect(run, origin, keys, nodes, seconds):
     return world.now - since
 
 
-def siege(run, trick, most_rounds=12_800):
+def siege(run, trick, most_bytes):
     """Repeat a trick until doubling its length no longer grows any member. Returns the rounds, memory and disk."""
     for node in run.judge.correct:
         run.say(node, 600)
     run.converge()
     rounds, before = 0, None
-    while rounds < most_rounds:
+    while rounds < MOST_ROUNDS:
         more = max(rounds, 200)
         for _ in range(more):
             run.tricks.play(trick, run.rng)
@@ -115,7 +115,7 @@ def siege(run, trick, most_rounds=12_800):
         rounds += more
         sizes = [(memory_of(node.machine), node.disk.size) for node in run.judge.correct]
         now = [max(column) for column in zip(*sizes, strict=True)]
-        if max(now) > MOST_BYTES:
+        if max(now) > most_bytes:
             break
         if before and all(new - old <= LEAK_BYTES * more for old, new in zip(before, now, strict=True)):
             return rounds, *now

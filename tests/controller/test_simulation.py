@@ -6,6 +6,7 @@ import pytest
 
 from rbfoundry.check.local import check
 from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse
 from testbed.controller import shares
 from testbed.controller.groups import FAMILIES
@@ -35,9 +36,7 @@ def test_a_seed_gives_the_same_run_again():
 @pytest.mark.parametrize("trick", Tricks.FLOODS)
 def test_an_endless_flood_takes_a_bounded_share(trick):
     run = Run(0, shares.BESIEGED, shares.SIEGE_LIMITS, liars=1)
-    _, memory, disk = shares.siege(run, trick)
-    assert memory < 4 << 20
-    assert disk < 1 << 20
+    shares.siege(run, trick, most_bytes=4 << 20)
     run.finish()
 
 
@@ -65,4 +64,4 @@ def test_the_protocols_that_are_not_records_are_proven():
         for source, n in set(family.designs):
             for fault in () if source in records else family.faults:
                 model = Model.parse(n, fault)
-                assert check(parse(source, model), model).verdict == "verified", (source, model)
+                assert check(parse(source, model), model).outcome is Outcome.VERIFIED, (source, model)
