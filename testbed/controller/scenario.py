@@ -41,6 +41,8 @@ STEPS = {
     "lie": 36,
     "ambush": 6,
     "drown": 1,
+    "forget": 2,
+    "gush": 0.3,
     "restart": 7,
     "blackout": 1,
     "partition": 6,
@@ -199,6 +201,31 @@ class Run:
             self.world.run(0.1)
             self.lie("spam")
         self.world.run(0.7)
+
+    def forget(self):
+        """An origin loses its disk when only some have heard it, and comes back to only the others."""
+        for origin in self._running(1) if self._has_place() and not self.leaving else ():
+            others = [name for name in self.world.parties if name != origin.name]
+            heard = self.rng.sample(others, self.rng.randint(1, max(len(others) // 2, 1)))
+            self.note(f"only {''.join(heard)} hear {origin.name}, and are then cut from it")
+            self.world.partition((origin.name, name) for name in others if name not in heard)
+            self.world.run(0.06)
+            self.say(origin, self.rng.choice((0, 600)))
+            self.world.run(self.rng.choice((0.005, 0.02)))
+            self.world.partition((origin.name, name) for name in heard)
+            self.lose_disk(origin)
+            self.world.run(1.5 * self.timing.recovery)
+            self.say(origin)
+            self._meanwhile(1)
+
+    def gush(self):
+        """More than a slow link's queue, or the transfers of one stream, can take at once."""
+        for origin in self._running(1) if len(self.world.parties) < 6 else ():
+            self.slow_down()
+            count, size = self.rng.choice(((20, 600), (20, 600), (300, 400)))
+            for _ in range(count):
+                self.say(origin, size)
+                self.world.run(0.001)
 
     def restart(self):
         down = [node for node in self.judge.correct if not node.up]

@@ -47,14 +47,14 @@ class Tricks:
     def equivocate(self):
         """Each liar gives each member its own choice of values, for each type of message."""
         stream, rng = self.liar.stream(self.rng), self.rng
-        slot, values = self._slot(stream), [self._value() for _ in range(rng.choice((2, 2, 3)))]
+        slot, values = self._slot(stream), [self._value() for _ in range(rng.choice((2, 2, 2, 3, 12)))]
         for victim in self.victims:
             favourite = rng.choice(values)
             for liar in self.coalition.liars:
                 chosen = [
                     (kind, value)
                     for kind in range(self._types(stream))
-                    for value in ([favourite] if rng.random() < 0.7 else rng.sample(values, rng.randrange(3)))
+                    for value in ([favourite] if rng.random() < 0.7 else rng.sample(values, rng.randint(0, len(values))))
                 ]
                 liar.tell(
                     victim, wire.Votes(stream, [(slot, kind, encode(value), b"") for kind, value in chosen])
