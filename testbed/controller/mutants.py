@@ -21,7 +21,7 @@ from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.voting import Voting
 from testbed.controller import shares
 from testbed.controller.groups import COMMITTEE_OF_5, Family
-from testbed.controller.scenario import BRISK, Run
+from testbed.controller.scenario import BRISK, Run, Theme
 from testbed.known import source
 
 BRACHA = Family(("byzantine:1",), ((source("bracha"), 4), (source("bracha"), 4), (source("bracha"), 5)), 1)
@@ -37,14 +37,18 @@ class Mutant(NamedTuple):
     family: Family
     limits: Limits
     play: Callable  # takes a Run
+    theme: Theme
+
+    def run(self, seed):
+        self.play(Run(seed, self.family, self.limits, theme=self.theme))
 
 
 MUTANTS = {}
 
 
-def breaks(promise, family=BRACHA, limits=ROOMY, play=Run.play):
+def breaks(promise, family=BRACHA, limits=ROOMY, play=Run.play, **theme):
     def register(plant):
-        MUTANTS[plant.__name__] = Mutant(plant, promise, family, limits, play)
+        MUTANTS[plant.__name__] = Mutant(plant, promise, family, limits, play, Theme(**theme))
 
     return register
 
@@ -58,7 +62,6 @@ def _with_one_roomier_member(run):
     node.stop()
     node.limits = Limits(timing=BRISK)
     node.start()
-    run.repertoire = "leave_a_hole", "leave_a_hole", "broadcast"
     run.play()
 
 
@@ -77,7 +80,7 @@ def lost_alarm(patch):
     patch.setattr(Voting, "on_again", lambda *_: None)
 
 
-@breaks("same sets", COMMITTEE, play=_with_one_roomier_member)
+@breaks("same sets", COMMITTEE, play=_with_one_roomier_member, tricks=("leave_a_hole", "broadcast"))
 def split_sets(patch):
     """A flow with too many decided values that wait gets no more, even in a stream that could deliver."""
 
@@ -155,7 +158,7 @@ def many_streams(patch):
     patch.setattr(streams, "GENERATIONS", 1 << 64)
 
 
-@breaks("same sets", UNIFORM, play=lambda run: run.play(only=("talk", "ambush")))
+@breaks("same sets", UNIFORM, steps=("ambush",))
 def restarts_add_up(patch):
     """A vote leaves before it is on disk, so a restart forgets it."""
 
@@ -191,6 +194,6 @@ def trusted_disk(patch):
     patch.setattr(Doubt, "kind", lambda *_: Kind.NEW)
 
 
-@breaks("no forgery")
+@breaks("no forgery", steps=("talk", "lie", "restart", "partition"), tricks=("change_mood",))
 def one_witness(patch):
     patch.setattr(CatchUp, "_is_proven", lambda *arguments: bool(arguments[-1].witnesses))

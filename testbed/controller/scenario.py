@@ -9,6 +9,7 @@ group is whole, as a careful operator would arrange.
 import random
 from collections import Counter
 from dataclasses import replace
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -59,8 +60,32 @@ STEPS = {
 }
 
 
-def draw_limits(rng, timing):
-    history = rng.choice((1 << 30, 1 << 30, 40_000, 40_000, 3000))
+class Theme(NamedTuple):
+    """Some faults need several rare things at once, so some seeds keep to a few steps and tricks."""
+
+    steps: tuple[str, ...] = tuple(STEPS)
+    tricks: tuple[str, ...] = ()  # none: a random part of all
+    histories: tuple[int, ...] = (1 << 30, 1 << 30, 40_000, 40_000, 3000)
+    unequal: float = 0.15  # the chance that each member has limits of its own
+    spare: float = 0.2  # the chance that the liars leave a place for another fault
+    least_f: int = 0
+
+
+QUIET_TRICKS = "tip", "whisper", "finish", "equivocate", "change_mood", "fall_silent"
+THEMES = {
+    Theme(): 14,
+    Theme(
+        ("talk", "lie", "begin_epoch", "begin_epoch", "roll", "ambush", "restart", "wait"), QUIET_TRICKS
+    ): 3,
+    Theme(
+        ("forget", "forget", "lose_disk", "copy_disk", "ambush", "kill"), QUIET_TRICKS, spare=1, least_f=2
+    ): 1,
+    Theme(("talk", "lie", "partition", "lose_disk"), ("spam", "fall_silent"), (3000, 8000, 40_000), 1): 2,
+}
+
+
+def draw_limits(rng, timing, theme):
+    history = rng.choice(theme.histories)
     limits = Limits(history_bytes=history, overlap_seconds=4, timing=timing)
     kind = rng.random()
     if kind < 0.4:
@@ -80,25 +105,27 @@ class _World(World):
 class Run:
     """Each step has a generator of its own, so that leaving one out changes the others little."""
 
-    def __init__(self, seed, family=None, limits=None, liars=None):
+    def __init__(self, seed, family=None, limits=None, liars=None, theme=None):
         self.seed, self.rng = seed, (rng := random.Random(f"{seed} group"))
-        self.family = family or rng.choices(FAMILIES, [each.weight for each in FAMILIES])[0]
+        self.theme = theme = theme or rng.choices(list(THEMES), THEMES.values())[0]
+        families = [each for each in FAMILIES if Model.parse(16, each.faults[0]).f >= theme.least_f]
+        self.family = family or rng.choices(families, [each.weight for each in families])[0]
         source, n = rng.choice(self.family.designs)
         models = [Model.parse(n, fault) for fault in self.family.faults]
         self.model = model = rng.choice(models)
         self.timing = limits.timing if limits else BRISK if rng.random() < 0.95 else Timing()
-        count = rng.choice((model.liars,) * 4 + (max(model.liars - 1, 0),)) if liars is None else liars
+        count = max(model.liars - (rng.random() < theme.spare), 0) if liars is None else liars
         liars, self.coalition = rng.sample(NAMES[:n], count), Coalition(seed)
         makers = dict.fromkeys(liars, lambda world, name: Liar(world, name, self.coalition))
         faults = self.family.faults
         self.world = world = _World(
-            seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing), makers
+            seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing, theme), makers
         )
-        if not limits and rng.random() < 0.15:
+        if not limits and rng.random() < theme.unequal:
             for node in world.nodes:
-                node.limits = draw_limits(rng, self.timing)
+                node.limits = draw_limits(rng, self.timing, theme)
         self.judge, self.tricks = Judge(world, models, liars), Tricks(world, self.coalition)
-        self.repertoire = rng.sample(Tricks.ALL, rng.choice((3, 6, len(Tricks.ALL))))
+        self.repertoire = theme.tricks or rng.sample(Tricks.ALL, rng.choice((3, 6, len(Tricks.ALL))))
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
@@ -116,10 +143,10 @@ class Run:
     def note(self, text):
         self.story.append(f"{self.world.now - 1000:8.3f} {text}")
 
-    def play(self, left_out=(), only=STEPS):
-        rng = self.rng
-        weights = [STEPS[name] * rng.choice((0, 1, 1, 3)) + (name == "talk") for name in only]
-        steps = rng.choices(list(only), weights, k=rng.randint(6, MOST_STEPS))
+    def play(self, left_out=()):
+        rng, names = self.rng, self.theme.steps
+        weights = [STEPS[name] * rng.choice((0, 1, 1, 3)) + 0.1 * STEPS[name] for name in names]
+        steps = rng.choices(names, weights, k=rng.randint(6, MOST_STEPS))
         for number, step in enumerate(steps):
             if number not in left_out:
                 self.rng = random.Random(f"{self.seed} {number}")
@@ -133,6 +160,7 @@ class Run:
         if self.rng.random() < 0.4:
             self.try_shares()
         self.lie("finish")
+        self.lie("tip")
         self.world.run(self.rng.choice((0.3, 0.3, 2 * self.timing.stall)))
         self.converge()
         self.judge.check_order()
@@ -214,6 +242,7 @@ class Run:
             self.world.run(self.rng.choice((0.005, 0.02)))
             self.world.partition((origin.name, name) for name in heard)
             self.lose_disk(origin)
+            self.lie(self.rng.choice(("fall_silent", "change_mood")))
             self.world.run(1.5 * self.timing.recovery)
             self.say(origin)
             self._meanwhile(1)

@@ -24,7 +24,7 @@ class Tricks:
     )
     ALL = (
         *FLOODS,
-        *("broadcast", "equivocate", "whisper", "finish", "change_mood") * 3,
+        *("broadcast", "equivocate", "whisper", "tip", "finish", "change_mood") * 3,
         *("fork_order", "twins", "forge", "garble", "fall_silent"),
     )
 
@@ -54,7 +54,9 @@ class Tricks:
                 chosen = [
                     (kind, value)
                     for kind in range(self._types(stream))
-                    for value in ([favourite] if rng.random() < 0.7 else rng.sample(values, rng.randint(0, len(values))))
+                    for value in (
+                        [favourite] if rng.random() < 0.7 else rng.sample(values, rng.randint(0, len(values)))
+                    )
                 ]
                 liar.tell(
                     victim, wire.Votes(stream, [(slot, kind, encode(value), b"") for kind, value in chosen])
@@ -70,6 +72,17 @@ class Tricks:
         self.coalition.unfinished.append((stream, slot, value))
         if rng.random() < 0.5:
             self._vote(self._some(), stream, [(slot, value)])
+
+    def tip(self):
+        """Everybody gets the first types of message, and one member alone the rest. Once for each such cut."""
+        name = StreamName.read(self.liar.stream(self.rng))
+        generations = self.rng.sample(range(wire.GENERATIONS), self._types(name.id))
+        for kinds, generation in enumerate(generations):
+            stream = name._replace(generation=generation).id
+            values = [(self._slot(stream), self.coalition.value(self._payload(0), 1))]
+            told = self.rng.sample(self.victims, max(len(self.victims) - self.rng.randrange(2), 1))
+            self._vote(told, stream, values, kinds)
+            self._vote(told[:1], stream, values)
 
     def finish(self):
         for stream, slot, value in self.coalition.unfinished[-4:]:

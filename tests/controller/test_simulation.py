@@ -46,7 +46,7 @@ def test_the_simulator_finds_a_fix_that_is_taken_out(name, monkeypatch):
 
     def breaks_it(seed):
         try:
-            mutant.play(Run(seed, mutant.family, mutant.limits))
+            mutant.run(seed)
         except Violation as violation:
             return violation.promise == mutant.promise
         return False
@@ -55,7 +55,7 @@ def test_the_simulator_finds_a_fix_that_is_taken_out(name, monkeypatch):
         mutant.plant(patch)
         seed = next(filter(breaks_it, range(2000)), None)
     assert seed is not None
-    mutant.play(Run(seed, mutant.family, mutant.limits))  # and with the fix, that seed passes
+    mutant.run(seed)  # and with the fix, that seed passes
 
 
 def test_the_protocols_that_are_not_records_are_proven():
