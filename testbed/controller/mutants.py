@@ -1,6 +1,6 @@
 """The machine with one fix taken out, to show that the simulator would notice.
 
-Each mutant gets pytest's `monkeypatch`. It names the promise that must then break, and where to look for that.
+Each mutant gets pytest's `monkeypatch`. It names the promise that must then break, and where to look.
 """
 
 from collections.abc import Callable
@@ -21,7 +21,8 @@ from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.voting import Voting
 from testbed.controller import shares
 from testbed.controller.groups import COMMITTEE_OF_5, Family
-from testbed.controller.scenario import BRISK, Run, Theme
+from testbed.controller.scenario import Run
+from testbed.controller.themes import BRISK, Theme
 from testbed.known import source
 
 BRACHA = Family(("byzantine:1",), ((source("bracha"), 4), (source("bracha"), 4), (source("bracha"), 5)), 1)
@@ -48,7 +49,7 @@ MUTANTS = {}
 
 def breaks(promise, family=BRACHA, limits=ROOMY, play=Run.play, **theme):
     def register(plant):
-        MUTANTS[plant.__name__] = Mutant(plant, promise, family, limits, play, Theme(**theme))
+        MUTANTS[plant.__name__] = Mutant(plant, promise, family, limits, play, Theme(spare=0, **theme))
 
     return register
 
@@ -92,7 +93,7 @@ def split_sets(patch):
             original(order, stream, *place)
 
 
-@breaks("one id, one payload")
+@breaks("one id, one payload", tricks=("fork_order", "broadcast"))
 def forked_id(patch):
     patch.setattr(wire.Value, "id", lambda value, flow: value.tag + wire.digest(flow))
 
@@ -111,7 +112,7 @@ def forked_setting(patch):
         )
 
 
-@breaks("same sets")
+@breaks("same sets", steps=("lie", "begin_epoch", "roll", "ambush"), tricks=("tip", "fall_silent"))
 def epoch_split(patch):
     """A member leaves the old epoch as soon as it has the new one."""
 

@@ -8,90 +8,22 @@ group is whole, as a careful operator would arrange.
 
 import random
 from collections import Counter
-from dataclasses import replace
-from typing import NamedTuple
 
 from msgspec import structs
 
-from rbfoundry.controller.config import Limits, Timing
+from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
-from testbed.controller import shares
+from testbed.controller import plots, shares
 from testbed.controller.groups import FAMILIES
 from testbed.controller.judge import Judge
 from testbed.controller.liar import Coalition, Liar
+from testbed.controller.themes import BRISK, STEPS, THEMES, draw_limits
 from testbed.controller.tricks import Tricks
 from testbed.controller.world import World
 
 NAMES = "abcdefghijklmnopqrstuvwxyz"
-# Shorter waits and fewer ticks make a run cheaper. Some seeds use the defaults.
-BRISK = Timing(
-    tick=0.05,
-    idle_tick=0.5,
-    heartbeat=3,
-    redial=0.5,
-    ask_again=0.5,
-    recovery=1,
-    stall=1.5,
-    overdue=3,
-    drain=3,
-)
 PATIENCE = 120  # seconds in which a repaired group must have finished
 MOST_STEPS = 22
-STEPS = {
-    "talk": 30,
-    "lie": 36,
-    "ambush": 6,
-    "drown": 1,
-    "forget": 2,
-    "gush": 0.3,
-    "restart": 7,
-    "blackout": 1,
-    "partition": 6,
-    "slow_down": 4,
-    "heal": 3,
-    "stop_reading": 2,
-    "copy_disk": 3,
-    "lose_disk": 3,
-    "kill": 2,
-    "begin_epoch": 3,
-    "roll": 8,
-    "wait": 2,
-    "outage": 1,
-}
-
-
-class Theme(NamedTuple):
-    """Some faults need several rare things at once, so some seeds keep to a few steps and tricks."""
-
-    steps: tuple[str, ...] = tuple(STEPS)
-    tricks: tuple[str, ...] = ()  # none: a random part of all
-    histories: tuple[int, ...] = (1 << 30, 1 << 30, 40_000, 40_000, 3000)
-    unequal: float = 0.15  # the chance that each member has limits of its own
-    spare: float = 0.2  # the chance that the liars leave a place for another fault
-    least_f: int = 0
-
-
-QUIET_TRICKS = "tip", "whisper", "finish", "equivocate", "change_mood", "fall_silent"
-THEMES = {
-    Theme(): 14,
-    Theme(
-        ("talk", "lie", "begin_epoch", "begin_epoch", "roll", "ambush", "restart", "wait"), QUIET_TRICKS
-    ): 3,
-    Theme(
-        ("forget", "forget", "lose_disk", "copy_disk", "ambush", "kill"), QUIET_TRICKS, spare=1, least_f=2
-    ): 1,
-    Theme(("talk", "lie", "partition", "lose_disk"), ("spam", "fall_silent"), (3000, 8000, 40_000), 1): 2,
-}
-
-
-def draw_limits(rng, timing, theme):
-    history = rng.choice(theme.histories)
-    limits = Limits(history_bytes=history, overlap_seconds=4, timing=timing)
-    kind = rng.random()
-    if kind < 0.4:
-        slots, room, window = rng.choice((1, 2, 4, 6)), rng.choice((1, 3000)), rng.choice((2, 64))
-        return replace(limits, slots=slots, vote_bytes=room, payload_bytes=room, window=window)
-    return replace(limits, slots=32, vote_bytes=16_000, payload_bytes=16_000) if kind < 0.85 else limits
 
 
 class _World(World):
@@ -129,7 +61,7 @@ class Run:
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
-        self._slowest = 0
+        self.slowest = 0  # the longest such delay so far
         self.copies = {}  # of disks, by name
         self.unwell = set()  # have lost a disk, and hold one of the f places
         self.leaving, self.left = [], set()  # are being removed, and the names of those that have been
@@ -150,7 +82,7 @@ class Run:
         for number, step in enumerate(steps):
             if number not in left_out:
                 self.rng = random.Random(f"{self.seed} {number}")
-                getattr(self, step)()
+                getattr(self, step)() if hasattr(self, step) else getattr(plots, step)(self)
                 self.world.run(self.rng.choice((0, 0.001, 0.003, 0.008, 0.02, 0.15)))
         self.rng = random.Random(f"{self.seed} end")
         self.finish()
@@ -175,7 +107,7 @@ class Run:
 
     def talk(self):
         rng = self.rng
-        for node in self._running(1):
+        for node in self.running(1):
             for _ in range(rng.choice((1, 1, 2, 4))):
                 self.say(node, rng.choice((0,) * 8 + (600, 600, 3000, 20_000)), urgent=rng.random() < 0.15)
 
@@ -192,84 +124,20 @@ class Run:
             self.counts["tricks"] += 1
             self.tricks.play(trick, self.rng)
 
-    def ambush(self):
-        """Strike at the very moment when the first member has delivered something."""
-        rng, world = self.rng, self.world
-        rng.choice((self.partition, self.slow_down, lambda: None))()
-        if rng.random() < 0.5:
-            self.slow |= {node.name: 0.03 for node in self._running(rng.randint(1, len(world.parties)))}
-            self._slowest = max(self._slowest, 0.03)
-        before = {node: len(node.events) for node in self.judge.correct}
-        self.lie("whisper") if self.coalition.liars and rng.random() < 0.6 else self.talk()
-        world.run(0.01 * bool(self.coalition.liars))
-        self.lie("finish")
-        world.until(lambda: any(len(node.events) > count for node, count in before.items()), 0.1, 0.001)
-        first = next((node for node, count in before.items() if len(node.events) > count), None)
-        self.lie("fall_silent")
-        blow = rng.random()
-        for node in self._running(len(NAMES)) if blow < 0.7 else ():
-            if node is not first and rng.random() < 0.8:
-                self._stop(node)
-                self._start(node)
-        if blow < 0.35:
-            self.kill(first)
-        elif blow < 0.5 and self._has_place():
-            self.lose_disk(first)
-        elif blow > 0.7:
-            self.begin_epoch()
-            while self.roll():
-                pass
-
-    def drown(self):
-        """An alarm waits for a slow program while liars fill the history."""
-        self.stop_reading()
-        for node in self._running(1):
-            self.say(node)
-        for _ in range(2):
-            self.world.run(0.1)
-            self.lie("spam")
-        self.world.run(0.7)
-
-    def forget(self):
-        """An origin loses its disk when only some have heard it, and comes back to only the others."""
-        for origin in self._running(1) if self._has_place() and not self.leaving else ():
-            others = [name for name in self.world.parties if name != origin.name]
-            heard = self.rng.sample(others, self.rng.randint(1, max(len(others) // 2, 1)))
-            self.note(f"only {''.join(heard)} hear {origin.name}, and are then cut from it")
-            self.world.partition((origin.name, name) for name in others if name not in heard)
-            self.world.run(0.06)
-            self.say(origin, self.rng.choice((0, 600)))
-            self.world.run(self.rng.choice((0.005, 0.02)))
-            self.world.partition((origin.name, name) for name in heard)
-            self.lose_disk(origin)
-            self.lie(self.rng.choice(("fall_silent", "change_mood")))
-            self.world.run(1.5 * self.timing.recovery)
-            self.say(origin)
-            self._meanwhile(1)
-
-    def gush(self):
-        """More than a slow link's queue, or the transfers of one stream, can take at once."""
-        for origin in self._running(1) if len(self.world.parties) < 6 else ():
-            self.slow_down()
-            count, size = self.rng.choice(((20, 600), (20, 600), (300, 400)))
-            for _ in range(count):
-                self.say(origin, size)
-                self.world.run(0.001)
-
     def restart(self):
         down = [node for node in self.judge.correct if not node.up]
         if down and self.rng.random() < 0.7:
-            self._start(self.rng.choice(down))
-        for node in () if down else self._running(self.rng.choice((1, 1, 2))):
-            self._stop(node)
+            self.start(self.rng.choice(down))
+        for node in () if down else self.running(self.rng.choice((1, 1, 2))):
+            self.stop(node)
             if self.rng.random() < 0.6:
-                self._start(node)
+                self.start(node)
 
     def blackout(self):
-        for node in self._running(len(NAMES)):
-            self._stop(node)
+        for node in self.running(len(NAMES)):
+            self.stop(node)
         for node in self.judge.correct:
-            self._start(node)
+            self.start(node)
 
     def partition(self):
         rng, names = self.rng, list(self.world.parties)
@@ -294,7 +162,7 @@ class Run:
             )
         )
         self.slow = dict.fromkeys(chosen, seconds := rng.choice((0.03, 0.3, 2.5)))
-        self._slowest = max(self._slowest, seconds)
+        self.slowest = max(self.slowest, seconds)
         self.note(f"slow by {seconds} s: {' '.join(map(''.join, chosen))}")
 
     def heal(self):
@@ -303,7 +171,7 @@ class Run:
         self.world.partition([])
 
     def stop_reading(self):
-        for node in self._running(1):
+        for node in self.running(1):
             self.note(f"{node.name}'s program stops reading")
             node.reading = False
 
@@ -312,7 +180,7 @@ class Run:
         self.copies = {node.name: node.copy_disk() for node in self.judge.correct}
 
     def lose_disk(self, node=None):
-        node, careful = node or self.rng.choice(self.judge.correct), not self._has_place()
+        node, careful = node or self.rng.choice(self.judge.correct), not self.has_place()
         if careful and len(self.judge.correct) == 1:
             return  # it has the last copy
         if careful:
@@ -327,13 +195,13 @@ class Run:
         node.put_disk_back(copy)
         node.clock_offset -= self.rng.choice((0, 0, 300))
         self.unwell.add(node.name)
-        self._start(node)
+        self.start(node)
         if careful:
-            self._meanwhile(self.rng.randrange(4))
+            self.meanwhile(self.rng.randrange(4))
             self.repair()
 
     def kill(self, node=None):
-        if self._has_place() and len(self.judge.correct) > 1:
+        if self.has_place() and len(self.judge.correct) > 1:
             node = node or self.rng.choice(self.judge.correct)
             self.note(f"{node.name} dies")
             self.counts["deaths"] += 1
@@ -354,7 +222,9 @@ class Run:
         removes = n < len(names) or (n == len(names) and rng.random() < 0.25)
         removed = world[names.pop(rng.randrange(len(names)))] if removes else None
         faulty = removed is None or removed.name in self.judge.liars | self.judge.gone
-        if careful := not faulty and not self._has_place():
+        if not faulty and len(self.judge.correct) == 1:
+            return None  # it has the last copy
+        if careful := not faulty and not self.has_place():
             self.repair()
         added = NAMES[len(world.parties) :][: n - len(names)]
         self.note(f"epoch {len(world.epochs) + 1}: {''.join(names)}{added}{', carefully' * careful}")
@@ -364,14 +234,14 @@ class Run:
             self.judge.on_gone(removed, harmless=careful)
             self.leaving.append(removed)
         for name in names:
-            if name in self.judge.gone and rng.random() < 0.7:
+            if name in self.judge.gone and not removes and rng.random() < 0.7:  # at most f at once
                 self._replace(world[name])
         for name in added:
             self.judge.on_added(world[name])
             world[name].start(first_start=True)
         self.roll()
         while careful and self.roll():
-            self._meanwhile(rng.randrange(3))
+            self.meanwhile(rng.randrange(3))
         if careful:
             self.repair()
 
@@ -382,7 +252,7 @@ class Run:
         node.put_disk_back()
         node.move()
         self.unwell.add(node.name)
-        self._start(node)
+        self.start(node)
 
     def roll(self):
         """Give one more member the newest epoch. Returns whether any was left."""
@@ -400,17 +270,6 @@ class Run:
         self.note("wait")
         self.world.run(self.rng.choice((0.5, 1.2 * self.timing.recovery, 1.2 * self.timing.stall)))
 
-    def outage(self):
-        """Links stay down for long, however many: health must then tell."""
-        self.partition()
-        self.talk()
-        self.talk()
-        self.world.run(0.1)
-        since = self.world.now
-        self.world.run(self.timing.overdue + 4 * self.timing.stall + 4 * max(self.slow.values(), default=0))
-        if len(self.world.epochs) == 1 and not self.slow:
-            self.judge.check_warnings(since)
-
     # The end.
 
     def repair(self):
@@ -418,7 +277,7 @@ class Run:
         self.heal()
         for node in self.judge.correct:
             if not node.up:
-                self._start(node)
+                self.start(node)
             if node.epoch < len(self.world.epochs):
                 node.move()
             node.reading = True
@@ -449,12 +308,12 @@ class Run:
     def try_shares(self):
         """Once every timer and slow frame of the past has run out."""
         world, what = self.world, self.rng.random()
-        world.run(self._slowest)
+        world.run(self.slowest)
         self._outwait_overlap()
         trial, pair = shares.race, len(self.judge.correct) > 1
         if what < 0.05 and pair and all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct):
             trial = shares.slow_uplinks
-        elif what < 0.4 and pair and self.coalition.liars and self._has_place():
+        elif what < 0.4 and pair and self.coalition.liars and self.has_place():
             trial = shares.rescue
         self.counts[trial.__name__] += 1
         trial(self)
@@ -464,16 +323,16 @@ class Run:
             self.world.run(self.world.limits.overlap_seconds + self.timing.recovery + 0.5)
             self.converge()
 
-    def _running(self, count):
+    def running(self, count):
         running = [node for node in (*self.judge.correct, *self.leaving) if node.up]
         return self.rng.sample(running, min(count, len(running)))
 
-    def _stop(self, node):
+    def stop(self, node):
         clean = self.rng.random() < 0.3
         self.note(f"{node.name} {'stops' if clean else 'loses power'}")
         node.stop() if clean else node.crash()
 
-    def _start(self, node):
+    def start(self, node):
         if not node.up:
             self.note(f"{node.name} starts")
             self.counts["restarts"] += 1
@@ -481,12 +340,12 @@ class Run:
             node.start(resume=self.rng.random() < 0.6)
             self.judge.on_start(node)
 
-    def _meanwhile(self, count):
+    def meanwhile(self, count):
         for _ in range(count):
             self.lie() if self.rng.random() < 0.6 else self.talk()
             self.world.run(self.rng.choice((0.002, 0.02, 0.2)))
 
-    def _has_place(self):
+    def has_place(self):
         judge = self.judge
         for name in sorted(self.unwell - judge.gone):
             health = self.world[name].machine.health() if self.world[name].up else None

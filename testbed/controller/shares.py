@@ -1,4 +1,4 @@
-"""Trials of a liar's share: of time, of a slow uplink, and of memory and disk. Each needs a group that is whole."""
+"""Trials of a liar's share of time, a slow uplink, memory and disk. Each needs a group that is whole."""
 
 import gc
 import sys
@@ -37,7 +37,7 @@ def race(run):
 
 
 def rescue(run):
-    """A member that was away cannot reach a file's origin. The liars offer it, and then trickle or stay silent."""
+    """A member that was away cannot reach a file's origin. Liars offer it, and do not serve it well."""
     world, rng = run.world, run.rng
     origin, laggard = rng.sample(run.judge.correct, 2)
     for liar in run.coalition.liars:
@@ -83,7 +83,7 @@ def slow_uplinks(run):
 
 
 def _expect(run, origin, keys, nodes, seconds):
-    """Returns how long it took until `nodes` had them. The origin itself, and one told that it missed them, aside."""
+    """Returns how long `nodes` took to have them. The origin and any that got `missed` are not waited for."""
     judge, world, since = run.judge, run.world, run.world.now
     programs = {node.name: judge.program(node) for node in nodes if node is not origin}
 
@@ -101,7 +101,7 @@ def _expect(run, origin, keys, nodes, seconds):
 
 
 def siege(run, trick, most_bytes):
-    """Repeat a trick until doubling its length no longer grows any member. Returns the rounds, memory and disk."""
+    """Repeat a trick until as many rounds again grow no member. Returns the rounds, memory and disk."""
     for node in run.judge.correct:
         run.say(node, 600)
     run.converge()

@@ -74,7 +74,7 @@ class Tricks:
             self._vote(self._some(), stream, [(slot, value)])
 
     def tip(self):
-        """Everybody gets the first types of message, and one member alone the rest. Once for each such cut."""
+        """Everybody gets the first types of message, and one member alone the rest, for each such cut."""
         name = StreamName.read(self.liar.stream(self.rng))
         generations = self.rng.sample(range(wire.GENERATIONS), self._types(name.id))
         for kinds, generation in enumerate(generations):
