@@ -27,7 +27,9 @@ unless they are called estimates.
 **Sets, not vectors.** The kernel kept one small count for each node and channel, so that a threshold was tested at 32
 nodes in one vector operation. With one role a node every sender is its own channel and every rule runs at one node, so it
 added up 16 vectors to learn one bit. Now a node's inbox is a set of senders and a test is one population count. The
-rewrite was checked by its counts of states, which stayed the same on all 36 checks of the records.
+rewrite was checked by its counts of states, which stayed the same on all 36 checks of the records. It has a price
+where a rule runs at many nodes: Bracha at n=11 with `--reduce order` fell from 1.27 to 1.41 million states a second to 0.96 to 1.05,
+and a whole check of Bracha at n=16 rose from about 0.5 to 0.6 ms. Those protocols have few states unless reductions are switched off.
 
 **Peers for a group of rules.** The old argument swapped two nodes' steps for one group of tied rules, but demanded that
 the nodes be alike everywhere. It never used that. In `irregular-n16` no two nodes are alike, and yet nearly all are
