@@ -52,7 +52,7 @@ def _load_or_make(path: Path | None, seed: int, total: int, jobs: int) -> list[C
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--count", "wanted", default=200_000, help="Cases that both must decide. 3% more are made.")
+@click.option("--count", "wanted", default=200_000, help="Cases that both must decide. 5% more are made.")
 @click.option("--seed", default=0, help="Seeds new cases.")
 @click.option("--jobs", default=os.cpu_count() or 1, help="Processes.")
 @click.option(
@@ -75,7 +75,7 @@ def main(
 ) -> None:
     """Compare the checker with the re-checker and the literal search."""
     limits = Limits(max_states, stage_states, literal_states)
-    cases = _load_or_make(path, seed, wanted * 103 // 100, jobs)
+    cases = _load_or_make(path, seed, wanted * 105 // 100, jobs)
     tally = Counter({"cases": len(cases), "cases with a disagreement": 0})
     disputed = []
     with Pool(jobs) as pool:

@@ -80,3 +80,17 @@ a factor of 6 of the best are then sampled again with a wider beam.
 - The sample sometimes picks an order that is three or four times the best, as on `n8-76-at-2` grown to 28 nodes.
 - The earlier comparison of variants (`checker-states.md`) patched lines of the old kernel, and was removed with them.
   `check(order=...)` forces an order, and `--reduce` switches the reductions off.
+
+## The differential run
+
+The run now includes edited records and irregular textbook protocols, and forces a second order on every case. Walks alone
+cost about 90 ms for each distinct case, because a walk re-checks its repeats too, so 64% of the cases became neighbours of the
+walks' small passes, at 13 ms each. Of 209,997 cases, 850 reached the checker's cap of 300,000 states; on a sample of 600 the
+earlier checker reached it 18 times and this one 6.
+
+The run found no fault in the checker. It found two in the first answer-set re-checker: 12 time-outs on votes sent with
+`next`, and one false pass at n=4, where a rule that can never fire closes a cycle. That case was a neighbour, not a
+walk's, and the agreement rule made it inconclusive.
+
+One planted bug, a sender that counts twice, stopped being caught after the rewrite: a set of correct senders cannot hold
+one twice, so it now needs a crasher, and got a sharp case with one.

@@ -182,8 +182,8 @@ PLANTS = [
     Plant(
         "relevance-ignores-the-lock",
         RELEVANCE,
-        "        if at:\n",
-        "        if at and (rule.action is Action.DELIVER or rule.to & ~1):\n",
+        "if at:",
+        "if at and (rule.action is Action.DELIVER or rule.to & ~1):",
     ),
     Plant(
         "relevance-drops-unanimous-tests",

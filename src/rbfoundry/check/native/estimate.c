@@ -81,7 +81,10 @@ int64_t space_estimate(const Space *space, int branch, uint32_t beam) {
     sample_roots(space, branch, beam, &samples[0]);
     uint64_t states = 0;
     uint64_t dice = beam;
-    for (int side = 0; samples[side].count && samples[side].sink.status == DONE; side = !side) {
+    /* Each answer sets a bit, which bounds the depth. */
+    for (size_t depth = 0; depth <= 8 * space->width; depth++) {
+        int side = depth % 2;
+        if (!samples[side].count || samples[side].sink.status != DONE) break;
         for (uint64_t index = 0; index < samples[side].count; index++)
             states += samples[side].share[index].weight;
         if (states > MAX_ESTIMATE) break;
