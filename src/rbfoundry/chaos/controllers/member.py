@@ -83,7 +83,7 @@ class _Member:
         while not self._stop.is_set():
             if given := program.next_input(self._load.rate):
                 self._give(given, pipe)
-            await asyncio.sleep(programs.TICK_SECONDS)
+            await asyncio.sleep(max(programs.TICK_SECONDS, 1 / self._load.rate))
         if program.lies:
             self._add(GroupSettled())
             return
