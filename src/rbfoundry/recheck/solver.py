@@ -9,7 +9,8 @@ from rbfoundry.recheck.program import FALSE, Program
 
 SOLVER = f"clingo {clingo.__version__}"
 # Counts stay native. Translating them gains nothing, and that phase cannot be interrupted.
-OPTIONS = ("--configuration=trendy", "--trans-ext=no")
+# Both preprocessors are off: the one that merges equivalent atoms loses solutions.
+OPTIONS = ("--configuration=trendy", "--trans-ext=no", "--eq=0", "--sat-prepro=no")
 SECONDS_BETWEEN_CLOCK_CHECKS = 0.05
 
 
