@@ -15,6 +15,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
 from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, encode, flow_of, read_value
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.core.step import Node, Program
 
@@ -84,7 +85,7 @@ class Stream:
         self.saved = 0  # on disk, and reported to the peers
         self.stable = 0  # reported by n - f members
         self.witnessed = 0  # reported by more peers than there can be liars
-        self.ahead = 0  # at least the number of peers that report more than `stable`
+        self.ahead = MAX_NODES  # at least the number of peers that report more than `stable`
         self.voted = 0  # no vote of this member is in a later slot
         self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
