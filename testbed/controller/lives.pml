@@ -5,7 +5,7 @@
  * the liar is silent, and a vote counts only while its sender still has the instance and so repeats it.
  *
  * Checked: no two members take different values, and when nothing is left to do, all or none have delivered.
- * With EPOCHS no disk is lost, and without it no epoch is sealed, which keeps each run to a second.
+ * With EPOCHS no disk is lost, and without it no epoch is sealed, which keeps each run to a few seconds.
  * Each PLANT_ macro takes one rule out, and must lead to a violation.
  *
  * A lost disk beside a liar is one fault too many in general. The model allows it for as long as the member

@@ -14,12 +14,11 @@ MODEL = DATA.parent / "controller/lives.pml"
 PLANTS = sorted(set(re.findall(r"\bPLANT_[A-Z_]+", MODEL.read_text())))
 
 
-@pytest.mark.parametrize(("macros", "states"), [([], 1), (["EPOCHS"], 1)])
+@pytest.mark.parametrize(("macros", "states"), [([], 98_861), (["EPOCHS"], 967_791)])
 def test_the_rules_hold(macros, states):
     assert run_spin(MODEL, macros) == ("holds", states)
 
 
 @pytest.mark.parametrize("plant", PLANTS)
 def test_each_rule_is_needed(plant):
-    needs_no_lost_disk = "SEALED" in plant or "UNSAVED" in plant
-    assert run_spin(MODEL, [plant, "EPOCHS"] if needs_no_lost_disk else [plant]).outcome == "violated"
+    assert run_spin(MODEL, [plant, "EPOCHS"] if "SEALED" in plant else [plant]).outcome == "violated"
