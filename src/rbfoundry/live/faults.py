@@ -18,26 +18,38 @@ from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live.drills.plans import draw_part
 from rbfoundry.live.drills.player import Player
 from rbfoundry.live.drills.wire import MARK, frames_of, messages_in
-from rbfoundry.live.liar import Liar
+from rbfoundry.live.liar import FORKED, Liar
 from rbfoundry.live.orders import Decided, Drills, Line, Park, fingerprint
 
 _PARKED_SHARE = 0.15  # of the streams, at each node
 
 
 class DisturbedVoting(Voting):
-    """Logs each deliver step. In a crasher it also loses votes."""
+    """Logs each deliver step, and may put some off. In a crasher it also loses votes."""
 
     lines: list[Line]
     seed = 0
     crashers: tuple[str, ...] = ()
+    slow_generation: int | None = None
+    _put_off: tuple[tuple[Stream, int, Instance, Candidate], ...] = ()
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         value, (epoch, generation, lane, origin) = candidate.value, stream.name
+        if generation == self.slow_generation:
+            self._put_off += ((stream, slot, instance, candidate),)
+            return
         payload = fingerprint(value.body, hashed=bool(value.size))
         self.lines.append(
             Decided(origin, f"{epoch}.{generation:x}.{lane}", slot, fingerprint(candidate.raw), payload)
         )
         super().decide(stream, slot, instance, candidate)
+
+    def slow_down(self, generation: int | None) -> None:
+        """Decide what was put off, and put off this generation from now on."""
+        self.slow_generation, put_off, self._put_off = generation, self._put_off, ()
+        for stream, slot, instance, candidate in put_off:
+            if stream.instances.get(slot) is instance:
+                self.decide(stream, slot, instance, candidate)
 
     def cast(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, ranks: int
@@ -152,17 +164,16 @@ class DisturbedMachine(Machine):
     def park(self, order: Park) -> None:
         self._held += self._parked
         self._parking, self._parked, self._slow_senders = order.which, [], {}
+        # So that neighbours get the two sides of a liar's fork in opposite orders, whatever the timing.
+        self.voting.slow_down(FORKED[self._config.me % 2] if order.which == "random" else None)
 
     def _pick_slow_senders(self, stream: bytes) -> int:
         n, me = self._config.n, self._config.me
         if self._parking == "origin":  # one node hears from the origin last of all
             origin = self._index[StreamName.read(stream).origin]
             return 1 << origin if (origin + 1 + (self._seed + origin) % (n - 1)) % n == me else 0
-        return (
-            self._rng.getrandbits(n)
-            if self._parking == "random" and self._rng.random() < _PARKED_SHARE
-            else 0
-        )
+        may_park = self._parking == "random" and StreamName.read(stream).generation not in FORKED
+        return self._rng.getrandbits(n) if may_park and self._rng.random() < _PARKED_SHARE else 0
 
     def flush(self) -> Effects:
         held, self._held = self._held, []

@@ -34,7 +34,8 @@ from rbfoundry.controller.machine.wire import (
 )
 
 # Each attack has generations of its own, so that one that leaves a stream stuck does not spoil the others.
-_FORKED, _DIVIDED, _HOLED, _SPAMMED, _JUNK = (1, 2), (3, 4), 5, 6, 7
+FORKED = 1, 2
+_DIVIDED, _HOLED, _SPAMMED, _JUNK = (3, 4), 5, 6, 7
 _CHUNK_BYTES = 8 << 10
 
 
@@ -101,7 +102,7 @@ class Liar:
 
         Then repeat one of them in a later slot.
         """
-        left, right = map(self._next_slot, _FORKED)
+        left, right = map(self._next_slot, FORKED)
         plan = left[-1]
         opened = self._value(plan, b"breaker%d=OPEN" % plan.randrange(4))
         closed = replace(opened, body=opened.body.replace(b"OPEN", b"CLOSED"))
@@ -109,7 +110,7 @@ class Liar:
             for (stream, slot, _), value in ((left, opened), (right, closed))[:: 1 if number % 2 else -1]:
                 self._vote_for(stream, slot, value, [victim])
                 self._open[stream, slot] = value
-        self._propose(*self._next_slot(_FORKED[0])[:2], opened)
+        self._propose(*self._next_slot(FORKED[0])[:2], opened)
 
     def forge(self) -> None:
         """Get ahead of honest origins with made-up and replayed values, and vouch for them."""
@@ -159,7 +160,7 @@ class Liar:
 
     def open_streams(self) -> None:
         """Broadcast in every stream that it may have, and in some that cannot exist."""
-        for generation in (*_FORKED, *_DIVIDED, _HOLED, _JUNK):
+        for generation in (*FORKED, *_DIVIDED, _HOLED, _JUNK):
             self._broadcast(generation, b"stream", lane=LANES[-1])
         rng, config = self._rng, self._config
         for _ in range(PAGE):
