@@ -26,25 +26,18 @@ class Line:
         if self._base:
             walk.resume(self._base)
             walk.drift_to(self._base.messages + 1 + int(self._random.random() * tactics.kick))
-            if self._random.random() < tactics.free_drifts:
-                walk.limit_steps(self.steps and self.steps + 1)
             for _ in range(self._slices(tactics.drift)):
                 yield self._slice()
-            walk.limit_steps(self.steps)
             walk.drift_to(0)
         lows, gained = walk.lows, walk.progress.moves
-        while walk.progress.moves - gained < (tactics.stall if lows[0] else tactics.repair):
+        stall = tactics.stall * self.idle**tactics.persistence
+        while walk.progress.moves - gained < (stall if lows[0] else tactics.repair):
             yield self._slice()
             if walk.lows != lows:
                 lows, gained = walk.lows, walk.progress.moves
         if self.best:
             ended = walk.last()
-            self._base = (
-                ended
-                if ended.steps <= (self.steps or ended.steps)
-                and ended.price <= self.best.price + tactics.keep
-                else self.best
-            )
+            self._base = ended if ended.price <= self.best.price + tactics.keep else self.best
 
     def _slices(self, work: float) -> int:
         return max(int(work / SLICE + self._random.random()), 1)
@@ -52,7 +45,7 @@ class Line:
     def _slice(self) -> list[Proved]:
         self.walk.run(SLICE)
         found = self.walk.take_cheapest()
-        for proved in (proved for proved in found if proved.steps <= (self.steps or proved.steps)):
+        for proved in found:
             if self.best is None or proved.messages < self.best.messages:
                 self.best, self.idle = proved, 0
             elif proved.messages == self.best.messages:

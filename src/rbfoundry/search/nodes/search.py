@@ -20,7 +20,7 @@ from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.line import SLICE, Line
 from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts, kind_of
 from rbfoundry.search.nodes.tactics import Tactics, Values
-from rbfoundry.search.nodes.walk import MOST_NODES, Group, Proved, Walk
+from rbfoundry.search.nodes.walk import Group, Proved, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
 _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search sees to the rest of the front
@@ -32,6 +32,7 @@ class NodeSearch:
         self._goal, self._referee, self._tactics, self._random = goal, referee, tactics, random
         self._whole = Group(goal.models, goal.n)
         self._smallest = cache(goal.smallest_group)
+        self._groups = cache(self._groups_for)
         self.lessons = Lessons()
         self._lines: list[Line] = []
         self._starts = Starts(tactics, random)
@@ -46,13 +47,13 @@ class NodeSearch:
 
     @property
     def ready(self) -> bool:
-        return bool(self._starts) and bool(self._sizes(None))
+        return bool(self._starts) and bool(self._groups(None))
 
     def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
         """A protocol for these faults in a group of any size."""
         if from_ledger:
             self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
-        elif self._sizes(None) and (net := to_net(protocol)):
+        elif self._groups(None) and (net := to_net(protocol)):
             self._starts.add(kind_of(net, self._smallest(None)), Start(steps, lambda: net))
 
     def step(self) -> int:
@@ -69,8 +70,6 @@ class NodeSearch:
     def _run(self) -> Iterator[None]:
         while True:
             limit = self._referee.front.choose_limit(self._random, only_asked=self._referee.clock < _YOUTH)
-            if limit and self._random.random() < self._tactics.loose_lines:
-                limit += 1
             lines = [line for line in self._lines if line.steps == limit]
             trials, others = self._slices[limit, True], self._slices[limit, False]
             if lines and trials > self._tactics.fresh_share * (trials + others):
@@ -135,40 +134,34 @@ class NodeSearch:
             self._starts.add(OWN, Start(line.best.steps, line.best.net))
 
     def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
-        net, sizes, random = start.net(), self._sizes(limit), self._random
-        if net is None or not sizes:
+        net, groups, random = start.net(), self._groups(limit), self._random
+        if net is None or not groups:
             return None
-        usual = self._tactics
-        stall, heat = (
-            usual.stall / 2 ** (usual.variety * random.random()),
-            usual.heat * 2 ** (usual.variety * random.uniform(-0.2, 0.2)),
-        )
-        tactics = replace(usual, values=values, stall=stall, heat=heat)
-        whole = self._whole
-        wanted = sizes[0] + round(2 * random.random() * tactics.spare_nodes * whole.faults)
-        size = min(max(wanted, len(net.senders()) + 1), sizes[-1], sizes[0] + 3 * whole.faults)
-        core = Group(self._goal.models, size).core
-        if len(net.senders()) > core:
-            net = net.resized(core, whole.degree, whole.liars, random)
-        walk = Walk(Group(self._goal.models, size), tactics, limit, random.getrandbits(64))
+        tactics = replace(self._tactics, values=values)
+        whole, senders = self._whole, len(net.senders())
+        group = random.choice([group for group in groups if group.core >= senders] or groups[-1:])
+        if senders > group.core:
+            net = net.resized(group.core, whole.degree, whole.liars, random)
+        walk = Walk(group, tactics, limit, random.getrandbits(64))
         for attack in self.lessons.attacks:
             walk.remember(attack)
-        started = walk.start(net.resized(size, whole.degree, whole.liars, random))
+        started = walk.start(net.resized(group.size, whole.degree, whole.liars, random))
         return Line(walk, tactics, limit, random) if started else None
 
-    def _sizes(self, limit: int | None) -> list[int]:
-        """Of the walks that can stand for the whole group."""
-        n, models = self._goal.n, self._goal.models
-        sizes = range(min(self._smallest(limit) + 1, n), min(n, MOST_NODES) + 1)
-        return [size for size in sizes if _walkable(Group(models, size))]
+    def _groups_for(self, limit: int | None) -> list[Group]:
+        """Those that can stand for the whole, from the smallest core up, each as often as it should be drawn."""
+        smallest = self._smallest(limit)
+        largest = min(smallest + round(self._tactics.spare_nodes * self._whole.faults), self._goal.n)
+        groups = [Group(self._goal.models, core) for core in range(smallest, largest + 1)]
+        return [
+            group
+            for group in groups
+            for _ in range(min(group.core - smallest + 1, 3) * (2 if group.core == self._goal.n else 1))
+            if group.walkable
+        ]
 
     def _export(self, proved: Proved) -> Protocol:
         return to_protocol(proved.net().with_copies(proved.group.copies), locks_matter=self._whole.liars > 0)
-
-
-@cache
-def _walkable(group: Group) -> bool:
-    return group.walkable
 
 
 def _messages(line: Line) -> int:

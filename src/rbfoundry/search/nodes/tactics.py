@@ -94,24 +94,22 @@ class Tactics(Struct, frozen=True):
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right
     drift: float = 25_500
-    kick: float = 6.92  # the most messages that a drift adds
+    kick: float = 10.0  # the most messages that a drift adds
     stall: float = 122_000
-    free_drifts: float = 0.0  # the share of drifts that ignore the limit on steps
+    persistence: float = 0.3  # the stall grows with a line's idle excursions to this power
     keep: float = 0.78  # how much dearer than its line's best an excursion may end, and be gone on from
 
     # The choice of a line, and of a new line's start.
     trial: float = 47_900  # that a new line is given
     fresh_share: float = 0.49  # of the work, for such trials
     tolerance: float = 1.35  # a line that is this much dearer than the best gets 1/e as many excursions
-    loose_lines: float = 0.0  # the share of the work that goes to a limit of one more step
-    variety: float = 0.0  # in powers of two, by which each line's stall may be less, and its heat differ
     shared_idleness: float = 0.18  # what an excursion of another line of the same cost counts for
 
     # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.
     reuse: float = 0.44  # the first odds of another line's best, at a new size or limit
     seeded: float = 1.0  # and of the ledger's, against 1 for each kind of start from the role search
     start_tolerance: float = 2.01
-    spare_nodes: float = 1.78  # in a walk, beyond the fewest and one listener, for each fault
+    spare_nodes: float = 2.6  # the most in a core, beyond the fewest, for each fault
 
     # Time for the role search, and for its scout, against 1 for the walks.
     role_share: float = 0.03

@@ -21,19 +21,22 @@ _MOST_PLACEMENTS = 6000  # past this, one proof takes longer than a descent shou
 
 
 class Group(NamedTuple):
-    """The first `size` nodes of the models' group. If there are more, the last stands for them all."""
+    """The `core` nodes that may send, and one listener that stands for all the rest of the models' group.
+
+    Nothing is gained by placing a fault at a listener. And if a property fails between two listeners, it also
+    fails between one of them and a correct node of the core.
+    """
 
     models: tuple[Model, ...]
-    size: int
+    core: int
+
+    @property
+    def size(self) -> int:
+        return min(self.core + 1, self.models[0].n)
 
     @property
     def copies(self) -> int:
         return self.models[0].n - self.size + 1
-
-    @property
-    def core(self) -> int:
-        """The nodes that may send. Nothing is gained by placing a fault elsewhere."""
-        return self.size - (self.copies > 1)
 
     @property
     def stride(self) -> int:
@@ -98,7 +101,7 @@ class Walk:
     def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int) -> None:
         self.group, placements = group, _placements(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
-        shape = group.size, group.stride, group.copies, group.liars, group.degree
+        shape = group.size, group.core, group.stride, group.copies, group.liars, group.degree
         blocks = min(max(round(tactics.blocks), 1), lib.MOST_BLOCKS)
         walk = lib.walk_new(
             ffi.new("Group *", (*shape, blocks, len(placements), placements)),
@@ -140,9 +143,6 @@ class Walk:
         self._tactics.drift_to = messages
         if not messages:
             self.progress.fewest = self.progress.lowest = 0
-
-    def limit_steps(self, steps: int | None) -> None:
-        self._tactics.steps = steps or 0
 
     def run(self, work: int) -> None:
         lib.walk_run(self._walk, work)

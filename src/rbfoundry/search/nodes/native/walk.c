@@ -416,7 +416,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     for (int node = 0; node < group->size; node++) {
         net->own[node] = (one_slot(group->stride) - 1) << node * group->stride;
         net->firsts |= one_slot(node * group->stride), net->deliveries |= one_slot(delivery_of(net, node));
-        if (node < group->size - 1 || group->copies == 1) net->usable |= net->own[node] & ~net->deliveries;
+        if (node < group->core) net->usable |= net->own[node] & ~net->deliveries;
         EACH_SLOT (slot, net->own[node])
             net->owner[slot] = node;
     }

@@ -34,9 +34,9 @@ typedef struct {
     uint64_t kept, helps[MOST_NODES];
 } Scenario;
 
-/* The last node stands for `copies` like nodes. If there are several, it only listens. */
+/* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
-    int size, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
+    int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
     int blocks;                              /* of 512 scenarios in the pool */
     int placement_count;
     const Placement *placements;
