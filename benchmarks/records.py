@@ -1,34 +1,81 @@
-"""Wall seconds of `rbfoundry search --first` on an empty folder, for each record budget.
+"""Wall seconds from asking for each record's budget and steps to a proven, saved answer.
 
-python -m benchmarks.records [--limit 600]
+python -m benchmarks.records [NAME...] [--seeds 10]     each on an empty folder, with start-up and shutdown
+python -m benchmarks.records --hardest --cluster HOST:PORT
 
-Start-up and shutdown are included, and every answer is proved again.
+A NAME is any part of a file's name in testbed/data/records. Every answer is proved again.
+
+A running cluster remembers, and carries what it finds to other sizes. So start it on an empty ledger, and ask
+it for one record of each set of fault models, once: --hardest does that.
 """
 
+import json
 import math
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
 
 import click
 
-from benchmarks.search import RECORDS, label
-from benchmarks.waits import Bench, check_answers
-from rbfoundry import api
+from benchmarks.search import Request, confirm
+from rbfoundry.search.goal import Found
+from testbed.records import RECORDS
+
+HARDEST = ("byzantine2-n7-40", "byzantine1-crash1-n9-36", "or-crash3-n9-76", "crash3-uniform-n7-36")
+
+
+def ask(request: Request, options: list[object]) -> tuple[float, int]:
+    """The wait, which is infinite for a miss, and the lines of the answer."""
+    faults = [f"--fault={fault}" for fault in request.faults.split()]
+    shape = ["--n", request.n, *faults, "--budget", request.budget, "--max-steps", request.max_steps]
+    line = [sys.executable, "-m", "rbfoundry", "search", *map(str, shape + options), "--first", "--json"]
+    started = time.perf_counter()
+    run = subprocess.run(line, capture_output=True, text=True, check=False)
+    wait = time.perf_counter() - started
+    if run.returncode == 20:
+        return math.inf, 0
+    if run.returncode:
+        raise click.ClickException(f"{request} ended with {run.returncode}: {run.stderr}")
+    answer = json.loads(run.stdout)["protocols"][0]
+    found = Found(answer["source"], answer["messages"], answer["steps"], ())
+    if request.best([found]) > request.budget:
+        raise click.ClickException(f"an answer to {request} is out of bounds")
+    confirm(request, found)
+    return wait, len(found.source.splitlines())
 
 
 @click.command(help=__doc__)
-@click.option("--limit", default=600.0, help="Seconds after which a record counts as missed.")
-@click.option("--workers", type=int, help="The local cluster's size.  [default: one a core]")
-def main(limit: float, workers: int | None) -> None:
-    bench, missed = Bench(0, 0, workers, limit), 0
+@click.argument("names", nargs=-1)
+@click.option("--hardest", is_flag=True, help="One hard record for each set of fault models.")
+@click.option("--seeds", default=1, help="Runs of each, without --cluster.")
+@click.option("--limit", default=60.0, help="Seconds after which a record counts as missed.")
+@click.option("--workers", type=int, help="The local cluster's size.  [default: by cores]")
+@click.option("--cluster", metavar="ADDRESS", help="Ask this running cluster.")
+def main(
+    names: tuple[str, ...], hardest: bool, seeds: int, limit: float, workers: int | None, cluster: str | None
+) -> None:
+    names += HARDEST if hardest else ()
     for record in RECORDS:
-        question = api.Question(record.n, (record.models[0].fault,), record.budget)
-        wait, found = bench.timed_command(
-            question, "--max-steps", record.max_steps, "--first", "--time", limit
+        if names and not any(name in record.name for name in names):
+            continue
+        request, runs = Request.of(record.models, record.steps, record.messages), []
+        for seed in range(1 if cluster else seeds):
+            with tempfile.TemporaryDirectory() as data:
+                local = ["--data", data, *(["--workers", workers] if workers else [])]
+                runs.append(
+                    ask(
+                        request,
+                        ["--time", limit, "--seed", seed, *(["--cluster", cluster] if cluster else local)],
+                    )
+                )
+        waits, lines = zip(*sorted(runs), strict=True)
+        each = " ".join(f"{wait:.1f}" for wait in waits)
+        click.echo(
+            f"{request}: median {statistics.median(waits):.1f} s ({each}); "
+            f"{max(lines)} lines or fewer, against {len(record.source.splitlines()) - len(record.models)}"
         )
-        if not all(record.admits(one.messages, one.steps) for one in found):
-            raise click.ClickException(f"an answer to {label(record)} is out of bounds")
-        missed += wait == math.inf
-        click.echo(f"{label(record)}: {wait:.1f} s, {' '.join(f'{f.messages}@{f.steps}' for f in found)}")
-    click.echo(f"{missed} of {len(RECORDS)} missed; {check_answers(bench.answers)} answers proved again")
 
 
 if __name__ == "__main__":

@@ -109,6 +109,10 @@ def per_answer(attempts: Sequence[tuple[float, bool]]) -> float:
     return sum(seconds for seconds, _ in attempts) / max(sum(met for _, met in attempts), 0.5)
 
 
+def summary(attempts: Sequence[tuple[float, bool]]) -> str:
+    return f"{per_answer(attempts):.2f} s an answer ({sum(met for _, met in attempts)} of {len(attempts)})"
+
+
 def confirm(request: Request, found: Found) -> None:
     for model in request.goal.models:
         verdict = prove(found.source, model)
@@ -177,9 +181,7 @@ def reach(seeds: int, cap: float, cores: int) -> None:
     with ProcessPoolExecutor(cores) as pool:
         for request in HELD_OUT:
             attempts = list(pool.map(partial(attempt, request, cap), range(seeds)))
-            click.echo(
-                f"{request}: {per_answer(attempts):.2f} s an answer ({sum(met for _, met in attempts)} of {seeds})"
-            )
+            click.echo(f"{request}: {summary(attempts)}")
 
 
 def early_costs(request: Request, seed: int) -> list[int]:
@@ -195,7 +197,8 @@ def early(seeds: int, cores: int) -> None:
         for models, messages in sorted(cheapest.items()):
             request = Request.of(models, None, 0)
             told = [
-                f"median {statistics.median(costs):g}, worst {max(costs)}, {sum(cost <= 1.08 * messages for cost in costs)} within 8%"
+                f"median {statistics.median(costs):g}, worst {max(costs)}, "
+ f"{sum(cost <= 1.08 * messages for cost in costs)} of {seeds} within 8%"
                 for costs in zip(*pool.map(partial(early_costs, request), range(seeds)), strict=True)
             ]
             click.echo(f"{request}, record {messages}. 1 s: {told[0]}. 3 s: {told[1]}")

@@ -1,28 +1,24 @@
 """The protocols in examples/records are what their names say."""
 
-import re
 from pathlib import Path
 
 import pytest
 
-from rbfoundry.core.model import Model
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
+from testbed.records import read_records
 
-RECORDS = sorted((Path(__file__).parents[2] / "examples/records").glob("*.rbp"))
+RECORDS = read_records(Path(__file__).parents[2] / "examples/records")
 
 
 def test_there_are_records():
     assert len(RECORDS) >= 13
 
 
-@pytest.mark.parametrize("path", RECORDS, ids=lambda path: path.stem)
-def test_a_record_is_proven_at_its_stated_cost(path):
-    source = path.read_text()
-    n, fault = re.search(r"--n (\d+) --fault (\S+)", source).groups()
-    model = Model.parse(int(n), fault)
-    verdict = prove(source, model)
-    assert verdict.outcome == "verified"
-    assert path.stem.endswith(f"-n{n}-{verdict.messages}-at-{verdict.steps}")
-    assert not floodable(parse(source, model), model)
+@pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
+def test_a_record_is_proven_at_its_stated_cost(record):
+    verdicts = [prove(record.source, model) for model in record.models]
+    assert {(verdict.outcome, verdict.messages) for verdict in verdicts} == {("verified", record.messages)}
+    assert max(verdict.steps for verdict in verdicts) == record.steps
+    assert not any(floodable(parse(record.source, model), model) for model in record.models)

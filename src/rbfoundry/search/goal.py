@@ -6,10 +6,6 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.theorems import lower_bound
 
-HINT_DIGITS = 9
-"""How much of a key tells whether it was checked. A clash only skips a candidate."""
-
-
 UNLIMITED = 1 << 20
 """A budget that every protocol meets."""
 
@@ -64,12 +60,11 @@ class Harvest(Struct):
     """The results of one time slice.
 
     The checker verified everything in `found` under every model. What is in `oversized` passed the screens
-    but has too many states for a slice. `nearest` is set when the cheapest verified protocol outside the
-    bounds improves. `screened` counts all candidates proposed.
+    but takes too long to check in a slice. `checked` holds the failures that are worth saving, and
+    `screened` counts all candidates proposed.
     """
 
     checked: list[Checked] = field(default_factory=list)
     found: list[Found] = field(default_factory=list)
     oversized: list[Found] = field(default_factory=list)
-    nearest: Found | None = None
     screened: int = 0

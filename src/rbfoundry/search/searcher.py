@@ -18,7 +18,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal, Harvest, Target
 from rbfoundry.search.lessons import Weights, family_of
 from rbfoundry.search.nodes.search import NodeSearch
-from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.tactics import Tactics, tactics_for
 from rbfoundry.search.referee import Referee
 from rbfoundry.search.roles.search import RoleSearch
 from rbfoundry.search.roles.settings import Settings
@@ -52,7 +52,7 @@ class Searcher:
         tactics: Tactics | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
-        random, tactics = Random(seed), tactics or Tactics()
+        random, tactics = Random(seed), tactics or tactics_for(goal.models)
         self._goal, self.heeds_weights = goal, random.random() >= UNTRAINED_SHARE
         self._referee = Referee(goal, checker, random)
         self._nodes = NodeSearch(goal, self._referee, tactics, random)

@@ -19,11 +19,12 @@ from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.line import SLICE, Line
 from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts, kind_of
-from rbfoundry.search.nodes.tactics import Tactics, Values
+from rbfoundry.search.nodes.tactics import SHORTENING, Tactics, Values
 from rbfoundry.search.nodes.walk import Group, Proved, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
 _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search sees to the rest of the front
+_SHORTENING_RATE, _MOST_SHORTENING = 8, 40  # slices for each second of search, and in all
 _LINES = 16  # kept, at a third of a megabyte each
 
 
@@ -149,7 +150,7 @@ class NodeSearch:
         return Line(walk, tactics, limit, random) if started else None
 
     def _groups_for(self, limit: int | None) -> list[Group]:
-        """Those that can stand for the whole, from the smallest core up, each as often as it should be drawn."""
+        """Those that can stand for the whole, each as often as it should be drawn."""
         smallest = self._smallest(limit)
         largest = min(smallest + round(self._tactics.spare_nodes * self._whole.faults), self._goal.n)
         groups = [Group(self._goal.models, core) for core in range(smallest, largest + 1)]
@@ -161,6 +162,12 @@ class NodeSearch:
         ]
 
     def _export(self, proved: Proved) -> Protocol:
+        walk = Walk(proved.group, SHORTENING, proved.steps, self._random.getrandbits(64))
+        walk.resume(proved)
+        for _ in range(min(round(self._referee.clock * _SHORTENING_RATE), _MOST_SHORTENING)):
+            walk.run(SLICE)
+        no_dearer = [one for one in walk.take_cheapest() if one.messages <= proved.messages]
+        proved = min(no_dearer, key=lambda one: one.price, default=proved)
         return to_protocol(proved.net().with_copies(proved.group.copies), locks_matter=self._whole.liars > 0)
 
 

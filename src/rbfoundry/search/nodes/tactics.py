@@ -3,7 +3,11 @@
 The defaults were fitted by `benchmarks/tuning.py`. Workers race perturbed values, and the learner moves them.
 """
 
+from collections.abc import Sequence
+
 from msgspec import Struct
+
+from rbfoundry.core.model import Model
 
 
 class Values(Struct, frozen=True):
@@ -115,3 +119,32 @@ class Tactics(Struct, frozen=True):
     role_share: float = 0.03
     scout_share: float = 0.02
     scout_start: float = 0.01  # seconds that the scout has before the first walk
+
+
+def tactics_for(models: Sequence[Model]) -> Tactics:
+    """Without liars a line reaches its end quickly, so many short ones do better than a few long ones."""
+    if any(model.liars for model in models):
+        return Tactics()
+    return Tactics(
+        stall=25_000, trial=40_000, fresh_share=0.8, spare_nodes=1.5, role_share=0.1, scout_share=0.06
+    )
+
+
+_NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
+_BREVITY = {
+    "signal_terms": 0.2,
+    "delivery_terms": 0.2,
+    "second_tests": 0.3,
+    "inputs": 0.1,
+    "own_inputs": 0.15,
+    "doubled_links": 0.1,
+}
+SHORTENING = Tactics(
+    Values(**_NO_VALUES | _BREVITY),
+    Odds(swap_message=2, drop_term=3),
+    heat=0.03,
+    weight=5,
+    calm=0,
+    proof_gap=2000,
+)
+"""For a last walk before a net is handed over, which seeks fewer rules at the same cost."""

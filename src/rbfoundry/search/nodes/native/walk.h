@@ -37,7 +37,7 @@ typedef struct {
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
-    int blocks;                              /* of 512 scenarios in the pool */
+    int blocks;                                    /* of 512 scenarios in the pool */
     int placement_count;
     const Placement *placements;
 } Group;

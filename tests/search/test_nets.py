@@ -1,0 +1,147 @@
+"""The per-node search against the checker: its nets, their texts, and the walk's own verdicts."""
+
+import threading
+import time
+from random import Random
+
+import pytest
+
+from rbfoundry.check import check
+from rbfoundry.core.model import Model
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.proof.prove import prove
+from rbfoundry.search.nodes.export import to_protocol
+from rbfoundry.search.nodes.fitting import to_net
+from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.walk import Group, Walk
+from rbfoundry.search.searcher import Searcher
+from testbed.records import RECORDS
+from tests.search.support import first_found, gather, goal_for
+
+# These two have signals that share a lock, and a net gives each its own.
+UNFITTING = ("byzantine2-n8-76-at-2", "byzantine2-n9-50-at-3")
+FITTING = [record for record in RECORDS if record.name not in UNFITTING]
+TWO_ROUNDS = """protocol p
+on broadcast: send A to all
+on A from origin: send B to all
+on B from {echoes} of all: send C to all
+on C from {amplify} of all: send C to all
+on C from {deliver} of all: deliver
+"""
+STARTS = [
+    (7, "byzantine:2", (5, 3, 5)),
+    (6, "byzantine:1,crash:1", (4, 2, 4)),
+    (6, "byzantine:1,crash:1,uniform", (4, 2, 4)),
+    (5, "crash:2,uniform", (1, 1, 3)),
+    (6, "byzantine:1 crash:2", (4, 2, 4)),
+]
+
+
+def two_rounds(n, counts):
+    source = TWO_ROUNDS.format(**dict(zip(("echoes", "amplify", "deliver"), counts, strict=True)))
+    return to_net(parse(source, Model(n)))
+
+
+def verdicts(net, models):
+    protocol = to_protocol(net, locks_matter=any(model.liars for model in models))
+    assert not any(floodable(protocol, model) for model in models)
+    return [check(protocol, model) for model in models]
+
+
+@pytest.mark.parametrize("record", FITTING, ids=lambda record: record.name)
+def test_a_record_is_the_same_protocol_after_being_a_net(record):
+    for verdict in verdicts(to_net(parse(record.source, record.models[0])), record.models):
+        assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
+        assert verdict.steps <= record.steps
+
+
+@pytest.mark.parametrize(("extra", "limit"), [(0, None), (0, 3), (9, None)])
+@pytest.mark.parametrize(("n", "faults", "counts"), STARTS, ids=str)
+def test_what_a_walk_proves_the_checker_verifies_at_that_cost(n, faults, counts, extra, limit):
+    group = Group(goal_for(n + extra, faults, 0).models, n)
+    walk, proved, random = Walk(group, Tactics(calm=0), limit, 1), [], Random(1)
+    for _ in range(200):
+        if not walk.lows[0]:
+            assert walk.start(two_rounds(n, counts).resized(group.size, group.degree, group.liars, random))
+        walk.run(2000)
+        proved += walk.take_cheapest()
+    assert len(proved) > 8
+    for one in proved[:: len(proved) // 8 + 1]:
+        for verdict in verdicts(one.net().with_copies(group.copies), group.models):
+            assert verdict.outcome == "verified"
+            assert verdict.messages <= one.messages
+            assert verdict.steps <= one.steps <= (limit or one.steps)
+
+
+@pytest.mark.parametrize(("n", "faults", "counts"), STARTS, ids=str)
+def test_what_a_walk_refutes_the_checker_nearly_always_fails(n, faults, counts):
+    """The exceptions rely on a relay taking an empty lock."""
+    models = goal_for(n, faults, 0).models
+    walk, failed = Walk(Group(models, n), Tactics(), None, 2), []
+    walk.start(two_rounds(n, counts))
+    for _ in range(30):
+        walk.run(2000)
+        failed.append(any(one.outcome == "failed" for one in verdicts(walk.last_refuted(), models)))
+    assert sum(failed) >= 24
+
+
+def test_other_threads_run_during_a_walk():
+    walk = Walk(Group((Model(7, liars=2),), 7), Tactics(), None, 3)
+    walk.start(two_rounds(7, (5, 3, 5)))
+    thread, seen = threading.Thread(target=walk.run, args=(1_000_000,)), set()
+    thread.start()
+    while thread.is_alive():
+        seen.add(walk.progress.moves)
+        time.sleep(0.001)
+    assert len(seen) > 3
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        (7, "byzantine:2", 45),
+        (32, "byzantine:2", 163),
+        (9, "byzantine:2 crash:3", 88),
+        (9, "byzantine:1,crash:1", 41, 4),
+    ],
+    ids=str,
+)
+def test_the_search_gets_below_what_six_roles_reached(request_):
+    goal = goal_for(*request_)
+    found = first_found(Searcher(goal, 1))
+    for model in goal.models:
+        verdict = prove(found.source, model)
+        assert verdict.outcome == "verified"
+        assert goal.admits(verdict.messages, verdict.steps)
+
+
+def test_a_per_node_seed_of_another_size_is_grown():
+    seed = next(record for record in RECORDS if record.name == "byzantine2-or-crash3-n9-76-at-9")
+    searcher = Searcher(goal_for(12, "byzantine:2 crash:3", 76 + 3 * 6), 2)
+    searcher.add_seed(seed.source, 9)
+    assert first_found(searcher, generations=3000)
+
+
+def test_an_improvement_that_nobody_awaits_is_held_back_until_a_flush():
+    searcher = Searcher(goal_for(7, "byzantine:2", 1000), 3)
+    searcher.raise_bar(900, 2)
+    assert not gather(searcher, lambda total: total.found, generations=25).found
+    assert searcher.flush().found
+
+
+def test_the_first_protocol_to_meet_a_target_is_handed_over_at_once():
+    searcher = Searcher(goal_for(7, "byzantine:2", 1000), 3)
+    searcher.raise_bar(900, 2)
+    searcher.aim([(800, None)])
+    assert first_found(searcher, generations=25)
+
+
+def test_a_search_is_settled_only_when_its_whole_front_is_at_the_bounds():
+    searcher = Searcher(goal_for(7, "crash:3,uniform", 1000), 4)
+    for point in ((36, 4), (42, 2), (37, 3)):
+        assert not searcher.settled
+        searcher.raise_bar(*point)
+    assert searcher.settled
+    searcher.lower_bar(37, 3)
+    assert not searcher.settled
