@@ -198,7 +198,7 @@ def early(seeds: int, cores: int) -> None:
             request = Request.of(models, None, 0)
             told = [
                 f"median {statistics.median(costs):g}, worst {max(costs)}, "
- f"{sum(cost <= 1.08 * messages for cost in costs)} of {seeds} within 8%"
+                f"{sum(cost <= 1.08 * messages for cost in costs)} of {seeds} within 8%"
                 for costs in zip(*pool.map(partial(early_costs, request), range(seeds)), strict=True)
             ]
             click.echo(f"{request}, record {messages}. 1 s: {told[0]}. 3 s: {told[1]}")
