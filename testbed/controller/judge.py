@@ -4,6 +4,7 @@ A member is *correct* unless it lies, has crashed for good or has been removed. 
 crashed and come back: what it did before binds nobody, unless the model is uniform. Then it is correct again.
 """
 
+import itertools
 from collections import Counter
 
 from rbfoundry.controller.events import Delivery, Missed
@@ -17,6 +18,10 @@ class Violation(AssertionError):
 
     def __str__(self):
         return ": ".join(self.args)
+
+
+def in_flight(node):
+    return node.submitted.keys() - node.confirmed.keys()
 
 
 def settings_of(events):
@@ -48,6 +53,9 @@ class Judge:
         self.f, self.uniform = max(model.f for model in models), all(model.uniform for model in models)
         self.gone = set()  # crashed for good, or removed
         self.forgetful = set()  # have lost a disk
+        self.interrupted = set()  # have lost one with broadcasts in flight, or got one back that had some
+        self.misdated = set()  # have had a wrong clock
+        self.undated = set()  # ids that were in flight at a restart of one that is forgetful and misdated
         self.excused = set()  # ids whose origin failed too early
         self.programs = {}
         self._payloads = {}  # by id: origin and payload
@@ -68,10 +76,12 @@ class Judge:
     def on_added(self, node):
         self.program(node).old_news = {key for each in self.honest for key in each.confirmed}
 
-    def on_disk_lost(self, node, harmless):
-        """`harmless` says that every correct member had everything at that moment."""
+    def on_disk_lost(self, node, harmless, revived=frozenset()):
+        """`harmless` says that all correct members had everything. `revived` were in flight on its next disk."""
         self.watch()
         self.forgetful.add(node.name)
+        if revived or in_flight(node):
+            self.interrupted.add(node.name)
         self._excuse(node, harmless)
         if not (harmless or self.uniform):
             self.program(node).binding = slice(len(self.program(node).events), None)
@@ -98,7 +108,11 @@ class Judge:
         """A confirmed broadcast is on n - f disks, which outlasts its origin only if that is more than f."""
         return all(len(group.names) > 2 * self.f for _, group, _ in self.world.epochs)
 
-    def on_start(self, node):
+    def on_start(self, node, revived=frozenset()):
+        if node.clock_offset:
+            self.misdated.add(node.name)
+        if node.name in self.forgetful & self.misdated:
+            self.undated |= in_flight(node) | revived
         if node.position is None:
             self.watch()
             self.program(node).position = 0
@@ -136,7 +150,7 @@ class Judge:
                 raise Violation("no forgery", what)
             if fresh and event.id in program.old_news:
                 raise Violation("no old command as fresh", what)
-            if fresh and event.late and event.origin not in self.forgetful and not program.missed:
+            if fresh and event.late and event.origin not in self.interrupted and not program.missed:
                 raise Violation("in order", f"{what} as late")
             founder = node.lives == 1 and node.name in self.world.epochs[0][1].names and not program.missed
             if founder and not fresh and event.id not in program.first and event.origin not in self.forgetful:
@@ -227,24 +241,21 @@ class Judge:
     def check_order(self):
         """A correct origin's broadcasts come in the order of their lane, and their versions rise."""
         for node in self.correct:
-            program = self.program(node)
-            versions = {}
+            program, versions = self.program(node), {}
             for event in program.events:
                 versions[event.id] = max(versions.get(event.id, ""), event.version)
-            for origin in self.honest:
-                for urgent in False, True:
-                    sent = [
-                        key
-                        for key, (_, lane) in origin.submitted.items()
-                        if lane == urgent
-                        and key in versions
-                        and key in origin.accepted
-                        and key not in self.excused
-                    ]
-                    if sent != sorted(sent, key=versions.get):
-                        raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
-                    if not program.missed and sent != [key for key in program.first if key in sent]:
-                        raise Violation("in order", f"{node.name} got those of {origin.name} in another")
+            for origin, urgent in itertools.product(self.honest, (False, True)):
+                binding = versions.keys() & origin.accepted.keys() - self.excused
+                sent = [
+                    key for key, (_, lane) in origin.submitted.items() if lane == urgent and key in binding
+                ]
+                dated = [key for key in sent if key not in self.undated]
+                if dated != sorted(dated, key=versions.get):
+                    raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
+                if origin.name in self.interrupted:  # the manual then promises only that these are marked
+                    sent = [key for key in dated if _looks_current(program.first[key][0])]
+                if not program.missed and sent != [key for key in program.first if key in sent]:
+                    raise Violation("in order", f"{node.name} got those of {origin.name} in another")
 
     # Health.
 
@@ -289,3 +300,7 @@ class Judge:
 
 def _short(event):
     return f"{event.payload[:16]} of {event.origin}"
+
+
+def _looks_current(event):
+    return isinstance(event, Delivery) and not event.late

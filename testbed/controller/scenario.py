@@ -15,7 +15,7 @@ from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
 from testbed.controller import plots, shares
 from testbed.controller.groups import FAMILIES
-from testbed.controller.judge import Judge
+from testbed.controller.judge import Judge, in_flight
 from testbed.controller.liar import Coalition, Liar
 from testbed.controller.themes import BRISK, STEPS, THEMES, draw_limits
 from testbed.controller.tricks import Tricks
@@ -62,7 +62,7 @@ class Run:
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
         self.slowest = 0  # the longest such delay so far
-        self.copies = {}  # of disks, by name
+        self.copies = {}  # by name: a disk, and the ids in flight on it
         self.unwell = set()  # have lost a disk, and hold one of the f places
         self.leaving, self.left = [], set()  # are being removed, and the names of those that have been
         self.story = [
@@ -177,7 +177,7 @@ class Run:
 
     def copy_disk(self):
         self.note("copy the disks")
-        self.copies = {node.name: node.copy_disk() for node in self.judge.correct}
+        self.copies = {node.name: (node.copy_disk(), in_flight(node)) for node in self.judge.correct}
 
     def lose_disk(self, node=None):
         node, careful = node or self.rng.choice(self.judge.correct), not self.has_place()
@@ -188,14 +188,14 @@ class Run:
             self._outwait_overlap()
         if node.up:
             node.crash()
-        copy = self.copies.get(node.name, ()) if self.rng.random() < 0.8 else ()
+        copy, revived = (self.rng.random() < 0.8 and self.copies.get(node.name)) or ((), set())
         self.note(f"{node.name} gets an {'old' if copy else 'empty'} disk{', carefully' * careful}")
         self.counts["lost disks"] += 1
-        self.judge.on_disk_lost(node, harmless=careful)
+        self.judge.on_disk_lost(node, careful, revived)
         node.put_disk_back(copy)
         node.clock_offset -= self.rng.choice((0, 0, 300))
         self.unwell.add(node.name)
-        self.start(node)
+        self.start(node, revived)
         if careful:
             self.meanwhile(self.rng.randrange(4))
             self.repair()
@@ -332,13 +332,13 @@ class Run:
         self.note(f"{node.name} {'stops' if clean else 'loses power'}")
         node.stop() if clean else node.crash()
 
-    def start(self, node):
+    def start(self, node, revived=frozenset()):
         if not node.up:
             self.note(f"{node.name} starts")
             self.counts["restarts"] += 1
             node.clock_offset += self.rng.choice((0,) * 8 + (-300, 300))
             node.start(resume=self.rng.random() < 0.6)
-            self.judge.on_start(node)
+            self.judge.on_start(node, revived)
 
     def meanwhile(self, count):
         for _ in range(count):
