@@ -25,12 +25,12 @@ def in_flight(node):
 
 
 def settings_of(events):
-    """The manual's sample program: of all that it is handed, the highest version of each setting wins."""
+    """The manual's sample program: of all that it is handed, each origin's highest version of a name wins."""
     settings = {}
     for event in events:
-        key, _, value = event.payload.partition(b"=")
-        if key not in settings or event.version > settings[key][0]:
-            settings[key] = event.version, value
+        name, _, value = event.payload.partition(b"=")
+        if event.version > settings.get((event.origin, name), ("", b""))[0]:
+            settings[event.origin, name] = event.version, value
     return {key: value for key, (_, value) in settings.items()}
 
 
@@ -40,6 +40,7 @@ class Program:
     def __init__(self):
         self.read = 0  # of the member's events
         self.position = 0  # the last, unless it has started without one since
+        self.unbroken = True  # it has been there from the first, and has always passed its position
         self.events = []  # the same, without Missed
         self.first = {}  # by id: the first event, and when it came
         self.missed = Counter()  # by origin, or None
@@ -74,10 +75,11 @@ class Judge:
     # What the run tells the judge.
 
     def on_added(self, node):
+        self.program(node).unbroken = False
         self.program(node).old_news = {key for each in self.honest for key in each.confirmed}
 
     def on_disk_lost(self, node, harmless, revived=frozenset()):
-        """`harmless` says that all correct members had everything. `revived` were in flight on its next disk."""
+        """`harmless` says that all correct members had everything. Its next disk has `revived` in flight."""
         self.watch()
         self.forgetful.add(node.name)
         if revived or in_flight(node):
@@ -115,7 +117,7 @@ class Judge:
             self.undated |= in_flight(node) | revived
         if node.position is None:
             self.watch()
-            self.program(node).position = 0
+            self.program(node).position, self.program(node).unbroken = 0, False
 
     # What must hold at every moment.
 
@@ -152,9 +154,9 @@ class Judge:
                 raise Violation("no old command as fresh", what)
             if fresh and event.late and event.origin not in self.interrupted and not program.missed:
                 raise Violation("in order", f"{what} as late")
-            founder = node.lives == 1 and node.name in self.world.epochs[0][1].names and not program.missed
-            if founder and not fresh and event.id not in program.first and event.origin not in self.forgetful:
-                raise Violation("fresh without a restart", what)
+            certain = program.unbroken and not program.missed and event.origin not in self.forgetful
+            if certain and not fresh and event.id not in program.first:
+                raise Violation("no needless replay", what)
         program.events.append(event)
         program.first.setdefault(event.id, (event, when))
 
@@ -166,6 +168,12 @@ class Judge:
                     raise Violation("honest health", f"{node.name}: {alarm}")
                 if "disk is older" in alarm and node.name not in self.forgetful:
                     raise Violation("honest health", f"{node.name}: {alarm}")
+
+    def check_removed(self):
+        """Long after the last change of epoch."""
+        for name in self.world.parties.keys() - set(self.world.epochs[-1][1].names):
+            if any(self.world.connected(node.name, name) for node in self.correct):
+                raise Violation("old keys are void", f"{name} was removed, and is still connected")
 
     # What must hold in the end. These return the violation, since it may only be too early.
 

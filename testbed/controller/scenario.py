@@ -95,6 +95,10 @@ class Run:
         self.lie("tip")
         self.world.run(self.rng.choice((0.3, 0.3, 2 * self.timing.stall)))
         self.converge()
+        if any(name not in self.world.epochs[-1][1].names for name in self.judge.liars):
+            self.world.run(self.timing.drain)
+            self._outwait_overlap()
+            self.judge.check_removed()
         self.judge.check_order()
         self.judge.check_blame()
         self.judge.check_warnings(self.world.now - PATIENCE)
@@ -313,6 +317,8 @@ class Run:
         trial, pair = shares.race, len(self.judge.correct) > 1
         if what < 0.05 and pair and all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct):
             trial = shares.slow_uplinks
+        elif what > 0.85:
+            trial = shares.rolling_change
         elif what < 0.4 and pair and self.coalition.liars and self.has_place():
             trial = shares.rescue
         self.counts[trial.__name__] += 1

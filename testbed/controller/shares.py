@@ -36,6 +36,21 @@ def race(run):
     _expect(run, origin, keys, run.judge.correct, seconds)
 
 
+def rolling_change(run):
+    """Deliveries go on after each member's move to a new epoch."""
+    world, rng, names = run.world, run.rng, run.world.epochs[-1][1].names
+    source = rng.choice([text for text, n in run.family.designs if n == len(names)])
+    world.add_epoch(source, run.family.faults, names)
+    run.lie(rng.choice(("change_mood", "fall_silent")))
+    for name in rng.sample(names, len(names)):
+        if name not in run.judge.gone:
+            run.note(f"{name} moves to epoch {len(world.epochs)}")
+            world[name].move()
+            origin = rng.choice(run.judge.correct)
+            keys = [key for key in [run.say(origin)] if key]
+            _expect(run, origin, keys, run.judge.correct, 1)
+
+
 def rescue(run):
     """A member that was away cannot reach a file's origin. Liars offer it, and do not serve it well."""
     world, rng = run.world, run.rng
