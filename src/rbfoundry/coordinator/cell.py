@@ -177,8 +177,8 @@ class Cell:
         aim = self.record.aims.get(aim_of(question), Aim())
         if aim.spent or (aim.ripe and met):
             return 0.0
-        if met and aim.found_at is not None:
-            return max(aim.found_at + timing.STRETCH - aim.seconds, timing.PULSE)
+        if met:
+            return max(_ripe_at(aim) - aim.seconds, timing.PULSE)
         return math.inf
 
     def _is_optimal_for(self, question: Question) -> bool:
@@ -239,8 +239,13 @@ class Cell:
             self.change(aims=aims)
 
 
+def _ripe_at(aim: Aim) -> float:
+    """A first protocol is often far from the best, so even a late one gets half the stretch."""
+    return math.inf if aim.found_at is None else max(timing.STRETCH, aim.found_at + timing.STRETCH / 2)
+
+
 def _matured(aim: Aim, optimal: bool) -> Aim:
-    improved = aim.found_at is not None and aim.seconds >= aim.found_at + timing.STRETCH
+    improved = aim.seconds >= _ripe_at(aim)
     young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
     gaining = aim.gained_at > aim.cpu_seconds / 2
     tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU

@@ -37,7 +37,7 @@ RENEW_LOAN, LOAN = 1.0, 2.5
 
 # Requests
 STRETCH, STRETCH_CPU = 2.0, 0.5
-"""How long a cell's first protocol is improved before requests get it, and the least CPU time for that."""
+"""How long a cell is searched before requests get its protocols, and the least CPU time for that."""
 PATIENCE, PATIENCE_CPU = 24.0, 1.0
 """The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
 YOUNG, YOUNG_CPU = 5.0, 240.0
