@@ -28,14 +28,12 @@ DESIGNS = {
     # Every gain is carried at once to all the sizes that have a request.
     "eager-carry": [("coordinator/cell.py", "not (winner and waiter.searched) or", "True or")],
     # A winner is run only when its search has ended, or early however many cells there are.
-    "late-live": [("coordinator/cell.py", "left <= early * timing.HEAD_START", "left <= 0")],
-    "always-early": [
-        ("coordinator/searches.py", "WORKERS_FOR_AN_EARLY_RUN = 8", "WORKERS_FOR_AN_EARLY_RUN = 0")
-    ],
+    "late-live": [("coordinator/cell.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
+    "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
     # Live runs may take every worker.
     "all-live": [("coordinator/backlog.py", "runs <= max(1, workers // 2)", "True")],
-    "short-stretch": [("coordinator/timing.py", "STRETCH_CPU = 2.0,", "STRETCH_CPU = 1.6,")],
-    "long-stretch": [("coordinator/timing.py", "STRETCH_CPU = 2.0,", "STRETCH_CPU = 3.5,")],
+    # A cell that is far from its bound gets no more time than any other.
+    "short-stretch": [("coordinator/cell.py", "timing.LONG_STRETCH if far", "timing.STRETCH if far")],
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("coordinator/shares.py", "_price(own) for", "1 for")],
     # Each request is a command of its own.

@@ -38,7 +38,7 @@ def test_an_optimal_front_closes_a_request_with_no_wait(options):
 def test_a_front_above_the_bound_is_improved_for_a_short_stretch_once():
     world = asked()
     world.find(BRACHA)
-    world.run(timing.STRETCH - TICK)
+    world.run(timing.LONG_STRETCH - TICK)
     world.find(FAIR)
     assert world.costs("r") is None
     world.run(TICK)
@@ -66,8 +66,8 @@ def test_finds_that_are_beaten_before_anyone_needs_them_are_not_proved_unless_th
     )
     for text in (BRACHA, TWO_STEP, padded, padded):
         world.find(text)
-    world.run(timing.STRETCH)
-    assert {job.source for job in world.finished(ProveJob)} == {TWO_STEP, padded}
+    world.run(timing.LONG_STRETCH)
+    assert {job.source for job in world.finished(ProveJob) if not job.grown} == {TWO_STEP, padded}
     assert world.request("r").answer.simplest.source == TWO_STEP
 
 
@@ -154,7 +154,7 @@ def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
     world = asked(quick=(ProveJob, ResizeJob))
     world.submit("long", "bob", seconds=99)
     world.find(TWO_STEP)
-    world.run(timing.STRETCH)
+    world.run(timing.LONG_STRETCH)
     world.find(FAIR)
     world.run(3 * timing.SAVE)
     world.quick = EVERYTHING
@@ -187,7 +187,7 @@ def test_a_dispute_sends_a_closing_request_back_to_its_search():
 def test_idle_workers_improve_an_open_cell_yield_at_once_and_back_off():
     world = asked()
     world.find(TWO_STEP)
-    world.run(timing.STRETCH + 2 * timing.CALM)
+    world.run(timing.LONG_STRETCH + 2 * timing.CALM)
     assert world.request("r").closed
     assert world.sizes().keys() == {7}
 
@@ -228,5 +228,13 @@ def test_a_slow_proof_of_a_slight_gain_does_not_hold_up_an_answer():
     world.run(timing.SAVE)
     world.quick = (LiveJob,)
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3),)
-    world.run(timing.STRETCH - timing.SAVE + timing.SLIGHT_GRACE)
+    world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE)
+    assert world.costs("r") == [(30, 2)]
+
+
+def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
+    world = asked()
+    world.submit("other", "bob", ("byzantine:2",), seconds=99)
+    world.find(FAIR)
+    world.run(timing.STRETCH)
     assert world.costs("r") == [(30, 2)]

@@ -36,7 +36,7 @@ from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.candidates import Candidates
 from rbfoundry.net.messages import Advice
 
-SLIGHT_GAIN = 0.05
+SLIGHT_GAIN, NEAR_BOUND = 0.05, 0.08
 FAILURES_SHOWN = 5
 
 
@@ -86,6 +86,7 @@ class Cell:
         """Whether its clock runs, which it does from its first worker until nobody needs the search."""
         self.flushed_at, self.reviewed_at = 0.0, -math.inf
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
+        self._roomy = False
         self._best: list[tuple[int, int]] = []
 
     def learn(self, front: tuple[Proven, ...], record: CellRecord | None, generation: int) -> None:
@@ -129,11 +130,12 @@ class Cell:
     def barren_seconds(self) -> float:
         return self.record.effort.seconds - self.record.gained_at
 
-    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int], early: bool) -> None:
+    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int], roomy: bool) -> None:
         """`untried` might still be carried here, and `attempts` says which keys need a live run.
 
-        With `early`, a winner is run a moment before its search ends.
+        On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
         """
+        self._roomy = roomy
         self._mature()
         self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
@@ -155,7 +157,7 @@ class Cell:
                 needs.closing.append(waiter)
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
             runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
-            if winner and runs and left <= early * timing.HEAD_START:
+            if winner and runs and left <= roomy * timing.HEAD_START:
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
                 rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
                 own = winner.entry.messages, winner.entry.steps
@@ -178,8 +180,16 @@ class Cell:
         if aim.spent or (aim.ripe and met):
             return 0.0
         if met:
-            return max(_ripe_at(aim) - aim.seconds, timing.PULSE)
+            return max(self._ripe_at(aim_of(question), aim) - aim.seconds, timing.PULSE)
         return math.inf
+
+    def _ripe_at(self, steps: int, aim: Aim) -> float:
+        """A first protocol is often far from the best, so even a late one gets half the stretch."""
+        if aim.found_at is None:
+            return math.inf
+        best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
+        far = self._roomy and best and least and best[0] > (1 + NEAR_BOUND) * least[0]
+        return max(timing.LONG_STRETCH if far else timing.STRETCH, aim.found_at + timing.STRETCH / 2)
 
     def _is_optimal_for(self, question: Question) -> bool:
         return all(corner in self._best for corner in self._bounds if question.admits(*corner))
@@ -228,24 +238,19 @@ class Cell:
             *(aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0),
         }:
             aim = aims.get(steps, Aim())
-            cheapest = next((point for point in self._best if steps == MOST_STEPS or point[1] <= steps), None)
+            cheapest = _cheapest(self._best, steps)
             if cheapest in gains:
                 aim = replace(aim, gained_at=aim.cpu_seconds)
             if cheapest and aim.found_at is None:
                 aim = replace(aim, found_at=aim.seconds)
             optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
-            aims[steps] = _matured(aim, optimal)
+            aims[steps] = _matured(aim, optimal, self._ripe_at(steps, aim))
         if aims != self.record.aims:
             self.change(aims=aims)
 
 
-def _ripe_at(aim: Aim) -> float:
-    """A first protocol is often far from the best, so even a late one gets half the stretch."""
-    return math.inf if aim.found_at is None else max(timing.STRETCH, aim.found_at + timing.STRETCH / 2)
-
-
-def _matured(aim: Aim, optimal: bool) -> Aim:
-    improved = aim.seconds >= _ripe_at(aim)
+def _matured(aim: Aim, optimal: bool, ripe_at: float) -> Aim:
+    improved = aim.seconds >= ripe_at
     young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
     gaining = aim.gained_at > aim.cpu_seconds / 2
     tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
@@ -254,6 +259,10 @@ def _matured(aim: Aim, optimal: bool) -> Aim:
         ripe=aim.ripe or optimal or (improved and aim.cpu_seconds >= timing.STRETCH_CPU),
         spent=aim.spent or optimal or tired or not (young or gaining),
     )
+
+
+def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:
+    return next((point for point in front if steps == MOST_STEPS or point[1] <= steps), None)
 
 
 def _beats(one: tuple[int, int], other: tuple[int, int]) -> bool:

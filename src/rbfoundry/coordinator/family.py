@@ -41,13 +41,13 @@ class Family:
     def untried(self, cell: Cell) -> list[Carry]:
         return untried(self._hopeful_for(cell), set(cell.record.carried))
 
-    def review(self, cell: Cell, now: float, version: int, attempts: Mapping[str, int], early: bool) -> None:
+    def review(self, cell: Cell, now: float, version: int, attempts: Mapping[str, int], roomy: bool) -> None:
         cell.candidates.prune(cell.entries, version)
         if cell.carrying and not any(one.carried for one in cell.candidates):
             tried = {*cell.record.carried, *cell.carrying}
             cell.change(carried=tuple(one.name for one in self._hopeful_for(cell) if one.name in tried))
             cell.carrying = []
-        cell.review(now, self.untried(cell), attempts, early)
+        cell.review(now, self.untried(cell), attempts, roomy)
         if cell.needs.carry:
             self.start_carrying(cell)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has

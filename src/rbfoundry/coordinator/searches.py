@@ -37,8 +37,8 @@ MOST_IMPROVED = 16
 """Cells that idle workers search at a time."""
 MOST_REVIEWED = 128
 """Cells in one plan, besides those that have workers."""
-WORKERS_FOR_AN_EARLY_RUN = 8
-"""With fewer for each cell, a run of a winner that may yet be beaten would hold up runs that count."""
+ROOMY_WORKERS = 8
+"""With fewer for each cell, longer searches and early live runs would hold up the runs that count."""
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row may be what kills them."""
 _IDLE = frozenset([""])
@@ -167,14 +167,14 @@ class Searches:
 
     def review(self, workers: int) -> None:
         """Bring the cells' needs up to date. With thousands open, those that have waited longest go first."""
-        early = WORKERS_FOR_AN_EARLY_RUN * (sum(bool(c.waiters) for c in self.active.values()) - 1) < workers
+        roomy = ROOMY_WORKERS * (sum(bool(c.waiters) for c in self.active.values()) - 1) < workers
         resting = sorted((c for c in self.active.values() if not c.workers), key=lambda c: c.reviewed_at)
         for cell in [*(c for c in self.active.values() if c.workers), *resting[:MOST_REVIEWED]]:
             cell.reviewed_at, family = self.clock, self._families[cell.scope[:-3]]
             if not family.loaded:
                 continue
             cell.learn(cell.front, None, self._generation)
-            family.review(cell, self.clock, self.version, self.attempts, early)
+            family.review(cell, self.clock, self.version, self.attempts, roomy)
             cell.running = bool(cell.workers or (cell.running and cell.needs.searching))
             if cell.unsaved:
                 self._unsaved[cell.scope] = cell

@@ -38,6 +38,8 @@ RENEW_LOAN, LOAN = 1.0, 2.5
 # Requests
 STRETCH, STRETCH_CPU = 2.0, 0.5
 """How long a cell is searched before requests get its protocols, and the least CPU time for that."""
+LONG_STRETCH = 3.5
+"""The same for a cell that is still far from its lower bound, on a cluster with workers to spare."""
 PATIENCE, PATIENCE_CPU = 24.0, 1.0
 """The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
 YOUNG, YOUNG_CPU = 5.0, 240.0
@@ -70,7 +72,7 @@ _RELATIONS = {
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,
-    "a request with a protocol waits less than one without": STRETCH < YOUNG < PATIENCE,
+    "a request with a protocol waits less than one without": STRETCH < LONG_STRETCH < YOUNG < PATIENCE,
 }
 if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
     raise ValueError(f"the coordinator's times no longer ensure that {'; '.join(broken)}")
