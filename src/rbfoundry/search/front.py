@@ -1,5 +1,6 @@
 """The costs that have been reached, those that are asked for, and what follows for the search's effort."""
 
+import math
 from functools import cache, partial
 from random import Random
 
@@ -59,3 +60,18 @@ class Front:
         slowest = min(self.points.values(), default=(0, 0))[1]
         slowest = min(slowest, (self._goal.max_steps or slowest) + 1)
         return [limit for limit in range(1, slowest) if not self._optimal(limit)]
+
+
+class Reach:
+    """The fewest messages that one part of the search has reached by itself, for each number of steps."""
+
+    def __init__(self) -> None:
+        self._fewest: dict[int, int] = {}
+
+    def note(self, messages: int, steps: int) -> None:
+        self._fewest[steps] = min(messages, self._fewest.get(steps, messages))
+
+    def within(self, limit: int | None) -> float:
+        return min(
+            (fewest for steps, fewest in self._fewest.items() if steps <= (limit or steps)), default=math.inf
+        )

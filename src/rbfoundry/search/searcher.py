@@ -27,7 +27,7 @@ UNTRAINED_SHARE = 1 / 8
 """Of searches, which ignore the weights, so that bad lessons cannot trap a cluster."""
 _ROLE_SECONDS = 3.5e-6  # about what one candidate of the role search takes
 _NODE_SECONDS = 0.5e-6  # and one unit of the walk's work
-_HEAD_START = 0.01  # seconds for the role search, after its first start, in which it ends an easy search
+_RING_SHARE = 30.0  # against crashes alone a ring is optimal, and only the role search makes rings
 _SEEDS_REMEMBERED = 1024
 
 
@@ -35,8 +35,9 @@ _SEEDS_REMEMBERED = 1024
 class _Part:
     step: Callable[[], int]  # returns the number of candidates
     seconds: float  # for each
-    share: float  # of the time, against the per-node search's
-    used: float = 0.0  # below 0 during a head start; those are taken in order
+    share: Callable[[], float]  # of the time, against 1 for the per-node search
+    head_start: float = 0.0  # seconds; these are taken first, in order
+    used: float = 0.0  # seconds after that, each divided by the share
 
 
 class Searcher:
@@ -57,14 +58,11 @@ class Searcher:
         self._referee = Referee(goal, checker, random)
         self._nodes = NodeSearch(goal, self._referee, tactics, random)
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
-        # Against crashes alone, a ring is optimal, and only the role search makes rings.
-        rings_suffice = not any(model.liars or model.uniform for model in goal.models)
+        self._tactics, self._random = tactics, random
         self._parts = [
-            _Part(
-                self._roles.step, _ROLE_SECONDS, 100 if rings_suffice else tactics.role_share, -_HEAD_START
-            ),
-            _Part(self._roles.scout.step, _ROLE_SECONDS, tactics.scout_share, -tactics.scout_start),
-            _Part(self._nodes.step, _NODE_SECONDS, 1),
+            _Part(self._roles.step, _ROLE_SECONDS, self._role_share, tactics.role_start),
+            _Part(self._roles.scout.step, _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start),
+            _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
         self._seeds: dict[tuple[str, int], None] = {}
         if weights:
@@ -133,11 +131,20 @@ class Searcher:
         """The role search has all the time until there is a start. Then the part furthest behind goes on."""
         shared = self._nodes.ready
         part = (
-            min(self._parts, key=lambda part: max(part.used / part.share, -1e-9))
-            if shared
-            else self._parts[0]
+            min(self._parts, key=lambda part: (part.head_start <= 0, part.used)) if shared else self._parts[0]
         )
         proposed = part.step()
-        part.used += proposed * part.seconds * shared
-        self._referee.clock += proposed * part.seconds
+        self._referee.clock += (seconds := proposed * part.seconds)
+        if shared and part.head_start > 0:
+            part.head_start -= seconds
+        elif shared:
+            part.used += seconds / part.share()
         return proposed
+
+    def _role_share(self) -> float:
+        """With many faults the walks are slow, and the role search often stays ahead."""
+        if not any(model.liars or model.uniform for model in self._goal.models):
+            return _RING_SHARE
+        limit = self._referee.front.choose_limit(self._random, only_asked=True)
+        beaten = self._nodes.reach.within(limit) < self._roles.reach.within(limit)
+        return self._tactics.role_share if beaten else self._tactics.leading_role_share

@@ -13,6 +13,7 @@ from random import Random
 from msgspec.structs import replace
 
 from rbfoundry.core.protocol import Protocol
+from rbfoundry.search.front import Reach
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.lessons import Lessons, Race, perturbed
 from rbfoundry.search.nodes.export import to_protocol
@@ -34,7 +35,7 @@ class NodeSearch:
         self._whole = Group(goal.models, goal.n)
         self._smallest = cache(goal.smallest_group)
         self._groups = cache(self._groups_for)
-        self.lessons = Lessons()
+        self.lessons, self.reach = Lessons(), Reach()
         self._lines: list[Line] = []
         self._starts = Starts(tactics, random)
         self._visits: Counter[tuple[int | None, int]] = Counter()  # excursions, by limit and cost
@@ -85,6 +86,7 @@ class NodeSearch:
         for found in line.excursion():
             self._slices[line.steps, in_trial] += 1
             for proved in found:
+                self.reach.note(proved.messages, proved.steps)
                 build, refuted = partial(self._export, proved), partial(self._drop, line)
                 self._referee.offer(Candidate(proved.messages, proved.steps, build, refuted))
             yield

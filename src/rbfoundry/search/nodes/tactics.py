@@ -117,8 +117,10 @@ class Tactics(Struct, frozen=True):
 
     # Time for the role search, and for its scout, against 1 for the walks.
     role_share: float = 0.03
+    leading_role_share: float = 0.8  # in its place, while no walk has beaten the role search
     scout_share: float = 0.02
-    scout_start: float = 0.01  # seconds that the scout has before the first walk
+    role_start: float = 0.01  # seconds that each has before the first walk
+    scout_start: float = 0.01
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:

@@ -8,6 +8,7 @@ import numpy as np
 
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.theorems import lower_bound
+from rbfoundry.search.front import Reach
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.referee import Candidate, Referee
 from rbfoundry.search.roles import codec, rows
@@ -39,6 +40,7 @@ class RoleSearch:
         self._shop = Workshop(goal, random.getrandbits(63), settings)
         self._planner = Planner(self._shop)
         self.scout = Scout(self._shop, self._front, random, on_start)
+        self.reach = Reach()
         self._climb: Climb | None = None
         self._descent: Descent | None = None
         self._descended = False
@@ -134,8 +136,9 @@ class RoleSearch:
 
     def _consider(self, passed: Entries) -> None:
         """Offer those that would be answers."""
-        for entry in passed[:, None]:
-            if not rows.absent(entry) and self._front.wants(*rows.cost(entry)):
+        for entry in passed[:, None] if len(passed) and not rows.absent(passed) else ():
+            self.reach.note(*rows.cost(entry))
+            if self._front.wants(*rows.cost(entry)):
                 self._offer(entry)
         leader = self._descent.leader if self._descent else rows.blank(0)
         if len(leader) and rows.absent(leader) and leader["digest"][0] in passed["digest"]:
