@@ -73,7 +73,7 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
 
     find = asyncio.run(run())
     assert [problem_in_depth(record) for record in ledger.saved] == [None] * len(ledger.saved)
-    assert do(ledger, ProveJob("p", find.source, (Model(5, liars=1),), False, None)).version == 7
+    assert do(ledger, ProveJob("p", find.source, (Model(5, liars=1),), False, None, True)).version == 7
     require_fit_to_offer(ledger.offers[0])
     assert (ledger.offers[0][0].recheck.outcome, ledger.offers[0][0].recheck.messages) == (
         "verified",
@@ -91,9 +91,10 @@ def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
     ]
 
 
-def test_a_wrong_candidate_is_saved_as_a_failure():
+@pytest.mark.parametrize("quick", [False, True])
+def test_a_wrong_candidate_is_saved_as_a_failure(quick):
     ledger = Ledger()
-    do(ledger, ProveJob("p", source("wrong-single-value"), (Model(4, liars=1),), False, None))
+    do(ledger, ProveJob("p", source("wrong-single-value"), (Model(4, liars=1),), False, None, quick))
     assert [(piece.verdict.outcome, piece.recheck) for piece in ledger.offers[0]] == [("failed", None)]
 
 

@@ -238,6 +238,7 @@ class ProveJob(Job, frozen=True):
     models: Models
     grown: bool
     cpu_seconds: int | None
+    quick: bool = False
 
 
 class ResizeJob(Job, frozen=True):

@@ -13,6 +13,8 @@ MOST_CARRIED = 16
 """In one job."""
 MOST_SEEDS = 8
 """From other sizes."""
+QUICK_LINES = 12
+"""A find that is no longer than this is likely to be proved in a few milliseconds."""
 ADVICE_A_SECOND = 1000
 """How many workers of one cell are told of its new finds, at most."""
 
@@ -83,7 +85,8 @@ class Family:
                 f"prove/{cell.scope}/{one.entry.digest}",
                 timing.CARRY_CPU if one.carried else None,
             )
-            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds))
+            quick = one.checked and one.entry.lines <= QUICK_LINES
+            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds, quick))
         return [*jobs, *cell.needs.live.values()]
 
     def advise(self, cell: Cell, now: float) -> Advice:

@@ -100,10 +100,12 @@ def _setback(error: Exception) -> Setback:
 
 async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> int:
     """Returns the version of the catalog that holds the result."""
-    proofs = [
-        asyncio.ensure_future(prover.evidence(job.source, model, b"", nice=nice, cpu_seconds=job.cpu_seconds))
-        for model in job.models
-    ]
+
+    async def prove(model: Model) -> Evidence:
+        quick = await prover.quick_evidence(job.source, model) if job.quick else None
+        return quick or await prover.evidence(job.source, model, b"", nice=nice, cpu_seconds=job.cpu_seconds)
+
+    proofs = [asyncio.ensure_future(prove(model)) for model in job.models]
     evidence = []
     try:
         for proof in asyncio.as_completed(proofs):

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import msgspec
@@ -24,15 +25,16 @@ class Unable(ChildFailed):
 
 
 class Offload:
-    """Never forks while one of its threads runs: a lock that the thread held would stay held in the child."""
+    """Never forks while its thread has work: a lock that the thread held would stay held in the child."""
 
     def __init__(self) -> None:
         self._threads: set[asyncio.Future[Any]] = set()
         self._turn = asyncio.Lock()
+        self._executor = ThreadPoolExecutor(1)
 
     async def on_thread(self, compute: Callable[[], R]) -> R:
         async with self._turn:
-            running = asyncio.get_running_loop().run_in_executor(None, compute)
+            running = asyncio.get_running_loop().run_in_executor(self._executor, compute)
             self._threads.add(running)
             running.add_done_callback(self._threads.discard)
         return await asyncio.shield(running)

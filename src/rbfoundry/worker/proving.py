@@ -27,6 +27,8 @@ LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 """A check that passes either limit moves to shards."""
 RECHECK_SECONDS = 600.0
+QUICK_SECONDS = 0.05
+"""A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
 SHARDED_ATTEMPTS = 3
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
@@ -71,6 +73,18 @@ class Prover:
         self.progress: dict[str, Any] = {}
         self._worker, self._host, self._coordinator = worker, host, coordinator
         self._directing = asyncio.Lock()
+
+    async def quick_evidence(self, source: str, model: Model) -> Evidence | None:
+        """For a text that the search has passed within one of its own steps. None if it takes longer."""
+
+        def compute() -> Evidence | None:
+            verdict = check(parse(source, model), model, seconds=QUICK_SECONDS)
+            if verdict.outcome is not Outcome.VERIFIED:
+                return None
+            second = recheck_of(record := record_of(source, verdict, b""), QUICK_SECONDS)
+            return None if second.outcome == "inconclusive" else Evidence(record, second)
+
+        return await self.offload.on_thread(compute)
 
     async def evidence(
         self,
