@@ -32,7 +32,7 @@ from rbfoundry.live.remote import RemoteHost, read_host_key
 from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
-from testbed.near_misses import walk
+from testbed.near_misses import Start, walk
 
 DATA = Path(__file__).parent.parent / "testbed/data"
 ANSWERS = DATA / "known-answers.jsonl"
@@ -99,7 +99,8 @@ def traces(options):
 
 def unseen(options):
     """One near miss from each walk. The re-checker picks them, so they owe nothing to the checker."""
-    walks = (walk(f"live-{options.seed}-{number}", 30) for number in count())
+    start = Start.RECORD if options.records else Start.ROLES
+    walks = (walk(f"live-{options.seed}-{number}", 30, start) for number in count())
     firsts = (next((case for case in cases if case[2].outcome == "failed"), None) for cases in walks)
     for number, (source, model, _) in enumerate(islice(filter(None, firsts), options.runs)):
         yield source, model, {"seed": options.seed + number}
@@ -159,6 +160,7 @@ def main():
     parser.add_argument("--fault", nargs="+", default=FAULTS)
     parser.add_argument("--each", type=int, default=4)
     parser.add_argument("--blind", action="store_true", help="do not ask the checker for a trace")
+    parser.add_argument("--records", action="store_true", help="near misses of the per-node records")
     parser.add_argument("--host", nargs="+", default=[])
     parser.add_argument("--host-key", type=Path)
     parser.add_argument("--faulty", type=int, nargs="+", help="the same faulty nodes in every run")
