@@ -48,7 +48,7 @@ def test_a_torn_record_is_dropped_and_never_comes_back(tmp_path, damage):
     add(disk, [b"one", b"two", b"torn"])
     redo = tmp_path / "history.db-redo"
     data = redo.read_bytes()
-    redo.write_bytes(data[:-2] if damage == "cut" else data.replace(b"torn", b"born"))
+    redo.write_bytes(data.rstrip(b"\0")[:-2] if damage == "cut" else data.replace(b"torn", b"born"))
     disk, found = reopened(disk, tmp_path)
     assert found == [b"one", b"two"]
     add(disk, [b"333", b"444"], 2)

@@ -183,6 +183,7 @@ class Controller:
                 self._run(self.machine.synced)
             for name, frames in effects.frames.items():
                 self.links.send(name, frames)
+            self.links.charge_for(effects.served)
             for name in effects.hang_up:
                 self.links.drop(name)
             self._tell(effects)

@@ -2,6 +2,10 @@
 
 Of each pair, the member listed first dials. Each peer may use a share of this member's processor time,
 whatever it sends and however often it connects. Past that it is read more slowly, which loses nothing.
+
+A broadcast makes work on every link. So that a busy origin's work never queues in front of the others', only
+a few of its broadcasts are read in each turn of the event loop. An idle loop turns at once, so no capacity is
+lost.
 """
 
 import asyncio
@@ -22,8 +26,9 @@ _MAX_STRANGERS = 128  # connections that have not finished the handshake
 _UNREAD_BYTES = 4 << 20  # more than any window: a peer that leaves this much unread is disconnected
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
-# What a peer is charged, besides the machine's time, for a connection, a frame, and a byte that it is sent.
-_CONNECTION_SECONDS, _FRAME_SECONDS, _BYTE_SECONDS = 0.002, 1e-5, 5e-9
+# Charged besides the machine's time: for a connection, a frame, and a section that the peer asks for.
+_CONNECTION_SECONDS, _FRAME_SECONDS, _SECTION_SECONDS = 0.002, 1e-5, 6e-5
+_BROADCASTS_A_TURN = 16  # of one origin, in one turn of the event loop
 
 
 class Links(Owner):
@@ -73,8 +78,10 @@ class Links(Owner):
     def send(self, name: str, frames: list[bytes]) -> None:
         if (channel := self.channels.get(name)) is not None:
             channel.send(*frames)
-            if len(frames) > 1:
-                self._charge(name, sum(map(len, frames)) * _BYTE_SECONDS)
+
+    def charge_for(self, served: dict[str, int]) -> None:
+        for name, sections in served.items():
+            self._charge(name, sections * _SECTION_SECONDS)
 
     def tick(self) -> None:
         silent_since = time.monotonic() - self._machine.limits.silence_seconds
@@ -170,9 +177,10 @@ class Links(Owner):
         self._run(self._machine.connect, name, config.group.epoch)
 
     def on_frame(self, channel: Channel, frame: memoryview) -> None:
-        began = time.thread_time()
+        began, before = time.thread_time(), self._machine.voting.from_origins
         self._run(self._machine.receive, channel.peer, frame)
         channel.pause_seconds = self._charge(channel.peer, time.thread_time() - began + _FRAME_SECONDS)
+        channel.turns += (self._machine.voting.from_origins - before) / _BROADCASTS_A_TURN
 
     def on_refused(self, channel: Channel, reason: str) -> None:
         self.refused += 1

@@ -11,14 +11,14 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
-CAPACITY = 256 << 10
+CAPACITY = 2 << 20
 
 _HEADER = struct.Struct("!QII")  # the round, the record's length and its checksum
 
 
 class Redo:
     def __init__(self, path: Path) -> None:
-        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         self._round = self._offset = 0
 
     def close(self) -> None:
@@ -33,6 +33,11 @@ class Redo:
             if written_in != round_ or not record or zlib.crc32(record) != checksum:
                 return
             yield record
+
+    def allocate(self) -> None:
+        if (size := os.fstat(self.descriptor).st_size) < CAPACITY:
+            os.pwrite(self.descriptor, bytes(CAPACITY - size), size)
+            os.fsync(self.descriptor)
 
     def begin(self, round_: int) -> None:
         self._round, self._offset = round_, 0

@@ -114,8 +114,8 @@ class CatchUp:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
         # The protocol will not bring what was stable before a restart, or what an origin needs witnesses for.
-        waits = stream.taken >= stream.quiet_below and stream.name.origin != self._name
-        if waits and now < lag.since + timing.lag:
+        waits = stream.taken >= stream.quiet_below and not stream.own
+        if waits and now < max(lag.since, 0.0 if lag.stop else stream.moved_at) + timing.lag:
             return
         if stream.taken >= lag.stop:
             self._ask(stream, lag, now, everyone=False)

@@ -72,11 +72,13 @@ class Doubt:
 
     def kind(self, stream: Stream, slot: int, value: Value) -> Kind:
         """Called for each value in its turn."""
+        if not value.repeat and stream.flow in self.greeted and stream.id in self.greeted and not stream.own:
+            return Kind.NEW
         if value.greets or (stream.id in self._trusted and not value.repeat):
             self._note_greetings(stream, value)
         shown, from_epoch = stream.flow if value.repeat else stream.id, self._trust.from_epoch
         covered = from_epoch is not None and stream.name.epoch >= from_epoch
-        if stream.name.origin == self._epoch.config.name and (life := TAG.unpack(value.tag)[1]) != self._life:
+        if stream.own and (life := TAG.unpack(value.tag)[1]) != self._life:
             # A lost life may have delivered it after a value whose slot this life has filled with a greeting.
             return Kind.UNSURE if covered or life in self._trust.lives else Kind.REPLAYED
         if stream.id in self.greeted and shown in self.greeted:
@@ -101,7 +103,7 @@ class Doubt:
     def _was_never_sent(self, stream: Stream, slot: int) -> bool:
         """Its own broadcasts need no peer to reach it, and another epoch had members that cannot be asked."""
         epoch = self._epoch
-        if stream.epoch is not epoch or not self._epochs.unchanged or stream.name.origin == epoch.config.name:
+        if stream.epoch is not epoch or not self._epochs.unchanged or stream.own:
             return False
         return all(
             peer.past is not None and slot >= peer.sent.get(stream.id, 0 if peer.past.complete else slot + 1)

@@ -67,6 +67,7 @@ class Log:
             flow: msgspec.msgpack.decode(data, type=Highest) for flow, data in store.scan(tables.FLOW)
         }
         self._prunable = True  # false once nothing was found, until more has come
+        self._unread: dict[int, Delivery] = {}  # by position: some entries that need not be read back
         self._changed: dict[bytes, None] = {}  # flows
         self._sizes: Counter[str] = Counter()  # by origin
         for stream in streams:
@@ -96,6 +97,12 @@ class Log:
         self._changed[flow] = None
         self._store.put(seen, value.time.to_bytes(8))
         self._append(Entry(kind, stream.id, slot, value_id, late))
+        if kind <= Kind.UNSURE and not value.size and stream.name.epoch and len(self._unread) < _READ_ENTRIES:
+            text = value_id.hex()
+            event = Delivery(
+                self.position, stream.name.origin, text, value.body, late, f"{value.time:016x}{text}"
+            )
+            self._unread[self.position] = event
         self.take(stream, slot, candidate.raw, has_entry=True)
 
     def may_have_had(self, flow: bytes, value_id: bytes) -> bool:
@@ -118,7 +125,7 @@ class Log:
         self._sizes[stream.name.origin] += payload_bytes + ENTRY_OVERHEAD
 
     def give_up_unsure(self) -> None:
-        self.unsure_replayed = self.position
+        self.unsure_replayed, self._unread = self.position, {}
         write_note(self._store, "unsure", self.position)
 
     def write(self) -> None:
@@ -134,6 +141,10 @@ class Log:
         events: list[Event] = []
         size, stop = 0, min(self.durable, position + _READ_ENTRIES)
         while position < stop and size < _READ_BYTES:
+            if (ready := self._unread.pop(position + 1, None)) is not None:
+                events.append(ready)
+                position += 1
+                continue
             key = (position + 1).to_bytes(8)
             if (data := self._store.get(tables.ENTRY + key)) is None:
                 found = [int.from_bytes(key) - 1 for key, _ in self._store.scan(tables.ENTRY, key, 1)]
@@ -211,6 +222,7 @@ class Log:
         (position, has_entry), raw = VALUE_ROW.unpack_from(data), data[VALUE_ROW.size :]
         size, keys = ENTRY_OVERHEAD, [slot_key(tables.VALUE, stream.id, slot)]
         if has_entry and (raw or position <= handled):  # the count of missed values waits for the program
+            self._unread.pop(position, None)
             keys.append(tables.ENTRY + position.to_bytes(8))
         if raw:
             value = read_value(raw)

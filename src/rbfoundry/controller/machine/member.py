@@ -55,6 +55,7 @@ class Effects:
     """For the caller to carry out."""
 
     frames: dict[str, list[bytes]] = field(default_factory=dict)  # by peer
+    served: dict[str, int] = field(default_factory=dict)  # by peer: sections made at its request
     hang_up: list[str] = field(default_factory=list)  # the machine has already forgotten these connections
     sync: bool = False  # the store has been committed: sync it, and then call `synced`
     accepted: list[str] = field(default_factory=list)  # ids that are now on this member's disk
@@ -91,7 +92,7 @@ class Machine:
         self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
         self.bookmark = Bookmark(store, commits, doubt, log.position)
         self.payloads = payloads = Payloads(limits, store, world, peers, streams)
-        self.order = order = Order(name, store, commits, world, streams, payloads, log, doubt)
+        self.order = order = Order(store, commits, world, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
         self.catch_up = self.catch_up_class(name, limits, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
@@ -269,7 +270,7 @@ class Machine:
         saving = self._commits.wanted or self._syncing is not None or self.log.too_large
         telling = bool(self._unreported) or self._status_due
         fetching = self.payloads.busy or self.catch_up.busy or self.recovering
-        queued = any(peer.outbox and peer.outbox.waiting for peer in self.peers.values())
+        queued = any(peer.outbox and peer.outbox.queues for peer in self.peers.values())
         sealing = self.epochs.may_seal and not self.epochs.serves_old_keys
         return saving or telling or fetching or queued or sealing
 
@@ -330,8 +331,10 @@ class Machine:
         effects, self._effects = self._effects, Effects()
         for peer in self.peers.values():
             outbox = peer.outbox
-            if outbox and (outbox.pieces or outbox.waiting) and (frames := outbox.frames(now)):
+            if outbox and (outbox.pieces or outbox.queues) and (frames := outbox.frames(now)):
                 effects.frames[peer.name] = frames
+                if outbox.served:
+                    effects.served[peer.name], outbox.served = outbox.served, 0
         if self._commits.wanted and self._syncing is None:
             self._commit(now)
             effects.sync = True

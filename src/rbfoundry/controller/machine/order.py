@@ -19,7 +19,6 @@ CANDIDATE_OVERHEAD = 1024  # bytes that an open value is taken to cost besides i
 class Order:
     def __init__(
         self,
-        name: str,
         store: Store,
         commits: Commits,
         world: Surroundings,
@@ -33,7 +32,7 @@ class Order:
         self.taken: dict[Stream, None] = {}  # streams whose `taken` has risen
         self.moved: dict[Stream, None] = {}  # streams whose `base` has
         self.closed: list[tuple[Stream, Instance]] = []  # instances of this member's own streams
-        self._name, self._store, self._commits, self._world = name, store, commits, world
+        self._store, self._commits, self._world = store, commits, world
         self._streams, self._payloads, self._log, self._doubt = streams, payloads, log, doubt
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
 
@@ -124,7 +123,7 @@ class Order:
                 self._payloads.release(stream, slot, candidate, keep)
         if instance.saved:
             self._store.put(slot_key(tables.OPEN, stream.id, slot), None)
-        if stream.name.origin == self._name:
+        if stream.own:
             self.closed.append((stream, instance))
 
 

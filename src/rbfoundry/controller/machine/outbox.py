@@ -32,6 +32,7 @@ class Outbox:
 
     def __init__(self, world: Surroundings, peers: int) -> None:
         self.pieces: list[Raw] = []  # what leaves with the next flush
+        self.served = 0  # sections drawn from jobs, since the caller last reset it
         self._world = world
         self.window = self._smallest_window = _SHARED_WINDOW // max(peers, 2)
         # Counts of paced bytes: read <= pinged <= sent.
@@ -40,17 +41,13 @@ class Outbox:
         self._path_seconds = _LONGEST_PATH
         self._measured = world.monotonic(), 0  # when the window's use was last looked at, and the count then
         self._in_flight: dict[bytes, tuple[int, int]] = {}  # by flow: bytes, and the count that ends them
-        self._queues: dict[bytes, deque[Raw | Hashable]] = {}  # by flow, in turn: pieces and names of jobs
+        self.queues: dict[bytes, deque[Raw | Hashable]] = {}  # by flow, in turn: pieces and names of jobs
         self._jobs: dict[Hashable, Job] = {}
         self._ping()
 
     @property
-    def waiting(self) -> bool:
-        return bool(self._queues)
-
-    @property
     def queued_bytes(self) -> int:
-        return sum(len(item) for queue in self._queues.values() for item in queue if isinstance(item, Raw))
+        return sum(len(item) for queue in self.queues.values() for item in queue if isinstance(item, Raw))
 
     def say(self, section: Section) -> None:
         """For the small sections that steer the rest: they are never held back."""
@@ -58,12 +55,12 @@ class Outbox:
 
     def offer(self, flow: bytes, piece: Raw) -> bool:
         """Send or queue an encoded section. Returns False if too many wait: then serve it by a job."""
-        queue = self._queues.get(flow)
+        queue = self.queues.get(flow)
         if queue is None and (self._sent - self._read < self.window or self._passes(flow, len(piece))):
             self._sent += len(piece)
             self.pieces.append(piece)
         elif queue is None:
-            self._queues[flow] = deque((piece,))
+            self.queues[flow] = deque((piece,))
         elif len(queue) < _QUEUED_PIECES:
             queue.append(piece)
         else:
@@ -73,7 +70,7 @@ class Outbox:
     def serve(self, flow: bytes, name: Hashable, job: Job) -> None:
         """Draw sections from `job` as the window allows. It replaces any job of that name."""
         if name not in self._jobs:
-            self._queues.setdefault(flow, deque()).append(name)
+            self.queues.setdefault(flow, deque()).append(name)
         self._jobs[name] = job
 
     def is_serving(self, name: Hashable) -> bool:
@@ -104,7 +101,7 @@ class Outbox:
                 max(min(self.window, used), self._smallest_window),
                 (now, self._sent),
             )
-        while self._queues and self._sent - self._read < self.window:
+        while self.queues and self._sent - self._read < self.window:
             self._take_a_turn()
         if self._sent - self._pinged >= self.window // 2:
             self._ping()
@@ -122,8 +119,8 @@ class Outbox:
         return True
 
     def _take_a_turn(self) -> None:
-        flow = next(iter(self._queues))
-        queue = self._queues.pop(flow)
+        flow = next(iter(self.queues))
+        queue = self.queues.pop(flow)
         item = queue.popleft()
         if isinstance(item, Raw):
             self._sent += len(item)
@@ -132,10 +129,11 @@ class Outbox:
             del self._jobs[item]
         else:
             self.say(section)
+            self.served += 1
             self._sent += len(self.pieces[-1])
             queue.append(item)
         if queue:
-            self._queues[flow] = queue
+            self.queues[flow] = queue
 
     def _ping(self) -> None:
         token = self._world.random_bytes(8)

@@ -76,8 +76,9 @@ class Instance(Node[Candidate]):
 class Stream:
     """Counts of slots from its start: floor <= base <= delivered <= taken, and saved <= taken."""
 
-    def __init__(self, stream_id: bytes) -> None:
+    def __init__(self, stream_id: bytes, member: str) -> None:
         self.id, self.name, self.flow = stream_id, StreamName.read(stream_id), flow_of(stream_id)
+        self.own = self.name.origin == member
         self.floor = 0  # no longer in the history
         self.base = 0  # delivered and stable, so that the instance is gone
         self.delivered = 0
@@ -174,7 +175,7 @@ class Streams:
     def open(self, stream_id: bytes) -> Stream:
         """Only for a stream that `epoch_of` admits, or that some correct member is known to have."""
         if (stream := self.by_id.get(stream_id)) is None:
-            stream = self.by_id[stream_id] = Stream(stream_id)
+            stream = self.by_id[stream_id] = Stream(stream_id, self._epochs.newest.config.name)
             self.by_origin.setdefault(stream.name.origin, []).append(stream)
             stream.attach(self.epoch_of(stream.name))
         return stream
@@ -226,23 +227,20 @@ class Streams:
 
 def _freeze(instance: Instance) -> bytes:
     """A vote that the member has not acted on may be forgotten: its sender repeats it, or is a liar."""
-    received, kinds = instance.received, range(instance.program.types)
-    return encode(
-        [
-            _SavedCandidate(
-                candidate.raw,
-                [received.get((kind, candidate), 0) for kind in kinds],
-                [kind for kind, locked in instance.locks.items() if locked is candidate],
-                candidate.receipts,
-                candidate.cast,
-                candidate is instance.broadcast,
+    saved = []
+    for candidate in instance.candidates.values():
+        mine = candidate is instance.broadcast
+        if candidate.held and (
+            candidate.cast or mine or candidate.value.size or candidate is instance.delivered
+        ):
+            received, locks = [0] * instance.program.types, []
+            for (kind, each), ranks in instance.received.items():
+                if each is candidate and kind < len(received):
+                    received[kind] = ranks
+            for kind, each in instance.locks.items():
+                if each is candidate:
+                    locks.append(kind)
+            saved.append(
+                _SavedCandidate(candidate.raw, received, locks, candidate.receipts, candidate.cast, mine)
             )
-            for candidate in instance.candidates.values()
-            if candidate.held
-            and (
-                candidate.cast
-                or candidate.value.size
-                or candidate in (instance.delivered, instance.broadcast)
-            )
-        ]
-    )
+    return encode(saved)

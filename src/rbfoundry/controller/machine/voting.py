@@ -12,7 +12,7 @@ It keeps true what the proof assumes of a correct node.
 import hashlib
 import hmac
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Raw
 
@@ -25,7 +25,9 @@ from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Commits
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 from rbfoundry.controller.machine.wire import (
+    MAX_FRAME_BYTES,
     PAGE,
+    PIECE_BYTES,
     Again,
     Malformed,
     Recall,
@@ -35,10 +37,14 @@ from rbfoundry.controller.machine.wire import (
     encode,
     pages,
 )
+from rbfoundry.core.protocol import MAX_TYPES
 from rbfoundry.core.step import LocalRule
 
 _SEAL_BYTES = 8
 _IS_LOCK, _IS_BROADCAST = 1, 2  # flags in a receipt
+_STATES = [
+    struct.Struct(f"!B{types}I") for types in range(MAX_TYPES + 1)
+]  # flags, and who has sent each type
 _MOST_RECALLED = 1 << 15  # votes from one peer
 
 Outgoing = dict[tuple[Stream, int], list[Vote]]  # by stream and ranks
@@ -64,6 +70,7 @@ class Voting:
         self.messages_sent = self.messages_received = 0  # to and from other members
         self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
         self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
+        self.from_origins = 0  # votes received from the origin of their stream
         self.crowding: dict[str, str] = {}  # the peers that have filled a quota, and the first origin's
         self._unsaved: Outgoing = {}
         self._syncing: Outgoing = {}
@@ -83,6 +90,8 @@ class Voting:
             return
         self.messages_received += len(section.items)
         rank, heeds = stream.ranks[peer.name], stream.heeds
+        if not rank:
+            self.from_origins += len(section.items)
         for slot, kind, raw, receipt in section.items:
             if kind >= len(heeds):
                 raise Malformed("a vote of an unknown type")
@@ -249,7 +258,13 @@ class Voting:
     def _send(self, outgoing: Outgoing) -> None:
         for (stream, ranks), votes in outgoing.items():
             peers = [self._peers[name] for name, rank in stream.ranks.items() if ranks >> rank & 1]
-            for page in (votes,) if len(votes) == 1 else pages(votes, vote_bytes):
+            paged: Iterable[list[Vote]] = (votes,)
+            if len(votes) > 1:  # larger pieces cost less, where every link is fast enough for them
+                window = min((peer.outbox.window for peer in peers if peer.outbox), default=0)
+                paged = pages(
+                    votes, vote_bytes, min(max(window // 4, PIECE_BYTES), MAX_FRAME_BYTES - PIECE_BYTES)
+                )
+            for page in paged:
                 piece = Raw(encode(Votes(stream.id, page)))
                 for peer in peers:
                     outbox = peer.outbox
@@ -295,7 +310,7 @@ class Voting:
         )
         types = stream.program.types
         received = [instance.received.get((each, candidate), 0) for each in range(types)]
-        state = struct.pack(f"!B{types}I", flags, *received)
+        state = _STATES[types].pack(flags, *received)
         return state + _seal(stream, slot, kind, candidate.raw, state)
 
     def recall(self, peer: Peer, stream: Stream) -> Job:
@@ -334,7 +349,7 @@ class Voting:
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
     ) -> None:
         """Go back to the state in which an earlier life cast this vote."""
-        flags, *received = struct.unpack(f"!B{len(receipt[1:-_SEAL_BYTES]) // 4}I", receipt[:-_SEAL_BYTES])
+        flags, *received = _STATES[stream.program.types].unpack(receipt[:-_SEAL_BYTES])
         for each, ranks in enumerate(received):
             instance.received[each, candidate] = instance.received.get((each, candidate), 0) | ranks
         if flags & _IS_LOCK:

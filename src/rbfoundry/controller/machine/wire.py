@@ -235,15 +235,17 @@ def digest(raw: bytes) -> bytes:
     return hashlib.sha256(raw).digest()[:_HASH_BYTES]
 
 
-def pages(items: Iterable[Item], size: Callable[[Item], int]) -> Iterator[list[Item]]:
+def pages(
+    items: Iterable[Item], size: Callable[[Item], int], most: int = PIECE_BYTES
+) -> Iterator[list[Item]]:
     """`items` in lists that each fit a section."""
     page: list[Item] = []
-    room = PIECE_BYTES
+    room = most
     for item in items:
         room -= size(item)
         if page and (room < 0 or len(page) == PAGE):
             yield page
-            page, room = [], PIECE_BYTES - size(item)
+            page, room = [], most - size(item)
         page.append(item)
     if page:
         yield page
