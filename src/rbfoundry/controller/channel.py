@@ -48,9 +48,8 @@ class Owner:
     def __init__(self, key: bytes) -> None:
         self._key = key
 
-    def speaks(self, digest: bytes) -> bool:
-        """Whether a caller may use this digest in place of the channel's own."""
-        return False
+    def speaks(self, channel: "Channel", digest: bytes) -> bool:
+        return digest == channel.digest
 
     def key_of(self, channel: "Channel") -> bytes | None:
         return self._key
@@ -205,13 +204,13 @@ class Channel(asyncio.Protocol):
             return
         if not self._hello:
             self.peer = hello.sender
-            if self._owner.speaks(hello.digest):
+            if self._owner.speaks(self, hello.digest):
                 self.digest = hello.digest
             self._say_hello()
         key = self._owner.key_of(self)
         if hello.version != VERSION:
             self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")
-        elif hello.digest != self.digest:
+        elif hello.digest != self.digest or not self._owner.speaks(self, self.digest):
             self._refuse("it runs another protocol, roster or epoch")
         elif key is None or (hello.sender, hello.receiver) != (self.peer, self._name):
             self._refuse("it is not the member that was expected")

@@ -156,7 +156,7 @@ class Links(Owner):
 
     # What a channel needs of its owner.
 
-    def speaks(self, digest: bytes) -> bool:
+    def speaks(self, channel: Channel, digest: bytes) -> bool:
         return self._config(digest) is not None
 
     def key_of(self, channel: Channel) -> bytes | None:

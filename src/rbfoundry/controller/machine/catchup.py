@@ -91,7 +91,8 @@ class CatchUp:
                 liars, quorum, said = epoch.config.liars, epoch.config.quorum, said + counts
                 if len(counts) > liars and counts[liars] > stream.witnessed:
                     stream.witnessed = counts[liars]
-                if len(counts) + 1 >= quorum:
+                # A sealed epoch's quorum may include members that have been removed, and will serve nobody.
+                if epoch.sealed_at is None and len(counts) + 1 >= quorum:
                     stable = max(stable, sorted([*counts, stream.saved])[-quorum])
             stream.ahead = sum(count > stable for count in said)
             if stable > stream.stable:

@@ -65,7 +65,13 @@ class Watch:
         """A stream that waits for another, which a lying origin can make last for ever, is nobody's fault."""
         earlier = self._earlier.items()
         if peer is None:
-            return any(each.base == each.taken < stable for each, (_, stable) in earlier)
+            epoch = self._epochs.newest
+            lacking = (each for each, (_, stable) in earlier if each.base == each.taken < stable)
+            ahead = (
+                sum(peer.taken(each.id) > each.taken for peer in epoch.peers if peer.outbox)
+                for each in lacking
+            )
+            return any(count > epoch.config.liars for count in ahead)
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
 
     def faults_left(self, members: dict[str, str]) -> int:

@@ -439,7 +439,7 @@ class Machine:
     def _on_epochs_changed(self) -> None:
         running = self.epochs.running
         for peer in list(self.peers.values()):
-            if peer.epoch < running[0].number:
+            if self.epochs.find(peer.epoch) is None:
                 self._hang_up(peer)
             if not any(peer in epoch.peers for epoch in running):
                 self._hang_up(peer)

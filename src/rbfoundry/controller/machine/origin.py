@@ -20,7 +20,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
@@ -86,6 +86,7 @@ class Origin:
         self._name, self._life = epochs.newest.config.name, life
         self._lanes = [_Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in LANES]
         self._number = 0
+        self._never_ready = not read_note(store, "was ready", bool, False)  # in any earlier life on this disk
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
@@ -184,6 +185,7 @@ class Origin:
             if not self._voting.recovered or any(stream.quiet_below for stream in own):
                 return
             self.ready = True
+            write_note(self._store, "was ready", True)
             for earlier in own:
                 sent = [each.broadcast.value.time for each in earlier.instances.values() if each.broadcast]
                 self._rise_above(max([earlier.latest, *sent]))
@@ -233,8 +235,7 @@ class Origin:
         lane.unplaced.popleft()
         if pending.provisional or (not pending.sent and pending.value.time <= self._earlier_time):
             time = pending.value.time
-            # From an old disk it may have been overtaken since. Only a clock that is behind says otherwise.
-            if not pending.sent or self._world.time_ns() <= self._earlier_time:
+            if not pending.sent or self._may_raise_old_versions():
                 time = min(max(time, self._earlier_time + 1), LAST_TIME)
             pending.value, pending.provisional = replace(pending.value, time=time), False
             self._time = max(self._time, time)
@@ -247,6 +248,11 @@ class Origin:
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
         self._voting.propose(stream, slot, candidate)
         return True
+
+    def _may_raise_old_versions(self) -> bool:
+        """An old copy of a disk looks like a current one, and what waits on it may have been overtaken since."""
+        pruned = any(stream.floor for stream in self._streams.by_origin[self._name])
+        return self._never_ready or (self._world.time_ns() <= self._earlier_time and not pruned)
 
     def _greets(self, lane: _Lane) -> tuple[bytes, ...]:
         lives = {peer.name: peer.life for peer in self._epochs.newest.peers if peer.life}
