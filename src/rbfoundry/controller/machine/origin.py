@@ -250,7 +250,7 @@ class Origin:
         return True
 
     def _may_raise_old_versions(self) -> bool:
-        """An old copy of a disk looks like a current one, and what waits on it may have been overtaken since."""
+        """An old copy of a disk looks current, but what waits on it may have been overtaken since."""
         pruned = any(stream.floor for stream in self._streams.by_origin[self._name])
         return self._never_ready or (self._world.time_ns() <= self._earlier_time and not pruned)
 

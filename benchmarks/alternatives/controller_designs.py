@@ -1,0 +1,54 @@
+"""Designs for the controller that were measured and not chosen. Takes the options of live_load.py.
+
+    python -m benchmarks.alternatives.controller_designs unsaved-votes --rate 500
+
+unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
+always-stable  no vote is saved, and nothing is delivered until n - f members report it, which they do at once
+whole-turns    an origin's broadcasts are read as fast as they come, not a few in each turn of the event loop
+
+journal/controller-redesign.md has their figures.
+"""
+
+import sys
+
+from benchmarks import live_load
+from rbfoundry.controller import links
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.streams import Stream
+
+
+def unsaved_votes():
+    attach = Stream.attach
+
+    def attach_without_saving(self, epoch):
+        attach(self, epoch)
+        self.saves_votes = False
+
+    Stream.attach = attach_without_saving
+
+
+def always_stable():
+    unsaved_votes()
+    may_deliver, synced = Order._may_deliver, Machine.synced
+
+    def report_at_once(self):
+        synced(self)
+        if self._unreported:
+            self._report(self._world.monotonic())
+
+    Order._may_deliver = lambda self, stream: stream.delivered < stream.stable and may_deliver(self, stream)
+    Machine.synced = report_at_once
+
+
+def whole_turns():
+    links._BROADCASTS_A_TURN = float("inf")
+
+
+DESIGNS = {"unsaved-votes": unsaved_votes, "always-stable": always_stable, "whole-turns": whole_turns}
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:
+        sys.exit(__doc__)
+    DESIGNS[sys.argv.pop(1)]()
+    live_load.main()
