@@ -36,7 +36,7 @@ def test_groups_share_the_best_protocol_that_fits_their_own_budget():
     assert (RING.messages, FLOODING.messages) == (12, 36)
     assert [result.winner for result in results] == [None, RING, RING, RING, RING, None]
     assert [results[0].outcome, results[-1].outcome] == ["impossible", "unreadable"]
-    assert [question.budget for question in asked] == [50]
+    assert {question.budget for question in asked} == {50}
 
 
 def test_a_budget_that_is_not_met_is_told_the_nearest_miss():
@@ -47,13 +47,20 @@ def test_a_budget_that_is_not_met_is_told_the_nearest_miss():
 
 
 def test_a_report_is_no_dearer_than_what_the_ledger_has_come_to_hold():
-    offers = iter([FLOODING, RING])
+    offers = iter([FLOODING, FLOODING, FLOODING, RING])
 
     def improve(request):
         return replace(request, cheaper=RING if request.answer.protocols == (FLOODING,) else None)
 
     results, _ = solved([group(12), group(40)], lambda question: next(offers), improve)
     assert [result.winner for result in results] == [RING, RING]
+
+
+def test_most_time_goes_to_the_sizes_that_the_others_are_carried_from():
+    gaps = {7: 9, 8: 5, 9: 5, 10: 5, 11: 0}
+    groups = [Group(str(n), "row", n, ("crash:1",), 99, None) for n in gaps]
+    _, asked = solved(groups, lambda q: replace(RING, messages=2 * (q.n - 1) + gaps[q.n]))
+    assert [question.n for question in asked if question.seconds > 20] == [7, 8]
 
 
 def test_a_bound_on_steps_is_asked_for_and_not_shared():

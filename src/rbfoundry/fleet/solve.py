@@ -1,10 +1,12 @@
 """Answers an inventory's groups on a cluster. Groups that differ only in budget share their requests.
 
 A request improves its whole cell whatever its budget, so each shape is asked for once, at its loosest budget.
-When all have had their time, each is asked again, to get what has been found for the other sizes since.
+Most of the time then goes to the few sizes from which the others are carried. At the end each shape is asked
+again, to get what has been found for the other sizes since.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -15,11 +17,12 @@ from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
-from rbfoundry.language.theorems import impossible_together
+from rbfoundry.language.theorems import impossible_together, lower_bound
 
 MOST_OPEN = 256  # requests at a time: enough to fill a cluster, and far below an engineer's limit
-DEFAULT_SECONDS = 40.0
+DEFAULT_SECONDS = 48.0
 """Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
+_SURVEY = 0.15  # the share of the time in which every shape is searched
 _SWEEP_SECONDS = 0.5
 _AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
@@ -92,8 +95,10 @@ def solve(
     def ask(questions: Iterable[api.Question], seconds: float) -> dict[api.Question, str]:
         return _ask(client, questions, seconds, lambda left: on_progress(sum(len(members[q]) for q in left)))
 
-    ids = ask(members, seconds)
-    stale = list(members) if seconds and len(members) > 1 else []
+    ids, stale = ask(members, seconds * _SURVEY), list(members) if seconds else []
+    if seconds:
+        surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
+        ids |= ask(_worth_more_time(surveyed), seconds * (1 - _SURVEY))
     for _ in range(_MOST_REPEATS):
         ids |= ask(stale, min(seconds, _AGAIN_SECONDS))
         # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
@@ -104,6 +109,22 @@ def solve(
         group: Result(group, requests[question]) for question in members for group in members[question]
     }
     return [results[group] for group in groups]
+
+
+def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:
+    """Those above the lower bound, unless they are just as far above it as the next smaller size.
+
+    A listener costs what it adds to the bound, so such a one gains whenever the smaller one does.
+    """
+    smaller: dict[object, float] = {}
+    for question in sorted(requests, key=lambda question: question.n):
+        answer, family = requests[question].answer, (frozenset(question.faults), question.max_steps)
+        best = answer and next(iter(answer.protocols), answer.cheapest_over_budget)
+        least = lower_bound(question.models(), question.max_steps) or 0
+        gap = best.messages - least if best and question.in_time(best.steps) else math.inf
+        if gap == math.inf or 0 < gap != smaller.get(family):
+            yield question
+        smaller[family] = gap
 
 
 def _question(shape: api.Question, groups: list[Group]) -> api.Question:
