@@ -57,20 +57,20 @@ class Request(NamedTuple):
         return f"n={self.n} {self.faults}{bounds}".strip()
 
 
-# Nothing was tuned on these. Each budget is about 4% above the best that any search has found.
+# Nothing was tuned on these. Each budget is 4% above what a team of 12 found in 7 s, rounded.
 HELD_OUT = [
-    Request(10, "byzantine:2", None, 52),
-    Request(13, "byzantine:2", None, 67),
+    Request(10, "byzantine:2", None, 51),
+    Request(13, "byzantine:2", None, 68),
     Request(8, "byzantine:2", 4, 46),
-    Request(6, "byzantine:1,crash:1", None, 25),
+    Request(6, "byzantine:1,crash:1", None, 26),
     Request(12, "byzantine:1,crash:1", None, 50),
-    Request(8, "byzantine:1,crash:2", None, 60),
-    Request(11, "byzantine:2 crash:3", None, 92),
-    Request(7, "byzantine:1 crash:2,uniform", None, 30),
-    Request(8, "byzantine:1 crash:3", None, 50),
-    Request(7, "byzantine:1,crash:1,uniform", None, 37),
-    Request(10, "crash:3,uniform", 3, 51),
-    Request(9, "crash:4,uniform", None, 62),
+    Request(8, "byzantine:1,crash:2", None, 52),
+    Request(11, "byzantine:2 crash:3", None, 87),
+    Request(7, "byzantine:1 crash:2,uniform", None, 31),
+    Request(8, "byzantine:1 crash:3", None, 49),
+    Request(7, "byzantine:1,crash:1,uniform", None, 34),
+    Request(10, "crash:3,uniform", 3, 52),
+    Request(9, "crash:4,uniform", None, 67),
 ]
 
 
