@@ -57,7 +57,7 @@ class _Stream:
         self, slot: int, tag: bytes, payload: bytes, position: int, has_entry: bool
     ) -> tuple[Value, Rows]:
         value = replace(_value(tag, payload), repeat=slot < self._repeats, after=() if slot else self._after)
-        self.latest = value.time
+        self.latest = max(self.latest, value.time)
         row = VALUE_ROW.pack(position, has_entry) + encode(value)
         return value, {slot_key(tables.VALUE, self.id, slot): row, **part_rows(self.id, slot, value, payload)}
 

@@ -32,6 +32,8 @@ class _Lag:
     stop: int = 0  # the slots below this have been asked for
     asked_at: float = 0.0
     stalled: bool = False  # everyone has been asked, in vain
+    hopeless: bool = False  # twice, and nothing could be skipped
+    stoppers: list[Peer | None] = field(default_factory=list)
     asked: list[Peer] = field(default_factory=list)
 
 
@@ -48,7 +50,10 @@ class CatchUp:
 
     @property
     def busy(self) -> bool:
-        return any(stream.taken < stream.witnessed and not lag.stalled for stream, lag in self._lags.items())
+        return any(
+            stream.taken < stream.witnessed and not (lag.stalled and lag.hopeless)
+            for stream, lag in self._lags.items()
+        )
 
     def on_report(self, peer: Peer, report: Report) -> None:
         for stream_id, floor, taken in report.items:
@@ -130,13 +135,23 @@ class CatchUp:
                 and not candidate.unobtainable
             ):
                 return  # its payload is on its way
-        if not self._skip(stream):
+        lag.hopeless = lag.stalled
+        if not (lag.stalled and self._skip(stream, lag)):
             self._ask(stream, lag, now, everyone=True)
 
-    def _skip(self, stream: Stream) -> bool:
-        floor = self._vouched(stream.id, stream.name.epoch, 0)
+    def _skip(self, stream: Stream, lag: _Lag) -> bool:
+        """No further than to where some peer has values again. Each peer can stop it there once."""
+        floor, stopper = self._vouched(stream.id, stream.name.epoch, 0), None
         if floor <= stream.taken or not self._order.delivering:
             return False
+        for peer in self._epochs.newest.peers:
+            if (
+                peer not in lag.stoppers
+                and stream.taken < (own := peer.reports.get(stream.id, (0, 0))[0]) < floor
+            ):
+                floor, stopper = own, peer
+        lag.stoppers.append(stopper)
+        lag.stalled, lag.stop = False, 0
         self.missed.append((stream.name.origin, floor - stream.taken))
         self._order.skip(stream, floor)
         return True
@@ -149,7 +164,7 @@ class CatchUp:
         judges = self._epochs.judges(stream.name.epoch)
         peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
         pruned = [peer for peer in peers if peer.reports.get(stream.id, (0, 0))[0] > start]
-        if len(pruned) == len(peers) and self._skip(stream):
+        if len(pruned) == len(peers) and self._skip(stream, lag):
             return
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.

@@ -48,7 +48,8 @@ class Order:
             stream = streams.pop()
             instances, was_taken, was_delivered = stream.instances, stream.taken, stream.delivered
             while (instance := instances.get(stream.taken)) and instance.decided:
-                stream.taken, stream.latest = stream.taken + 1, instance.decided.value.time
+                value = instance.decided.value
+                stream.taken, stream.latest = stream.taken + 1, max(stream.latest, value.time, value.highest)
             while stream.delivered < stream.taken and self._may_deliver(stream):
                 self._deliver(stream)
             for slot in range(max(was_taken, stream.delivered), stream.taken):

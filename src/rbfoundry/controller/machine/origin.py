@@ -243,6 +243,8 @@ class Origin:
         value = pending.value
         if pending.sent or lane.greet or lane.follow:
             value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
+        if pending.sent:
+            value = replace(value, highest=max(each.latest for each in self._streams.by_origin[self._name]))
         pending.sent = True
         candidate = stream.instance(slot).candidate(encode(value))
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)

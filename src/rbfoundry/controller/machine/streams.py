@@ -50,7 +50,7 @@ class Candidate:
 
 
 class Instance(Node[Candidate]):
-    __slots__ = ("candidates", "decided", "disputed", "recalled", "saved", "vouched")
+    __slots__ = ("candidates", "decided", "disputed", "proposed", "recalled", "saved", "vouched")
 
     def __init__(self, program: Program) -> None:
         super().__init__(program)
@@ -58,6 +58,7 @@ class Instance(Node[Candidate]):
         self.decided: Candidate | None = None  # by the protocol, or by witnesses
         # An earlier life's votes that wait for their payload: who recalled it, value, type, receipt.
         self.recalled: list[tuple[str, Candidate, int, bytes]] = []
+        self.proposed = False  # by this life of the origin
         self.disputed = False  # this member is the origin, and an earlier life put another value here
         self.saved = False
         self.vouched: dict[str, tuple[bytes, int]] | None = (
@@ -90,7 +91,7 @@ class Stream:
         self.voted = 0  # no vote of this member is in a later slot
         self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
-        self.latest = 0  # the time in the last value taken
+        self.latest = 0  # the highest time in the values taken
         self.size = 0  # what the slots from `floor` to `base` cost in the history
         self.instances: dict[int, Instance] = {}
 

@@ -82,7 +82,7 @@ class Voting:
 
     def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
         instance = stream.instances[slot]
-        instance.broadcast, instance.disputed = candidate, bool(instance.recalled)
+        instance.broadcast, instance.proposed, instance.disputed = candidate, True, bool(instance.recalled)
         self.act(stream, slot, instance, candidate, stream.program.on_broadcast)
 
     def on_votes(self, peer: Peer, section: Votes) -> None:
@@ -165,7 +165,8 @@ class Voting:
         epoch = stream.epoch
         if self._first_start or epoch is None or not epoch.config.liars:
             return True
-        return not instance.disputed and all(peer.answered >= epoch.number for peer in epoch.peers)
+        answered = all(peer.answered >= epoch.number for peer in epoch.peers)
+        return instance.proposed and answered and not instance.disputed
 
     def _must_wait(self, stream: Stream, slot: int, instance: Instance) -> bool:
         if slot < stream.quiet_below or slot >= stream.base + self._limits.slots:

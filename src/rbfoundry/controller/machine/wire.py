@@ -88,6 +88,7 @@ class Value(Struct, array_like=True, frozen=True, gc=False, forbid_unknown_field
     after: Annotated[
         tuple[tuple[StreamId, Count], ...], Meta(max_length=MAX_AFTER)
     ] = ()  # deliver these first
+    highest: Annotated[int, Meta(ge=0, le=LAST_TIME)] = 0  # in a repeat: the origin's highest time before it
 
     @classmethod
     def of(cls, tag: bytes, time: int, payload: bytes) -> "Value":
