@@ -5,6 +5,7 @@ python -m benchmarks.search reach                  held-out requests, to budgets
 python -m benchmarks.search early                  the cost after 1 and 3 s, against each record
 python -m benchmarks.search records [NAME...]      teams of searches that share their finds, to each record
 python -m benchmarks.search hunt N FAULTS FOLDER   a team improves a front, and writes it to a folder
+python -m benchmarks.search polish SOURCE FOLDER   makes the files of such a folder shorter
 
 Every answer that counts is proved again. benchmarks/records.py times the whole product.
 """
@@ -23,12 +24,18 @@ from typing import NamedTuple
 
 import click
 
+from rbfoundry.check import check
 from rbfoundry.core.model import Model
+from rbfoundry.language.cost import cost
+from rbfoundry.language.parse import parse
+from rbfoundry.language.roles import written
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Found, Goal
+from rbfoundry.search.referee import no_worse_than
 from rbfoundry.search.searcher import Searcher
-from testbed.records import RECORDS, read_records
+from rbfoundry.search.tidy import tidy
+from testbed.records import RECORDS, Record, read_records
 
 cores_option = click.option("--cores", default=os.cpu_count())
 
@@ -154,6 +161,23 @@ def team(
     return [one for index, one in enumerate(finds) if all(other.steps > one.steps for other in finds[:index])]
 
 
+def save(folder: Path, request: Request, found: Found) -> None:
+    confirm(request, found)
+    folder.mkdir(parents=True, exist_ok=True)
+    stem = request.faults.replace(" ", "-or-").replace(",", "-").replace(":", "")
+    head = "".join(
+        f"# rbfoundry check FILE --n {request.n} --fault {fault}\n" for fault in request.faults.split()
+    )
+    (folder / f"{stem}-n{request.n}-{found.messages}-at-{found.steps}.rbp").write_text(head + found.source)
+
+
+def save_polished(folder: Path, seconds: float, record: Record) -> None:
+    protocol = parse(record.source, record.models[0])
+    protocol = tidy(protocol, no_worse_than(protocol, record.models, check), seconds)
+    messages, steps = reckoned = cost(protocol, max(record.models, key=lambda model: model.f))
+    save(folder, Request.of(record.models, None, 0), Found(written(protocol, reckoned), messages, steps, ()))
+
+
 @click.group(help=__doc__)
 def main() -> None: ...
 
@@ -198,7 +222,7 @@ def early(seeds: int, cores: int) -> None:
             request = Request.of(models, None, 0)
             told = [
                 f"median {statistics.median(costs):g}, worst {max(costs)}, "
-                f"{sum(cost <= 1.08 * messages for cost in costs)} of {seeds} within 8%"
+                f"{sum(one <= 1.08 * messages for one in costs)} of {seeds} within 8%"
                 for costs in zip(*pool.map(partial(early_costs, request), range(seeds)), strict=True)
             ]
             click.echo(f"{request}, record {messages}. 1 s: {told[0]}. 3 s: {told[1]}")
@@ -250,13 +274,19 @@ def hunt(
         if Request.of(record.models, None, 0).faults == faults
     ]
     front = team(request, seconds, cores, sorted(earlier, key=lambda seed: -abs(seed[0] - n)))
-    folder.mkdir(parents=True, exist_ok=True)
-    stem = faults.replace(" ", "-or-").replace(",", "-").replace(":", "")
-    head = "".join(f"# rbfoundry check FILE --n {n} --fault {fault}\n" for fault in faults.split())
     for found in (found for found in front if (n, found) not in earlier):
-        confirm(request, found)
-        (folder / f"{stem}-n{n}-{found.messages}-at-{found.steps}.rbp").write_text(head + found.source)
+        save(folder, request, found)
     click.echo(f"{request}: {' '.join(f'{found.messages}@{found.steps}' for found in front)}")
+
+
+@main.command()
+@click.argument("source", type=click.Path(exists=True, path_type=Path))
+@click.argument("folder", type=click.Path(path_type=Path))
+@click.option("--seconds", default=10.0, help="For each file.")
+@cores_option
+def polish(source: Path, folder: Path, seconds: float, cores: int) -> None:
+    with ProcessPoolExecutor(cores) as pool:
+        list(pool.map(partial(save_polished, folder, seconds), read_records(source)))
 
 
 if __name__ == "__main__":

@@ -54,7 +54,7 @@ TRAINING = [
 MOMENTS = (0.5, 1.0, 1.0)  # as shares of a run
 VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
 SHARES = ("again", "twins", "fresh_share")
-FIXED = ("values", "odds", "blocks", "seeded")
+FIXED = ("values", "odds", "seeded")
 
 Changes = dict[str, float]
 DEFAULTS: Changes = {

@@ -85,7 +85,7 @@ class Tactics(Struct, frozen=True):
     slack: float = 2.25
     probe_gap: float = 36
     anchor_gap: float = 172
-    probes: float = 13.4
+    mutants: float = 5_000
     patience: float = 866
     calm: float = 1_600
     proof_gap: float = 4_200
@@ -93,7 +93,7 @@ class Tactics(Struct, frozen=True):
     doubts: float = 15.4
     memory: float = 61
     drift_pull: float = 0.55
-    blocks: float = 1
+    pool: float = 384
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right

@@ -102,9 +102,8 @@ class Walk:
         self.group, placements = group, _placements(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
         shape = group.size, group.core, group.stride, group.copies, group.liars, group.degree
-        blocks = min(max(round(tactics.blocks), 1), lib.MOST_BLOCKS)
         walk = lib.walk_new(
-            ffi.new("Group *", (*shape, blocks, len(placements), placements)),
+            ffi.new("Group *", (*shape, max(round(tactics.pool), 1), len(placements), placements)),
             self._tactics,
             self.progress,
             seed,
@@ -238,7 +237,7 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
                 "slack",
                 "probe_gap",
                 "anchor_gap",
-                "probes",
+                "mutants",
                 "patience",
                 "calm",
                 "proof_gap",

@@ -1,9 +1,16 @@
-/* Replays 512 scenarios on a net at once, one in each bit (a lane) of a vector. */
+/* Replays a block of scenarios on a net at once, one in each bit (a lane) of a vector. */
 
-enum { WORDS = 8, LANES = 64 * WORDS };
+/* A vector wider than the machine's is kept in memory, and is four times as slow. One of 512 bits gained
+ * nothing. */
+#ifdef __x86_64__
+enum { WORDS = 4 };
+#else
+enum { WORDS = 2 };
+#endif
+enum { LANES = 64 * WORDS };
 typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
 
-/* The compiler builds these functions for each width of vector, and the loader picks the widest. */
+/* The compiler builds these functions for each set of instructions, and the loader picks the best. */
 #if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
 #define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #else

@@ -22,10 +22,11 @@ enum {
     REWEIGH_PERIOD = 200, /* moves */
     MOST_STATES = 20000,  /* for one placement. Past that it is taken to pass, and the checker will tell */
     STATES_A_MOVE = 2,    /* that take as long, so that work is a measure of time */
+    MOST_PINNED = 256,
     FIRST_SCENARIOS = 128,
     ANCHORS = 12,
     ANCHOR_SPACING = 4, /* messages */
-    PROBE_WORK = 5,
+    PROBE_WORK = WORDS - 1,
     DENSITIES = 3,
     NOISE_BYTES = 1024,
     EVICTION_DRAWS = 8,
@@ -51,7 +52,8 @@ struct Walk {
     Refuter refuter;
     Progress *progress;
     Placement *placements; /* those with a faulty origin come first */
-    int hostile, pinned, filled, current;
+    int hostile, current;
+    int block_count, pinned, filled; /* the first `pinned` lanes have a correct origin, and stay */
     uint8_t order[SLOTS]; /* the signals as they fire without faults, which makes fixed points quick */
     int messages, depth;
     float price, penalty;
@@ -163,7 +165,7 @@ static inline float price_of(const Walk *walk, int messages) {
 /* Makes the net that was last replayed the walk's own. */
 static inline void adopt(Walk *walk, int messages, float price, float penalty) {
     walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
-    for (int index = 0; index < walk->net.group.blocks; index++)
+    for (int index = 0; index < walk->block_count; index++)
         walk->blocks[index].beaten = walk->blocks[index].trial;
     if (--walk->trusted > 0) return;
     memset(walk->critical, 0, sizeof walk->critical);
@@ -226,7 +228,7 @@ WIDE static void reweigh(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     float usual = tactics->weight, decay = tactics->decay;
     walk->penalty = 0;
-    for (Block *block = walk->blocks; block < walk->blocks + walk->net.group.blocks; block++) {
+    for (Block *block = walk->blocks; block < walk->blocks + walk->block_count; block++) {
         for (int lane = 0; lane < LANES; lane++)
             block->weight[lane] += decay * (usual - block->weight[lane]);
         EACH_LANE (lane, block->beaten)
@@ -235,7 +237,7 @@ WIDE static void reweigh(Walk *walk) {
 }
 
 void walk_remember(Walk *walk, const Scenario *scenario) {
-    int room = walk->net.group.blocks * LANES, lane = walk->filled;
+    int room = walk->block_count * LANES, lane = walk->filled;
     if (lane < room)
         walk->filled++;
     else
@@ -254,7 +256,8 @@ void walk_remember(Walk *walk, const Scenario *scenario) {
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
 WIDE static bool probe(Walk *walk) {
     const Net *net = &walk->net;
-    const Block *block = &walk->blocks[roll_below(&walk->dice, (walk->filled + LANES - 1) / LANES)];
+    const Block *block =
+        &walk->blocks[(walk->pinned + roll_below(&walk->dice, walk->filled - walk->pinned)) / LANES];
     Block *mutants = &walk->mutants;
     Lanes flips, broken;
     int density = roll_below(&walk->dice, DENSITIES);
@@ -301,7 +304,8 @@ static void record_proof(Walk *walk) {
     walk->anchors[0] = walk->anchors[walk->depth], walk->depth = walk->doubts = 0, progress->proofs++;
 }
 
-static bool survives(Walk *walk, int probes) {
+static bool survives(Walk *walk, int mutants) {
+    int probes = mutants / LANES + 1;
     while (walk->penalty == 0 && probes-- && !probe(walk))
         ;
     return walk->penalty == 0;
@@ -321,7 +325,7 @@ static void go_back(Walk *walk) {
     for (;; walk->depth--) {
         load(walk, walk->anchors[walk->depth].gate);
         reassess(walk);
-        if (!walk->depth || survives(walk, 2 * walk->net.tactics->probes)) break;
+        if (!walk->depth || survives(walk, 2 * walk->net.tactics->mutants)) break;
     }
     walk->anchored = walk->clock, walk->unprobed = false;
 }
@@ -355,7 +359,7 @@ static void continue_proof(Walk *walk) {
 static void try_anchor(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     Progress *progress = walk->progress;
-    if (!survives(walk, tactics->probes)) return;
+    if (!survives(walk, tactics->mutants)) return;
     drop_anchor(walk);
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
@@ -405,7 +409,13 @@ void walk_start(Walk *walk, const Gate *gates) {
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed) {
-    size_t bytes = sizeof(Walk) + group->blocks * sizeof(Block), count = group->placement_count;
+    int hostile = 0, count = group->placement_count;
+    while (hostile < count &&
+           (group->placements[hostile].liars | group->placements[hostile].crashers) & BROADCAST)
+        hostile++;
+    int pinned = smaller(count - hostile, MOST_PINNED),
+        block_count = (pinned + group->pool + LANES - 1) / LANES;
+    size_t bytes = sizeof(Walk) + block_count * sizeof(Block);
     Walk *walk =
         aligned_alloc(sizeof(Lanes), bytes + (count * sizeof(Placement) / sizeof(Lanes) + 1) * sizeof(Lanes));
     if (!walk) return NULL;
@@ -425,12 +435,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
             walk->noise[density][byte] =
                 (density ? walk->noise[density - 1][byte] : roll(&walk->dice)) & roll(&walk->dice);
     walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
-    for (const Placement *placement = walk->placements; placement < walk->placements + count; placement++) {
-        Scenario scenario = silence(*placement);
-        if ((placement->liars | placement->crashers) & BROADCAST)
-            walk->hostile++;
-        else if (walk->filled < LANES / 2)
-            walk_remember(walk, &scenario), walk->pinned++;
+    walk->hostile = hostile, walk->pinned = pinned, walk->block_count = block_count;
+    for (int index = hostile; index < hostile + pinned; index++) {
+        Scenario scenario = silence(group->placements[index]);
+        walk_remember(walk, &scenario);
     }
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {

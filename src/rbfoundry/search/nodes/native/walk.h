@@ -3,7 +3,7 @@
    A per-node protocol is a net of gates. Each node owns a run of slots: some signals, and last its delivery.
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
-enum { SLOTS = 64, TERMS = 4, MOST_NODES = 21, MOST_STEPS = 12, MOST_BLOCKS = 8, MOST_COUNT = 16 };
+enum { SLOTS = 64, TERMS = 4, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
 enum { MOVE_KINDS = 20, GATE_TRAITS = 12, ODDS_TABLE = 256 };
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one. */
@@ -37,7 +37,7 @@ typedef struct {
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
-    int blocks;                                    /* of 512 scenarios in the pool */
+    int pool;                                      /* the room for scenarios with a faulty origin */
     int placement_count;
     const Placement *placements;
 } Group;
@@ -49,7 +49,7 @@ typedef struct {
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
-    int probes;                 /* that an anchor must survive */
+    int mutants;                /* that an anchor must survive */
     int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a proof: since the last gain, and since the last proof */
     float proof_rest;           /* and more work since that proof, as a multiple of its own */
