@@ -80,9 +80,12 @@ def test_what_a_walk_refutes_the_checker_nearly_always_fails(n, faults, counts):
     models = goal_for(n, faults, 0).models
     walk, failed = Walk(Group(models, n), Tactics(), None, 2), []
     walk.start(two_rounds(n, counts))
-    for _ in range(30):
+    for _ in range(1000):
         walk.run(2000)
-        failed.append(any(one.outcome == "failed" for one in verdicts(walk.last_refuted(), models)))
+        if net := walk.last_refuted():
+            failed.append(any(one.outcome == "failed" for one in verdicts(net, models)))
+        if len(failed) == 30:
+            break
     assert sum(failed) >= 24
 
 

@@ -25,6 +25,7 @@ from rbfoundry.search.nodes.walk import Group, Proved, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
 _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search sees to the rest of the front
+_MATURITY = 5.0  # seconds after which larger cores are tried too: they are slower, and sometimes cheaper
 _SHORTENING_RATE, _MOST_SHORTENING = 8, 40  # slices for each second of search, and in all
 _LINES = 16  # kept, at a third of a megabyte each
 
@@ -49,13 +50,13 @@ class NodeSearch:
 
     @property
     def ready(self) -> bool:
-        return bool(self._starts) and bool(self._groups(None))
+        return bool(self._starts) and bool(self._groups(None, False))
 
     def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
         """A protocol for these faults in a group of any size."""
         if from_ledger:
             self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
-        elif self._groups(None) and (net := to_net(protocol)):
+        elif self._groups(None, False) and (net := to_net(protocol)):
             self._starts.add(kind_of(net, self._smallest(None)), Start(steps, lambda: net))
 
     def step(self) -> int:
@@ -137,7 +138,7 @@ class NodeSearch:
             self._starts.add(OWN, Start(line.best.steps, line.best.net))
 
     def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
-        net, groups, random = start.net(), self._groups(limit), self._random
+        net, groups, random = start.net(), self._groups(limit, self._referee.clock > _MATURITY), self._random
         if net is None or not groups:
             return None
         tactics = replace(self._tactics, values=values)
@@ -151,10 +152,12 @@ class NodeSearch:
         started = walk.start(net.resized(group.size, whole.degree, whole.liars, random))
         return Line(walk, tactics, limit, random) if started else None
 
-    def _groups_for(self, limit: int | None) -> list[Group]:
+    def _groups_for(self, limit: int | None, mature: bool) -> list[Group]:
         """Those that can stand for the whole, each as often as it should be drawn."""
         smallest = self._smallest(limit)
-        largest = min(smallest + round(self._tactics.spare_nodes * self._whole.faults), self._goal.n)
+        largest = min(
+            smallest + round((self._tactics.spare_nodes + mature) * self._whole.faults), self._goal.n
+        )
         groups = [Group(self._goal.models, core) for core in range(smallest, largest + 1)]
         return [
             group
