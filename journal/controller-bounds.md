@@ -1,5 +1,7 @@
 # Bounding a flood without dropping honest messages
 
+This is about the runtime of versions 0.1.0 to 0.3.0. [controller-redesign.md](controller-redesign.md) says what replaced it.
+
 ## The problem
 
 An honest peer may be any distance ahead, and looks just like a liar that invents instances. HoneyBadgerBFT

@@ -1,5 +1,7 @@
 # Restarts, old disks and order
 
+This is about the runtime of versions 0.1.0 to 0.3.0. [controller-redesign.md](controller-redesign.md) says what replaced it.
+
 ## The problem
 
 The proof assumes that a node never forgets and never changes a lock. A real node restarts, perhaps from a

@@ -1,5 +1,7 @@
 # Making a Python controller fast enough
 
+This is about the runtime of versions 0.1.0 to 0.3.0. [controller-redesign.md](controller-redesign.md) says what replaced it.
+
 ## The problem
 
 The targets at n=16 are a p99 under 20 ms at 500 alarms a second, 5,000 a second sustained, and twice Bracha's

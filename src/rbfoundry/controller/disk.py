@@ -93,6 +93,7 @@ class Disk:
         self._commit_fully()
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         self._redo.allocate()
+        path.with_name("scratch.db").unlink(missing_ok=True)  # of formats 1 and 2, and needed by no restart
         sync_path(path.parent)
         # A commit only writes to SQLite's log. Syncing that file here lets a thread do the waiting.
         self._unsynced = self._wal = os.open(f"{path}-wal", os.O_RDONLY)
