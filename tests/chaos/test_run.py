@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.records import pack_body, unpack_body
 from rbfoundry.chaos import history as h
@@ -31,6 +32,23 @@ def handed_pass(history: h.History) -> dict:
 def last_answer(history: h.History) -> h.RequestCall:
     calls = [c for c in history.of(h.RequestCall) if c.got and c.got.answer and c.got.answer.protocols]
     return [call for call in calls if call.got.question.first][-1]
+
+
+def first_answer(history: h.History, wanted: Callable[[api.Request], object]) -> h.RequestCall:
+    """The call that first showed such a request done."""
+    firsts = [request for request in Facts(history).answered.values() if request.state == "done"]
+    request = max(filter(wanted, firsts), key=lambda request: request.submitted)
+    return next(call for call in history.of(h.RequestCall) if call.got is request)
+
+
+def change_answer(call: h.RequestCall, **fields: object) -> None:
+    call.got = replace(call.got, answer=replace(call.got.answer, **fields))
+
+
+def shown_earlier(history: h.History, request: api.Request, n: int, found: api.Found) -> None:
+    earlier = replace(request, id="earlier", question=replace(request.question, n=n), front=(found,))
+    got = replace(earlier, state="searching", answer=None, cheaper=None)
+    history.events.insert(1, h.RequestCall(request.engineer, "read", "earlier", got=got))
 
 
 def written(history: h.History) -> h.Stored:
@@ -81,6 +99,17 @@ def a_survivor_that_went_its_own_way(history: h.History) -> None:
     survivor.verdicts = [(position + 1, mark) for position, mark in survivor.verdicts]
 
 
+@shows_as(2, "is served unproved after a restore")
+def a_restored_ledger_that_trusts_its_past(history: h.History) -> None:
+    history.of(h.Restored)[-1].requests.append(last_answer(history).got)
+
+
+@shows_as(2, "was restored with another answer")
+def a_survivor_that_closed_a_request_otherwise(history: h.History) -> None:
+    survivor = history.of(h.Restored)[-1]
+    survivor.requests = [replace(request, finished=0.0) for request in survivor.requests]
+
+
 @shows_as(3, "the trace does not")
 def traces_cut_short(history: h.History) -> None:
     for one in history.of(h.Stored):
@@ -104,6 +133,13 @@ def a_violated_live_run(history: h.History) -> None:
     call.got = replace(call.got, front=(replace(found, proofs=(proof,)),))
 
 
+@shows_as(5, "no run had confirmed")
+def an_answer_before_its_live_run(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.front and r.id.startswith("planner") and not r.question.first)
+    winner = call.got.front[0]
+    call.got = replace(call.got, front=(replace(winner, proofs=(replace(winner.proofs[0], live=None),)),))
+
+
 @shows_as(6, "not found")
 def a_lost_request(history: h.History) -> None:
     call = last_answer(history)
@@ -122,18 +158,12 @@ def an_effort_that_grows_after_the_end(history: h.History) -> None:
     call.got = replace(call.got, effort=replace(call.got.effort, proposed=call.got.effort.proposed + 1))
 
 
-@shows_as(8, "against a bound of")
-def a_false_claim_to_be_optimal(history: h.History) -> None:
+@shows_as(6, "had ended as")
+def another_text_under_the_same_key(history: h.History) -> None:
     call = last_answer(history)
-    protocols = tuple(replace(found, optimal=not found.optimal) for found in call.got.answer.protocols)
-    call.got = replace(call.got, answer=replace(call.got.answer, protocols=protocols))
-
-
-@shows_as(8, "of its search")
-def a_search_cut_short(history: h.History) -> None:
-    calls = [call for call in history.of(h.RequestCall) if call.got and call.got.state == "done"]
-    call = [c for c in calls if c.got.question.seconds and c.got.answer.outcome == "none-found"][-1]
-    call.got = replace(call.got, effort=replace(call.got.effort, seconds=0.0))
+    change_answer(
+        call, protocols=tuple(replace(f, source=f.source + "\n") for f in call.got.answer.protocols)
+    )
 
 
 @shows_as(7, "is saved 2 times")
@@ -162,23 +192,9 @@ def a_check_that_swapped_a_state(history: h.History) -> None:
     handed_pass(history)["accounts"]["ranges"][0][7] ^= 1
 
 
-@shows_as(8, "another answer holds")
-def a_false_impossibility(history: h.History) -> None:
-    call = last_answer(history)
-    call.got = replace(call.got, answer=replace(call.got.answer, outcome="impossible", protocols=()))
-
-
-@shows_as(8, "which was proven before it was asked")
-def an_answer_worse_than_an_earlier_one(history: h.History) -> None:
-    call = last_answer(history)
-    better = replace(call.got.front[0], messages=call.got.front[0].messages - 1)
-    earlier = replace(call.got, front=(better,), answer=None)
-    history.events.insert(1, h.RequestCall(call.engineer, "read", "earlier", got=earlier))
-
-
 @shows_as(8, "s of its search")
 def a_search_cut_short(history: h.History) -> None:
-    call = [c for c in history.of(h.RequestCall) if c.got and c.got.answer and c.got.question.seconds][-1]
+    call = first_answer(history, lambda r: r.question.seconds and r.answer.outcome == "none-found")
     call.got = replace(call.got, effort=replace(call.got.effort, seconds=call.got.question.seconds / 2))
 
 
@@ -206,6 +222,51 @@ def a_cluster_that_stays_down(history: h.History) -> None:
 @shows_as(13, "and is served")
 def an_outsider_served(history: h.History) -> None:
     history.of(h.BarredCall)[0].got = True
+
+
+@shows_as(14, "against a bound of")
+def a_false_claim_to_be_optimal(history: h.History) -> None:
+    call = last_answer(history)
+    change_answer(call, protocols=tuple(replace(f, optimal=not f.optimal) for f in call.got.answer.protocols))
+
+
+@shows_as(14, "is impossible, and the theorems allow")
+def a_false_impossibility(history: h.History) -> None:
+    change_answer(last_answer(history), outcome="impossible", protocols=())
+
+
+@shows_as(14, "is of another text")
+def a_proof_of_another_protocol(history: h.History) -> None:
+    call = last_answer(history)
+    other = replace(call.got.front[0], source="protocol alone\non broadcast: deliver\n")
+    call.got = replace(call.got, front=(other,))
+
+
+@shows_as(14, "is called optimal")
+def an_open_cell_called_optimal(history: h.History) -> None:
+    call = [call for call in history.of(h.AtlasCall) if call.got][-1]
+    call.got = api.Atlas(tuple(replace(cell, state="optimal") for cell in call.got.cells))
+
+
+@shows_as(15, "though the ledger held")
+def an_answer_worse_than_an_earlier_one(history: h.History) -> None:
+    request = last_answer(history).got
+    better = replace(request.front[0], messages=request.front[0].messages - 1)
+    shown_earlier(history, request, request.question.n, better)
+
+
+@shows_as(15, "though the ledger held")
+def a_smaller_groups_protocol_left_untried(history: h.History) -> None:
+    request = first_answer(
+        history, lambda r: r.front and r.question.faults == ("byzantine:2",) and r.question.seconds != 0
+    ).got
+    better = replace(request.front[0], messages=request.front[0].messages - 6, steps=2)
+    shown_earlier(history, request, request.question.n - 1, better)
+
+
+@shows_as(15, "the atlas lacks")
+def an_atlas_that_forgets(history: h.History) -> None:
+    [call for call in history.of(h.AtlasCall) if call.got][-1].got = api.Atlas(())
 
 
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:

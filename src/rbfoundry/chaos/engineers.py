@@ -10,6 +10,7 @@ from rbfoundry import api
 from rbfoundry.chaos import samples
 from rbfoundry.chaos.history import (
     Action,
+    AtlasCall,
     AuditCall,
     CheckCall,
     Recorder,
@@ -20,7 +21,7 @@ from rbfoundry.chaos.history import (
 )
 from rbfoundry.client import Client
 
-PAUSE_SECONDS = 0.2
+PAUSE_SECONDS, SURVEY_SECONDS = 0.2, 1.0
 MAX_OPEN = 2
 MAX_AUDITED = 2000
 """An audit covers the whole ledger, so none is started after one that was this large."""
@@ -57,6 +58,21 @@ class Engineer:
                 self._begin_audit()
             self.follow()
             self._look_back()
+
+    def plan(self, stop: threading.Event) -> None:
+        """Do the main job: ask with default options, and then for a larger group at what that should cost."""
+        while not stop.wait(PAUSE_SECONDS):
+            self._answer(samples.default_question(self._random), stop)
+            smaller = samples.default_question(self._random, growing=True)
+            for winner in self._answer(smaller, stop)[:1]:
+                self._answer(samples.larger_question(self._random, smaller, winner), stop)
+
+    def survey(self, stop: threading.Event) -> None:
+        """Read the atlas, and ask at the edges of the theorems."""
+        while not stop.wait(SURVEY_SECONDS):
+            with self._history.call(AtlasCall()) as call:
+                call.got = self.client.atlas()
+            self._answer(samples.borderline_question(self._random), stop)
 
     def ask(self, question: api.Question) -> None:
         self._questions[self._begin(self._move_request, doomed=self._random.random() < 0.2)] = question
@@ -99,6 +115,16 @@ class Engineer:
         if doomed:
             self._doomed.add(name)
         return name
+
+    def _answer(self, question: api.Question, stop: threading.Event) -> tuple[api.Found, ...]:
+        """Its protocols, unless `stop` comes first."""
+        if stop.is_set():
+            return ()
+        self._questions[name := self._begin(self._move_request)] = question
+        while not self.follow() and not stop.wait(PAUSE_SECONDS):
+            pass
+        request = self._request("read", name).got
+        return request.answer.protocols if request and request.answer else ()
 
     def _begin_search(self) -> None:
         endless = self._random.random() < 0.1

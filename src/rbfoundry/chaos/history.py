@@ -102,10 +102,10 @@ class BackedUp(Event):
 
 
 class Restored(Event):
-    """What a new ledger holds that was made from a backup. These come in the order of the backups."""
+    """What a new ledger that was made from a backup holds before it has a worker, in the backups' order."""
 
     verdicts: list[tuple[int, Mark]]
-    requests: list[str]
+    requests: list[api.Request]
 
 
 class NodeStarted(Event):
@@ -170,6 +170,10 @@ class ShowCall(Call):
     got: api.KeyReport | None = None
 
 
+class AtlasCall(Call):
+    got: api.Atlas | None = None
+
+
 class WithdrawCall(Call):
     build: str
     got: api.Withdrawal | None = None
@@ -231,6 +235,7 @@ _decode = msgspec.json.Decoder(
     | CheckCall
     | AuditCall
     | ShowCall
+    | AtlasCall
     | WithdrawCall
     | StatusCall
     | HealthCall

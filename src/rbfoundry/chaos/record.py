@@ -42,6 +42,7 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import Tokens
 
 ENGINEERS = ("engineer1", "engineer2", "engineer3")
+PLANNERS, SURVEYOR = ("planner1", "planner2"), "surveyor"
 CROWD = tuple(f"crowd{number}" for number in range(1, 33))
 CROWD_WAIT_SECONDS, SECONDS_BETWEEN_BURSTS = 0.2, 4.0
 WRITERS = ("writer1", "writer2", "writer3")
@@ -117,7 +118,7 @@ class _Recording:
     def __init__(self, layout: Layout, sites: Sequence[str], load: Load, history: Recorder) -> None:
         self._load, self._history = load, history
         self._stop, self._stop_threads, self._give_up = asyncio.Event(), threading.Event(), threading.Event()
-        self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(CROWD) + 3)
+        self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(PLANNERS) + len(CROWD) + 4)
 
         def catalog() -> CatalogClient:
             return CatalogClient(layout, Credentials(layout.credentials, Role.WORKER))
@@ -133,7 +134,14 @@ class _Recording:
         verdicts = samples.Verdicts(Random(load.seed))
         self._catalog = catalog()
         self._operator = engineer("operator", 0)
-        self._engineers = [engineer(name, turn) for turn, name in enumerate(ENGINEERS)]
+        self._engineers: dict[Engineer, Callable[[threading.Event], None]] = {}
+        """Each with what they do until the load ends."""
+        for turn, name in enumerate(ENGINEERS):
+            one = engineer(name, turn)
+            self._engineers[one] = partial(one.work, sharded=name == ENGINEERS[-1])
+        for turn, name in enumerate((*PLANNERS, SURVEYOR)):
+            one = engineer(name, turn, CROWD_WAIT_SECONDS)
+            self._engineers[one] = one.survey if name == SURVEYOR else one.plan
         self._crowd = [engineer(name, turn, CROWD_WAIT_SECONDS) for turn, name in enumerate(CROWD)]
         self._writers = [
             writers.Writer(name, catalog(), self._catalog, history, verdicts, load.seed) for name in WRITERS
@@ -200,7 +208,7 @@ class _Recording:
 
     async def _work(self, engineer: Engineer) -> None:
         def work() -> None:
-            engineer.work(self._stop_threads, sharded=engineer is self._engineers[-1])
+            self._engineers[engineer](self._stop_threads)
             self._until(engineer.follow)
 
         await self._on_thread(work)

@@ -38,6 +38,6 @@ async def restore_and_read(rig: Rig, backup: Path, log: Recorder) -> None:
     catalog = rig.catalog()
     with contextlib.closing(catalog.ledger):
         verdicts = [verdict async for page in read_verdicts(catalog) for verdict in page.verdicts]
-        requests = [request.id for request in await read_requests(catalog)]
+        requests = await read_requests(catalog)
         log.add(Restored([(place, Mark.of(record)) for place, record in verdicts], requests))
         log.add(await send_again(catalog, backup.name, [record for _, record in verdicts]))

@@ -1,6 +1,6 @@
 """What the clients send: questions, files to check, and real verdicts for the writers.
 
-Engineers never ask about a `uniform` model, and writers use nothing else, so the keys that the writers
+Writers use only `crash:1,uniform` and `crash:2,uniform`, and engineers never do, so the keys that the writers
 dispute on purpose are in no engineer's answer.
 """
 
@@ -16,6 +16,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
+from rbfoundry.language.theorems import lower_bound
 from rbfoundry.worker.proving import record_of
 
 _NOTE = b"chaos"
@@ -33,6 +34,41 @@ _SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
 _SHAPES_IN_A_BURST = 3
 _HOPELESS_BUDGET = 45
 """For ten nodes and two liars. No theorem refuses it, and no protocol is known that meets it."""
+_SMALLEST_GROUPS = {
+    ("byzantine:2",): 7,
+    ("crash:3,uniform",): 7,
+    ("byzantine:1",): 4,
+    ("crash:3",): 5,
+    ("byzantine:1,crash:1",): 6,
+    ("byzantine:2", "crash:3"): 9,
+}
+"""The shapes that are asked for with default options. The first three grow by Lemma 5 of docs/bounds.md."""
+_GROWING = 3
+_LARGEST_GROUP = 16
+
+
+def default_question(random: Random, *, growing: bool = False) -> api.Question:
+    """The main job, with a loose budget."""
+    faults = random.choice(list(_SMALLEST_GROUPS)[: _GROWING if growing else None])
+    n = _SMALLEST_GROUPS[faults] + random.randint(0, 2)
+    return api.Question(n, faults, 3 * n * n, max_steps=random.choice([None, None, 6]))
+
+
+def larger_question(random: Random, smaller: api.Question, winner: api.Found) -> api.Question:
+    """Its budget is what adding nodes to `winner` costs, which a short search alone would seldom meet."""
+    model, n = smaller.models()[0], random.randint(smaller.n + 1, _LARGEST_GROUP)
+    budget = winner.messages + (model.f + model.liars + 1) * (n - smaller.n)
+    return api.Question(n, smaller.faults, budget, first=random.random() < 0.3)
+
+
+def borderline_question(random: Random) -> api.Question:
+    """At the edge of what the theorems allow, in its size, its steps or its budget. It needs no search."""
+    faults = random.choice(
+        [*_SMALLEST_GROUPS, ("crash:4,uniform", "byzantine:1"), ("byzantine:1,crash:2,uniform",)]
+    )
+    question = api.Question(random.randint(4, 12), faults, 0, random.choice([None, 0, 1, 2, 3, 4]), seconds=0)
+    least = lower_bound(question.models(), question.max_steps)
+    return msgspec.structs.replace(question, budget=least - random.randint(0, 1) if least else api.MAX_BUDGET)
 
 
 def question(random: Random) -> api.Question:

@@ -27,6 +27,15 @@ from rbfoundry.core.model import Model
 SILENT_SECONDS = 1.5
 
 
+def in_answer(answer: api.Answer | None) -> list[api.Found]:
+    named = (*answer.protocols, answer.simplest, answer.cheapest_over_budget) if answer else ()
+    return list(filter(None, named))
+
+
+def shown_in(request: api.Request) -> list[api.Found]:
+    return [*request.front, *in_answer(request.answer), *filter(None, [request.cheaper])]
+
+
 class Highest:
     """The highest value that had been seen by any given time."""
 
@@ -53,6 +62,8 @@ class Facts:
         self.withdrawals = history.of(WithdrawCall)
         self.statuses = [call.got for call in history.of(StatusCall) if call.got]
         self.requests = [call.got for call in history.of(RequestCall) if call.got]
+        self.answered = {request.id: request for request in reversed(self.requests) if request.closed}
+        """Each request as it was first seen closed."""
         self.checks = {call.id: call.got for call in history.of(CheckCall) if call.got and call.got.verdict}
 
         self.saved_at: dict[Mark, float] = {}
@@ -80,9 +91,7 @@ class Facts:
         """Each text that an engineer was shown as proven, by the model that it was proven under."""
         texts = defaultdict(list)
         for request in self.requests:
-            answer = request.answer
-            others = (*answer.protocols, answer.cheapest_over_budget, answer.simplest) if answer else ()
-            for found in filter(None, (*request.front, request.cheaper, *others)):
+            for found in shown_in(request):
                 for proof in found.proofs:
                     texts[found.source, Model.parse(request.question.n, proof.fault)].append((found, proof))
         return texts

@@ -4,9 +4,11 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 
+from msgspec.structs import astuple, replace
+
 from rbfoundry import api
 from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, RequestCall, Stuck
-from rbfoundry.chaos.judge.facts import Facts
+from rbfoundry.chaos.judge.facts import Facts, in_answer
 from rbfoundry.chaos.judge.findings import Finding
 
 _JobCall = RequestCall | CheckCall | AuditCall
@@ -27,8 +29,10 @@ def none_is_lost(facts: Facts, finding: Finding) -> None:
         listed = Counter(request.id for request in facts.end.requests)
         for name in {request.id for request in facts.requests}:
             finding.demand(listed[name] == 1, f"request {name} is listed {listed[name]} times")
-        for name in listed:
-            finding.demand(name in jobs, f"nobody sent request {name}")
+        for request in facts.end.requests:
+            finding.demand(request.id in jobs, f"nobody sent request {request.id}")
+            same = _result(facts.answered.get(request.id, request)) == _result(request)
+            finding.demand(same, f"request {request.id} is listed with another answer than it was given")
     submitted = Counter(call.id for call in calls if call.action == "submit" and call.got)
     finding.rests_on(len(submitted), "requests, checks and audits", 10)
     finding.rests_on(submitted.total() - len(submitted), "ids sent again")
@@ -88,11 +92,14 @@ def _result(job: api.Request | api.Check | api.Audit) -> tuple[object, ...] | No
         return None
     if isinstance(job, api.Check):
         return job.state, job.verdict and [job.verdict[field] for field in ("verdict", "key", "states")]
-    held = None
-    if answer := job.answer:
-        shown = *answer.protocols, answer.cheapest_over_budget, answer.simplest
-        held = answer.outcome, answer.reason, [found and found.key for found in shown]
-    return job.state, job.submitted, job.finished, job.effort, held
+    answer = job.answer and astuple(
+        replace(job.answer, protocols=(), simplest=None, cheapest_over_budget=None)
+    )
+    protocols = [  # A live run may follow the answer.
+        (found.key, found.messages, found.steps, found.optimal, hash(found.source))
+        for found in in_answer(job.answer)
+    ]
+    return job.state, job.submitted, job.finished, job.effort, job.failures, answer, protocols
 
 
 def service_returns(facts: Facts, finding: Finding) -> None:

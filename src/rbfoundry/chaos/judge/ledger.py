@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 
+from rbfoundry import api
 from rbfoundry.chaos.history import (
     BackedUp,
     CountCall,
@@ -13,7 +14,7 @@ from rbfoundry.chaos.history import (
     ShowCall,
     StatusCall,
 )
-from rbfoundry.chaos.judge.facts import Facts, Highest
+from rbfoundry.chaos.judge.facts import Facts, Highest, in_answer, shown_in
 from rbfoundry.chaos.judge.findings import Finding
 
 
@@ -89,8 +90,25 @@ def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored:
             mark.build not in out, f"the restored ledger has forgotten that {mark.build} is withdrawn"
         )
     asked = {call.id for call in facts.history.of(RequestCall) if call.got and call.ended < backup.since}
-    for name in sorted(asked.difference(restored.requests)):
+    for name in sorted(asked.difference(request.id for request in restored.requests)):
         finding.breaches.append(f"request {name} was saved before the backup, and is not in it")
+    closed = {
+        call.id
+        for call in facts.history.of(RequestCall)
+        if call.got and call.got.closed and call.ended < backup.since
+    }
+    for request in restored.requests:
+        finding.demand(not shown_in(request), f"request {request.id} is served unproved after a restore")
+        if request.id in closed:
+            same = _as_written(request) == _as_written(facts.answered[request.id])
+            finding.demand(same, f"request {request.id} was restored with another answer")
+
+
+def _as_written(request: api.Request) -> tuple[object, ...]:
+    """What a restore keeps of a closed request. Its protocols are named as retracted until proved again."""
+    keys = {found.key for found in in_answer(request.answer)}
+    keys |= set(request.answer.retracted if request.answer else ())
+    return request.question, request.state, request.finished, request.effort, request.failures, keys
 
 
 def reads_are_fresh(facts: Facts, finding: Finding) -> None:

@@ -124,5 +124,17 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
         winner = request.answer.protocols[:1] if request.answer else ()
         ran = all(proof.live for found in winner for proof in found.proofs)
         finding.demand(ran, f"the winner of request {request.id} was never run")
+    awaited = [
+        request
+        for request in facts.answered.values()
+        if request.state == "done" and request.front and not request.question.first
+        if request.question.seconds != 0
+    ]
+    for request in awaited:
+        confirmed = all(proof.live and proof.live.outcome == "confirmed" for proof in request.front[0].proofs)
+        finding.demand(
+            confirmed, f"request {request.id} was answered with a winner that no run had confirmed"
+        )
+    finding.rests_on(sum(r.question.seconds is None for r in awaited), "answers with default options")
     finding.rests_on(sum(run.outcome == "confirmed" for run in runs.values()), "confirmed live runs")
     finding.rests_on(sum(run.outcome == "inconclusive" for run in runs.values()), "that did not finish", 0)

@@ -1,0 +1,43 @@
+"""The table of theorems in docs/bounds.md, row by row.
+
+It repeats `language/theorems.py` on purpose: a slip there would otherwise be judged by itself.
+"""
+
+from collections.abc import Sequence
+
+from rbfoundry.core.model import Model
+
+ANY_STEPS = 4
+"""No theorem tells this many steps from more."""
+
+
+def fewest_messages(models: Sequence[Model], steps: int | None) -> int | None:
+    """None if the theorems allow no protocol."""
+    n, steps = models[0].n, ANY_STEPS if steps is None else steps
+    f, liars = max(model.f for model in models), max(model.liars for model in models)
+    uniform = [model for model in models if model.uniform and model.crashes]
+    crashes = [model.crashes for model in uniform if not model.liars]
+    if n == 1:
+        return 0
+    refusals = {
+        "A": liars >= 1 and 3 <= n <= liars + 2 * f,
+        "B": any(n <= model.f + f for model in uniform),
+        "C": steps == 0 or (steps == 1 and n >= 3 and bool(liars or uniform)),
+        "5": liars >= 2 and 4 <= n < 2 * liars + 2 * f and steps <= 2,
+    }
+    floors = {
+        "1": [(n - 1) * min(f + liars + 1, n - 1)],
+        "2": [(n - 1) * (f + liars + 1) + f + model.liars + 1 for model in uniform if n >= f + 2],
+        "3": [(c + 1) * (n + min(c - 1, 2)) for c in crashes],
+        "4": [2 * c * n for c in crashes if steps <= 2],
+        "4b": [4 * n + 9 for c in crashes if c == 3 and steps <= 3],
+        "6": [(2 * f + 3) * (n - 1) - 1] if liars >= 2 and n >= 4 and steps <= 2 else [],
+    }
+    return None if any(refusals.values()) else max(floor for row in floors.values() for floor in row)
+
+
+def cost_of_a_listener(models: Sequence[Model]) -> int | None:
+    """By Lemma 5, each new node takes this many messages, and all of them one step. None if it is silent."""
+    model, each = models[0], models[0].f + models[0].liars + 1
+    applies = len(models) == 1 and (model.uniform or not model.crashes) and model.n >= max(each, model.f + 2)
+    return each if applies else None

@@ -1,0 +1,22 @@
+"""The judge's table of theorems and the product's are written apart, and must agree on every request."""
+
+from itertools import combinations, product
+
+import pytest
+
+from rbfoundry.chaos.judge.bounds import fewest_messages
+from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.language.theorems import impossible_together, lower_bound
+
+
+@pytest.mark.parametrize("n", [*range(1, 18), MAX_NODES])
+def test_both_tables_give_the_same_bounds(n: int) -> None:
+    counts = product(range(4), range(5), (False, True))
+    models = [Model(n, liars, crashes, uniform) for liars, crashes, uniform in counts if liars + crashes <= n]
+    for asked in (*combinations(models, 1), *combinations(models, 2)):
+        for steps in (None, *range(6)):
+            assert lower_bound(asked, steps) == fewest_messages(asked, steps), (asked, steps)
+    for model, steps in product(models, (None, 2, 3)):
+        least = fewest_messages([model], steps)
+        assert (impossible_together([model], least, steps) is None) == (least is not None)
+        assert not least or impossible_together([model], least - 1, steps)
