@@ -48,7 +48,7 @@ CROWD_WAIT_SECONDS, SECONDS_BETWEEN_BURSTS = 0.2, 4.0
 WRITERS = ("writer1", "writer2", "writer3")
 START_SECONDS = 60.0
 CALL_SECONDS = 5.0
-_PAGE = 1000
+_PAGE, _READERS = 1000, 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -235,12 +235,13 @@ class _Recording:
                 withdrawn = self._operator.withdraw(writers.WITHDRAWN_BUILD)
 
     async def _read_back(self, learner: api.LearnerStatus | None) -> None:
-        since = time.monotonic()
-        for engineer in (*self._engineers, *self._crowd):
-            await self._on_thread(partial(self._until, engineer.read_everything))
-        for key in (key for writer in self._writers for key in writer.doubtful):
-            with self._history.call(ShowCall(key)) as call:
-                call.got = await self._catalog.query(ShowKey(key))
+        """The clients read side by side. Across a network, one after another would take minutes."""
+        since, engineers = time.monotonic(), (*self._engineers, *self._crowd)
+        doubtful = [key for writer in self._writers for key in writer.doubtful]
+        await asyncio.gather(
+            *(self._on_thread(partial(self._until, engineer.read_everything)) for engineer in engineers),
+            *(self._look_up(doubtful[first::_READERS]) for first in range(_READERS)),
+        )
         end, records = 0, []
         async for page in read_verdicts(self._catalog):
             end = page.end
@@ -250,6 +251,11 @@ class _Recording:
         requests = await read_requests(self._catalog)
         self._history.add(Ended(since, end, requests, await self._catalog.query(ListAlarms(_PAGE)), learner))
         self._history.add(await send_again(self._catalog, "the ledger", records))
+
+    async def _look_up(self, keys: Sequence[str]) -> None:
+        for key in keys:
+            with self._history.call(ShowCall(key)) as call:
+                call.got = await self._catalog.query(ShowKey(key))
 
     async def _at_rest(self) -> api.LearnerStatus:
         """Wait until no job is left and the learner has read the whole ledger."""

@@ -38,7 +38,10 @@ _SMALLEST_GROUPS = {
     ("byzantine:2",): 7,
     ("crash:3,uniform",): 7,
     ("byzantine:1",): 4,
+    ("crash:2",): 4,
     ("crash:3",): 5,
+    ("crash:4",): 6,
+    ("crash:2", "byzantine:1"): 6,
     ("byzantine:1,crash:1",): 6,
     ("byzantine:2", "crash:3"): 9,
 }
@@ -50,8 +53,8 @@ _LARGEST_GROUP = 16
 def default_question(random: Random, *, growing: bool = False) -> api.Question:
     """The main job, with a loose budget."""
     faults = random.choice(list(_SMALLEST_GROUPS)[: _GROWING if growing else None])
-    n = _SMALLEST_GROUPS[faults] + random.randint(0, 2)
-    return api.Question(n, faults, 3 * n * n, max_steps=random.choice([None, None, 6]))
+    n = _SMALLEST_GROUPS[faults] + random.randint(0, 2 if growing else 7)
+    return api.Question(n, faults, 3 * n * n, max_steps=random.choice([None, None, random.randint(4, 8)]))
 
 
 def larger_question(random: Random, smaller: api.Question, winner: api.Found) -> api.Question:
