@@ -1,7 +1,8 @@
 """One real run with every fault, and then the judge on that history with one thing made wrong at a time."""
 
+import gc
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -269,6 +270,15 @@ def an_atlas_that_forgets(history: h.History) -> None:
     [call for call in history.of(h.AtlasCall) if call.got][-1].got = api.Atlas(())
 
 
+@pytest.fixture
+def without_collection() -> Iterator[None]:
+    """Looking for cycles among a history's objects takes two thirds of the time to read it."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("without_collection")
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:
     """One test, because a second process of the test runner would have to record the run again."""
     code, report = run_chaos(tmp_path / "run", "--rate", "60", "--workers", "2")
