@@ -122,7 +122,8 @@ class Cluster:
     def strike(self, client: Client, draw: random.Random) -> None:
         """Freeze the leader, the active coordinator and a fifth of the workers, as a power loss would."""
         status = client.status()
-        names = [worker.name for worker in draw.sample(status.workers, len(status.workers) // 5)]
+        count = len(status.workers)
+        names = [f"worker-{number}" for number in draw.sample(range(1, count + 1), count // 5)]
         names += [one.name for one in status.coordinators if one.state == "active"]
         names += [replica.name for replica in status.replicas if replica.leader]
         self.frozen = [int((self.pids / f"{name}.pid").read_text()) for name in names] if self.pids else []

@@ -25,13 +25,17 @@ DESIGNS = {
     "prove-all": [("coordinator/candidates.py", "owed=carried)", "owed=True)")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
     "moving-front": [("coordinator/family.py", "any(c.needs.closing for", "any(False for")],
-    # Every gain is carried at once to all the sizes that have a request.
-    "eager-carry": [("coordinator/cell.py", "not (winner and waiter.searched) or", "True or")],
+    # Gains at other sizes are carried only when a request arrives, and when its search ends.
+    "lazy-carry": [
+        (
+            "coordinator/cell.py",
+            "needs.carry |= bool(carries)",
+            "needs.carry |= bool(carries) and (not (winner and waiter.searched) or left <= 0.5)",
+        )
+    ],
     # A winner is run only when its search has ended, or early however many cells there are.
     "late-live": [("coordinator/cell.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
-    # Live runs may take every worker.
-    "all-live": [("coordinator/backlog.py", "runs <= max(1, workers // 2)", "True")],
     # A cell that is far from its bound gets no more time than any other.
     "short-stretch": [("coordinator/cell.py", "timing.LONG_STRETCH if far", "timing.STRETCH if far")],
     # Every engineer gets the same share, however long their requests have run.

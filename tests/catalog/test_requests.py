@@ -385,3 +385,9 @@ def test_a_check_of_a_disputed_key_reads_as_inconclusive(bench):
     verdict = Verdict.from_json(bench.ask(c.GetCheck("k")).verdict)
     assert (verdict.outcome, verdict.rechecked) == ("inconclusive", False)
     assert "disputed" in verdict.detail
+
+
+def test_a_protocol_that_is_too_slow_is_not_called_optimal(bench, monkeypatch):
+    monkeypatch.setattr("rbfoundry.catalog.views.lower_bound", lambda models, max_steps: 90)
+    bench.offer(BRACHA)
+    assert not bench.submit("r", seconds=0, max_steps=2).answer.cheapest_over_budget.optimal

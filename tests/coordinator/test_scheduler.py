@@ -63,7 +63,7 @@ def test_a_flood_of_unstarted_searches_does_not_go_before_anothers_old_one():
 
 
 def test_a_flood_of_live_runs_does_not_go_before_anothers():
-    world = World(4)
+    world = World(2)
     for n in range(8, 21):
         world.offer(proved(committee(n), Model(n, liars=1)))
         world.submit(f"r{n}", "ada" if n < 20 else "bob", n=n)

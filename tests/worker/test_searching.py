@@ -136,3 +136,10 @@ def test_resizing_never_does_better_than_the_catalog_foresees(record):
         for way in resized(text, n, models):
             assert hoped[0].messages <= way.messages
             assert hoped[0].steps <= way.steps
+
+
+def test_a_text_that_passes_under_one_model_and_then_fails_under_another_is_saved_as_a_failure():
+    ledger, models = Ledger(), (Model(4, crashes=1), Model(4, liars=1))
+    do(ledger, ProveJob("p", source("eager"), models, False, None, quick=True))
+    require_fit_to_offer(ledger.offers[0])
+    assert [piece.verdict.outcome for piece in ledger.offers[0]] == ["failed"]

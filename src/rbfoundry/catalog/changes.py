@@ -10,7 +10,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from rbfoundry.catalog import audits, cells, jobs
+from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
+from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.fronts import Fronts, scopes_after
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, models_of
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
@@ -126,4 +128,13 @@ class _Page:
                 front.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
                 for proof in found.proofs:
                     self.add("live", proof.key)
-        return CellState(cells.load(self._tables, scope), tuple(front))
+        return CellState(cells.load(self._tables, scope), tuple(front), tuple(self._doubted(scope)))
+
+    def _doubted(self, scope: str) -> Iterator[Proven]:
+        better, models = list(self._fronts.front(scope)), models_of(scope)
+        for entry in self._fronts.indexed(scope):
+            if not is_beaten(entry.messages, entry.steps, better):
+                text = self._tables.texts[entry.digest]
+                if not any(is_disputed(self._tables, p.key) for p in text.proofs if p.model in models):
+                    better.append(entry)
+                    yield Proven(entry, text.source, ())

@@ -323,8 +323,11 @@ class Proven(Record, frozen=True):
 
 
 class CellState(Record, frozen=True):
+    """`doubted` would be on the front, but await new proofs after a withdrawal or a restore."""
+
     record: CellRecord
     front: tuple[Proven, ...]
+    doubted: tuple[Proven, ...] = ()
 
 
 class Cursor(Record, frozen=True):

@@ -23,7 +23,9 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
 
     def shown(text: str | None) -> api.Found | None:
         found = fronts.found(text, models) if text else None
-        return replace(found, optimal=True) if found and found.messages == least else found
+        if found and found.messages == least and question.in_time(found.steps):
+            return replace(found, optimal=True)
+        return found
 
     in_time = [entry for entry in fronts.front(scope) if question.in_time(entry.steps)]
     request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))

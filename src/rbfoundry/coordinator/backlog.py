@@ -92,18 +92,14 @@ class Backlog:
         if isinstance(job, AuditJob) and job.audit in self._audits:
             self._audits[job.audit].returned.append(job)
 
-    def awaited(self, running: Mapping[str, AnyJob], workers: int) -> Iterator[AnyJob]:
-        """The proofs and live runs that requests wait for and that are not `running`, engineer by engineer.
+    def awaited(self, running: Collection[str], workers: int) -> list[AnyJob]:
+        """The jobs that requests wait for and that are not `running`, engineer by engineer.
 
-        A live run is many processes, which would crowd out the proofs that decide what is worth running.
+        Nobody may hold so many slow ones that they leave no room on the workers.
         """
         waiting = [self.derived[job_id] for job_id in self.owners if job_id not in running]
         turns = _turns(waiting, running, self.owners)
-        runs = sum(isinstance(job, LiveJob) and job.id in self.owners for job in running.values())
-        for job in sorted(waiting, key=lambda job: turns[job.id]):
-            runs += isinstance(job, LiveJob)
-            if turns[job.id] < 2 * workers and (not isinstance(job, LiveJob) or runs <= max(1, workers // 2)):
-                yield job
+        return sorted((job for job in waiting if turns[job.id] < 2 * workers), key=lambda job: turns[job.id])
 
     def others(
         self, running: Mapping[str, AnyJob], workers: int, searching: bool, calm: bool, now: float

@@ -145,8 +145,7 @@ class Cell:
             winner = admitted[0] if admitted else None
             carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
             left = self._search_left(waiter)
-            # In between, other sizes may gain many times, and their texts reach this search as seeds.
-            needs.carry |= bool(carries) and (not (winner and waiter.searched) or left <= timing.HEAD_START)
+            needs.carry |= bool(carries)
             if left > 0:
                 waiter.searched, waiter.decided_at = True, None
                 needs.searching.append(waiter)

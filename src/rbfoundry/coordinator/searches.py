@@ -28,7 +28,7 @@ from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.cell import Cell, Needs, Waiter
 from rbfoundry.coordinator.family import Family
 from rbfoundry.coordinator.shares import Claim
-from rbfoundry.net.messages import JobReport, SearchOrder, Work
+from rbfoundry.net.messages import Find, JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
 """Cells, and requests to close, in one command."""
@@ -83,6 +83,9 @@ class Searches:
                 cell = family.cell(int(scope[-2:]))
                 known = cell.unsaved or cell.record.effort.seconds > state.record.effort.seconds
                 cell.learn(state.front, None if family.loaded or known else state.record, self._generation)
+                for old in state.doubted:  # Its turn in the queue of proofs to redo may be far off.
+                    find = Find(old.source, old.entry.messages, old.entry.steps, grown=old.entry.grown)
+                    cell.candidates.add(find, cell.entries, carried=True)
                 family.front_changed()
                 self._stir(family)
         for family in filter(None, map(self._families.get, changes.families)):

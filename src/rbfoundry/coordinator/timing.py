@@ -50,7 +50,7 @@ SAVE = 1.0
 """How often a search's best candidates are proved while nobody needs them yet."""
 SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
 """How long a request waits for a proof: of a slightly or much cheaper protocol, or of its only one."""
-CARRY_CPU = 10
+CARRY_CPU = 5
 """The CPU time for resizing a text, and again for proving it. Every answer waits for those."""
 UNSTAFFED = 2.0
 """Without workers for this long, a request for the ledger alone stops waiting for texts from other sizes."""

@@ -89,7 +89,10 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         raise
     except Exception as error:
         _log.exception("a job failed", extra={"job": job.id})
-        if not (isinstance(job, ProveJob | ResizeJob) and _setback(error) in order.final):
+        # One that has used up its CPU time would only do so again.
+        limited = isinstance(job, ResizeJob) or (isinstance(job, ProveJob) and job.cpu_seconds)
+        final = (*order.final, "crashed") if limited else order.final
+        if not (isinstance(job, ProveJob | ResizeJob) and _setback(error) in final):
             return structs.replace(done, setback=_setback(error))
     return done
 
@@ -111,6 +114,7 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
         for proof in asyncio.as_completed(proofs):
             evidence.append(piece := await proof)
             if piece.recheck is None or piece.recheck.outcome != "verified":
+                evidence = [piece]  # A failure is kept under its canonical text, and an offer has one text.
                 break
     finally:
         for proof in proofs:
