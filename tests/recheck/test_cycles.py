@@ -1,4 +1,10 @@
+from collections import Counter
+
+import pytest
+
 from rbfoundry.recheck import recheck
+from testbed import cyclic
+from testbed.recheck_unrolled import recheck_unrolled
 
 DEAD_RULE_IN_A_CYCLE = """\
 protocol false-pass
@@ -17,3 +23,25 @@ at origin+r1+r3 on T0 from 1 of all: send T0 to next 4 of all
 def test_a_rule_that_closes_a_cycle_and_never_fires_hides_no_violation():
     answer = recheck(DEAD_RULE_IN_A_CYCLE, 4, 0, 1, False)
     assert (answer.outcome, answer.violation) == ("failed", "totality")
+
+
+@pytest.mark.parametrize("part", range(2))
+def test_the_literal_encoding_agrees_on_protocols_rich_in_cycles(part):
+    outcomes = Counter()
+    for number in range(part, 20, 2):
+        for text, n, faults in cyclic.walk(f"x/{number}", 50):
+            outcome = recheck(text, n, *faults).outcome
+            assert outcome == recheck_unrolled(text, n, faults, 600), (n, faults, text)
+            outcomes[outcome] += 1
+    assert outcomes["verified"] >= 30 and outcomes["failed"] >= 30
+
+
+def test_a_cycle_through_large_quorums_with_no_symmetry_is_decided():
+    text = """protocol ring-of-votes
+    on broadcast: send INIT to all
+    on INIT from origin: send ECHO to all
+    on ECHO from 9 of all: send READY to all
+    on READY from 7 of all: deliver, send READY to next 13 of all
+    on READY from 5 of all: relay ECHO to all
+    """
+    assert recheck(text, 15, 1, 1, False).outcome == "verified"

@@ -14,7 +14,7 @@ from rbfoundry.recheck.decide import TRUSTED_MODULES, find_violation
 from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.reader import Faults, read
 from rbfoundry.recheck.run import Adversary, Run
-from rbfoundry.recheck.solver import solve
+from rbfoundry.recheck.solver import Solver
 from rbfoundry.recheck.wiring import Wiring
 from testbed import per_node
 from testbed.known import ANSWERS, source
@@ -113,8 +113,8 @@ def test_two_relays_cannot_each_wait_for_a_lock_that_needs_the_other():
     encoding = Encoding(Wiring(4, read(text, 4, faults)), faults)
     program, b_relays_0 = encoding.program, encoding.acted(3, 2, 0)
     a_locks_1 = program.all([encoding.liar[3], -b_relays_0, encoding.locks[1, "T"]])
-    assert solve(program, a_locks_1, math.inf) is not None
-    assert solve(program, program.all([a_locks_1, -encoding.locks[2, "U"]]), math.inf) is None
+    assert Solver(program, math.inf).solve(a_locks_1) is not None
+    assert Solver(program, math.inf).solve(program.all([a_locks_1, -encoding.locks[2, "U"]])) is None
 
 
 @pytest.mark.parametrize(
@@ -216,7 +216,7 @@ def test_every_played_violation_has_a_solution_with_the_same_faulty_nodes():
             for node, literal in enumerate(literals):
                 encoding.program.forbid(-literal if nodes >> node & 1 else literal)
         violated = encoding.program.any([encoding.unsafe, encoding.stuck])
-        assert solve(encoding.program, violated, math.inf) is not None, case
+        assert Solver(encoding.program, math.inf).solve(violated) is not None, case
     assert tried > 100
 
 

@@ -1,4 +1,4 @@
-"""The independent re-checker: a second opinion on a protocol's text, by answer-set solving.
+"""The independent re-checker: a second opinion on a protocol's text, by SAT solving.
 
 It shares no code with the checker, the parser or the step function, so that one bug cannot fool both.
 """

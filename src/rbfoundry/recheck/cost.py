@@ -4,7 +4,7 @@ from rbfoundry.recheck.placement import choose_nodes, nodes_in
 from rbfoundry.recheck.program import FALSE, Program
 from rbfoundry.recheck.reader import ranks
 from rbfoundry.recheck.run import Adversary, Run
-from rbfoundry.recheck.solver import NoAnswerError, check_clock, solve
+from rbfoundry.recheck.solver import NoAnswerError, Solver, check_clock
 from rbfoundry.recheck.wiring import Inbox, Wiring
 
 Fired = dict[tuple[int, int], int]
@@ -33,7 +33,9 @@ def _next_round(program: Program, wiring: Wiring, silent: list[int], before: Fir
         for index, senders in inbox.feeds:
             for sender in ranks(senders):
                 ways.setdefault(sender, []).append(before[index, sender])
-        holds[inbox] = program.at_least(map(program.any, ways.values()), inbox.test.threshold)
+        holds[inbox] = program.at_least(
+            [program.any(ways.get(s, ())) for s in range(wiring.n)], inbox.test.threshold
+        )
     return {
         (index, node): program.all([-silent[node], *(holds[inbox] for inbox in inboxes)])
         for (index, node), inboxes in wiring.inboxes.items()
@@ -48,6 +50,7 @@ def count_steps(wiring: Wiring, f: int, deadline: float) -> int | None:
     silent = choose_nodes(program, wiring, f)
     program.forbid(silent[0])
     fired = dict.fromkeys(wiring.inboxes, FALSE)
+    solver = Solver(program, deadline)
     unrolled = 0
     while steps is not None:
         if steps < unrolled:
@@ -60,7 +63,7 @@ def count_steps(wiring: Wiring, f: int, deadline: float) -> int | None:
             program.any([silent[node], *(fired.get((index, node), FALSE) for index in delivering)])
             for node in range(wiring.n)
         ]
-        solution = solve(program, -program.all(done), deadline)
+        solution = solver.solve(-program.all(done))
         if solution is None:
             break
         steps = _steps_with(wiring, nodes_in(solution, silent))

@@ -12,11 +12,12 @@ from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.placement import nodes_in
 from rbfoundry.recheck.reader import Faults, UnreadableError, read
 from rbfoundry.recheck.run import Adversary, Run
-from rbfoundry.recheck.solver import SOLVER, NoAnswerError, solve
+from rbfoundry.recheck.solver import SOLVER, NoAnswerError, Solver
 from rbfoundry.recheck.wiring import Wiring
 
 DEFAULT_SECONDS = 600.0
-TRUSTED_MODULES = ("cost", "decide", "encoding", "placement", "program", "reader", "run", "solver", "wiring")
+TRUSTED_MODULES = ("circles", "clauses", "cost", "decide", "encoding", "placement",
+                   "program", "reader", "run", "solver", "wiring")  # fmt: skip
 
 
 class Recheck(NamedTuple):
@@ -56,8 +57,9 @@ def _adversary(encoding: Encoding, solution: set[int]) -> Adversary:
 def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | None:
     """A property that a run violates, or None when the solver has shown that there is no such run."""
     encoding = Encoding(wiring, faults)
+    solver = Solver(encoding.program, deadline, [[*group.values()] for group in encoding.families])
     for goal in (encoding.unsafe, encoding.stuck):
-        solution = solve(encoding.program, goal, deadline)
+        solution = solver.solve(goal)
         if solution is not None:
             run = Run(wiring, _adversary(encoding, solution))
             run.finish(patient=True)

@@ -10,12 +10,9 @@ from itertools import pairwise
 
 from rbfoundry.recheck.placement import choose_nodes
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, ranks
+from rbfoundry.recheck.reader import Faults, Test, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
-# A test with more senders than this gets a unary counter, which its receivers share. Without one, the
-# solver's argument that two quorums meet grows exponentially; with few senders a counter is only overhead.
-MOST_SENDERS_COUNTED_DIRECTLY = 8
 # A violation speaks of the origin and of at most two nodes' deliveries.
 NODES_IN_A_VIOLATION = 3
 
@@ -37,10 +34,12 @@ class Encoding:
         self.takes: dict[tuple[int, str, int], list[int]] = {}
         # Whether every message on offer is taken.
         self.flooded = self.program.choice()
+        # For each value, the sends that have one type and trigger. Circles tend to be made of whole families.
+        self.families: list[dict[tuple[str, tuple[Test, ...]], list[int]]] = [{} for _ in self.values]
         self._acts: dict[tuple[int, str, int, int], int] = {}
         self._senders: dict[tuple[Feeds, int], dict[int, int]] = {}
         self._offers: dict[tuple[Feeds, int], list[int]] = {}
-        self._arrivals: dict[tuple[Feeds, int, int], list[int]] = {}
+        self._arrivals: dict[Feeds, list[int]] = {}
         self._tests: dict[tuple[int, Inbox, int], int] = {}
         self._place_faults()
         self._derive_acts()
@@ -107,32 +106,29 @@ class Encoding:
         # A crasher's message counts only once its send is derived.
         return [program.all(pair) for pair in zip(self.takes[key], offered, strict=True)]
 
-    def _arrived(self, inbox: Inbox, value: int) -> list[int]:
-        """The messages that are sure to arrive: the correct senders', and with 1 the crashers' (step 6)."""
-        key = inbox.feeds, inbox.test.senders, value
-        if key not in self._arrivals:
-            self._arrivals[key] = [
-                sent if value else self.program.all([sent, -self.crasher[sender]])
-                for sender, sent in self._sent(inbox.feeds, value).items()
-            ]
-        return self._arrivals[key]
+    def _by_rank(self, by_sender: dict[int, int]) -> list[int]:
+        """Counts that keep each sender in its place share their partial sums, whoever else they count."""
+        return [by_sender.get(rank, FALSE) for rank in range(self.wiring.n)]
+
+    def _arrived(self, feeds: Feeds) -> list[int]:
+        """The messages with 0 that are sure to arrive, which are the correct senders'."""
+        if feeds not in self._arrivals:
+            sent = self._sent(feeds, 0)
+            self._arrivals[feeds] = self._by_rank(
+                {s: self.program.all([sent[s], -self.crasher[s]]) for s in sent}
+            )
+        return self._arrivals[feeds]
 
     def _test(self, node: int, inbox: Inbox, value: int) -> int:
-        program, test, arrived = self.program, inbox.test, self._arrived(inbox, value)
-        direct = len(arrived) <= MOST_SENDERS_COUNTED_DIRECTLY or test.threshold == 1
-        if value and direct:
-            sent = self._sent(inbox.feeds, value)
-            heard = [program.any([self.liar[s], sent.get(s, FALSE)]) for s in ranks(test.senders)]
-            return program.at_least(heard, test.threshold)
-        if value:
-            helped = [self.liar[sender] for sender in ranks(test.senders)]
-        else:
-            helped = [literal for cell in inbox.cells for literal in self._taken(node, inbox, cell)]
-        if direct:
-            return program.at_least(arrived + helped, test.threshold)
-        if value or len(inbox.cells) > 1:
+        program, test = self.program, inbox.test
+        if value:  # every message with 1 arrives (step 6)
+            sent = self._sent(inbox.feeds, 1)
+            heard = {s: program.any([self.liar[s], sent.get(s, FALSE)]) for s in ranks(test.senders)}
+            return program.at_least(self._by_rank(heard), test.threshold)
+        helped = [literal for cell in inbox.cells for literal in self._taken(node, inbox, cell)]
+        if len(inbox.cells) > 1:
             helped = [program.at_least(helped, k + 1) for k in range(min(test.threshold, self.faults.total))]
-        return program.sum_reaches(program.count(arrived), helped, test.threshold)
+        return program.at_least(self._arrived(inbox.feeds), test.threshold, helped)
 
     def _trigger(self, node: int, inboxes: tuple[Inbox, ...], value: int) -> int:
         tests = []
@@ -147,27 +143,27 @@ class Encoding:
         """A node does all that its rules and locks allow, and nothing else (step 4)."""
         program = self.program
         took: dict[Lock, tuple[int, int]] = {}  # whether a send with 0, or with 1, took the lock
-        triggers: dict[tuple[int, str, Lock, int], list[int]] = {}
-        for (index, node), inboxes in self.wiring.inboxes.items():
+        for index, node in self.wiring.inboxes:
             rule = self.wiring.rules[index]
             lock = node, rule.type
             if rule.action == "send" and self.faults.liars and lock not in took:
                 took[lock] = program.atom(), program.atom()
                 self.locks[lock] = program.choice(took[lock][1])
+        for (index, node), inboxes in self.wiring.inboxes.items():
+            rule = self.wiring.rules[index]
+            lock = node, rule.type
             for value in self.values if inboxes else (0,):
-                effect = self.acted(index, node, value), rule.action, lock, value
-                triggers.setdefault(effect, []).append(self._trigger(node, inboxes, value))
-        for (act, action, lock, value), ways in triggers.items():
-            allowed = program.all([-self.liar[lock[0]], program.any(ways)])
-            if lock not in took:
-                program.derive(act, allowed)
-                continue
-            agrees = self.locks[lock] if value else -self.locks[lock]
-            program.derive(act, allowed, agrees)
-            program.derive(took[lock][value], allowed, agrees)
-            program.forbid(allowed, -agrees, -took[lock][1 - value])
-            if action == "relay":
-                program.derive(act, allowed, took[lock][1 - value])
+                fires = allowed = program.all([-self.liar[node], self._trigger(node, inboxes, value)])
+                if lock in took:
+                    agrees = self.locks[lock] if value else -self.locks[lock]
+                    fires = program.all([allowed, agrees])
+                    program.derive(took[lock][value], fires)
+                    program.forbid(allowed, -agrees, -took[lock][1 - value])
+                    if rule.action == "relay":
+                        fires = program.any([fires, program.all([allowed, took[lock][1 - value]])])
+                program.derive(self.acted(index, node, value), fires)
+                if rule.type and fires in program.gates:
+                    self.families[value].setdefault((rule.type, rule.tests), []).append(fires)
 
     def _sort_classes(self) -> None:
         """Within a class, the correct nodes' locks come in descending lexicographic order (step 9)."""

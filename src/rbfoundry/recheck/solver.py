@@ -1,17 +1,22 @@
-"""Finds a solution of a logic program with clingo's answer-set solver."""
+"""Finds a solution of a logic program with a SAT solver: solve its clauses, forbid any circles, and repeat.
+
+An answer-set solver does this faster, but clingo lost solutions (journal/recheck-lost-solutions.md).
+"""
 
 import time
-from collections import Counter
 
-import clingo
+import pysat
+from pysat.solvers import Cadical195
 
+from rbfoundry.recheck.circles import Circles, Families
+from rbfoundry.recheck.clauses import Clauses
 from rbfoundry.recheck.program import FALSE, Program
 
-SOLVER = f"clingo {clingo.__version__}"
-# Counts stay native. Translating them gains nothing, and that phase cannot be interrupted.
-# Both preprocessors are off: the one that merges equivalent atoms loses solutions.
-OPTIONS = ("--configuration=trendy", "--trans-ext=no", "--eq=0", "--sat-prepro=no")
-SECONDS_BETWEEN_CLOCK_CHECKS = 0.05
+SOLVER = f"CaDiCaL 1.9.5 in python-sat {pysat.__version__}"
+# Plain conflict-driven search, which about halves the time of many short calls. With no simplification
+# between them, the solver never removes a clause or a variable that a later clause may need.
+OPTIONS = {"chrono": 0, "inprocessing": 0, "lucky": 0, "phase": 0, "rephase": 0, "shrink": 0, "stabilize": 0}
+CONFLICTS_BETWEEN_CLOCK_CHECKS = 1000
 
 
 class NoAnswerError(Exception):
@@ -23,40 +28,43 @@ def check_clock(deadline: float) -> None:
         raise NoAnswerError("it reached its time limit")
 
 
-def _load(program: Program, goal: int) -> clingo.Control:
-    control = clingo.Control(OPTIONS, message_limit=0)
-    with control.backend() as backend:
-        backend.add_rule(program.choices, choice=True)
-        for head, threshold, body in program.derivations:
-            if threshold == len(body):
-                backend.add_rule([head], body)
-            else:
-                backend.add_weight_rule([head], threshold, [*Counter(body).items()])
-        for body in (*program.forbidden, (-goal,)):
-            backend.add_rule([], body)
-    return control
+class Solver:
+    """The program may gain gates and constraints between questions, but no facts or reasons."""
 
+    def __init__(self, program: Program, deadline: float, families: Families = ()) -> None:
+        self._program, self._deadline = program, deadline
+        self._clauses, self._circles = Clauses(program), Circles(program, families)
+        self._sat = Cadical195()
+        self._sat.configure(OPTIONS)
 
-def solve(program: Program, goal: int, deadline: float) -> set[int] | None:
-    """The true choices of a solution in which `goal` is true, or None if there is provably none.
+    def _satisfy(self, assumed: int) -> set[int] | None:
+        for clause in self._clauses.new():
+            check_clock(self._deadline)
+            self._sat.add_clause(clause)
+        while True:
+            check_clock(self._deadline)
+            self._sat.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
+            answer = self._sat.solve_limited([assumed])
+            if answer is False:
+                return None
+            if answer:
+                return set(self._sat.get_model())
 
-    No answer by the deadline raises: it is never reported as None.
-    """
-    check_clock(deadline)
-    if goal == FALSE:
-        return None
-    chosen: set[int] = set()
+    def solve(self, goal: int) -> set[int] | None:
+        """A solution in which `goal` is true, or None if there is provably none.
 
-    def keep(model: clingo.Model) -> None:
-        chosen.update(filter(model.is_true, program.choices))
-
-    control = _load(program, goal)
-    with control.solve(on_model=keep, async_=True) as search:
-        while not search.wait(SECONDS_BETWEEN_CLOCK_CHECKS):
-            check_clock(deadline)
-        result = search.get()
-    if result.satisfiable:
-        return chosen
-    if result.unsatisfiable and result.exhausted:
-        return None
-    raise NoAnswerError("the solver stopped without an answer")
+        Read only choices and facts from it. No answer by the deadline raises: it is never reported as None.
+        """
+        check_clock(self._deadline)
+        if goal == FALSE:
+            return None
+        asked = self._program.choice(goal)
+        while (true := self._satisfy(asked)) is not None:
+            circles = self._circles.within(true)
+            if not circles:
+                break
+            for circle in circles:
+                check_clock(self._deadline)
+                self._program.forbid_circle(circle)
+        self._program.forbid(asked)
+        return true

@@ -9,7 +9,15 @@ from rbfoundry.recheck.export.cnf import TooLargeError, claim, dimacs
 from rbfoundry.recheck.export.models import TEMPLATES
 from rbfoundry.recheck.reader import Faults
 
-ENCODER = ("reader.py", "wiring.py", "program.py", "placement.py", "encoding.py", "export/cnf.py")
+ENCODER = (
+    "reader.py",
+    "wiring.py",
+    "program.py",
+    "placement.py",
+    "encoding.py",
+    "clauses.py",
+    "export/cnf.py",
+)
 # A proof grows by a few MB a second, so a longer one would be of no use in a folder.
 MOST_SECONDS_FOR_A_PROOF = 30.0
 CONFLICTS_BETWEEN_CLOCK_CHECKS = 20_000
