@@ -47,8 +47,14 @@ def test_a_ring_in_words():
 def test_a_union_of_roles_goes_by_its_nodes():
     text = "protocol p\nrole a = 2\nrole b = 1\nrole c = 3\nat a+c on M from 2 of a+b: send M to origin+c"
     assert protocol_in_words(parse(text, Model(7, crashes=2)))[1] == (
-        "When a node among nodes 1, 2 and 4 to 6 has M from 2 different nodes among nodes 1 to 3, "
-        "it sends M to nodes 0 and 4 to 6."
+        "When any of nodes 1, 2 and 4 to 6 has M from 2 of nodes 1 to 3, it sends M to nodes 0 and 4 to 6."
+    )
+
+
+def test_two_tests_stay_distinct_from_the_lists_of_nodes_in_them():
+    text = "protocol p\nrole a = 1\nrole b = 2\nrole c = 3\nat a on M from a and N from 3 of a+b: deliver"
+    assert protocol_in_words(parse(text, Model(7, crashes=2)))[1] == (
+        "When node 1 has M from itself plus N from each of nodes 1 to 3, it delivers."
     )
 
 

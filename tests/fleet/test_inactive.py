@@ -41,7 +41,7 @@ def waits_for_the_option(path):
     ("title", "usual", "odd"),
     [
         ("Status", "Active", "Retired"),
-        ("Device state", "in service", "Awaiting parts"),
+        ("Device state", "in service", "Out of service"),
         ("In service?", "Y", "N"),
         ("Retired", "no", "yes"),
         ("Decommissioned on", "", "2021-03-04"),
@@ -62,8 +62,21 @@ def test_a_remark_beside_the_name(tmp_path):
 def test_house_words_for_a_status(tmp_path):
     rows = [[*row, "R" if index in (1, 6) else "A"] for index, row in enumerate(ROWS)]
     path = csv_file(tmp_path, [[*HEADER, "Status"], *rows])
-    assert groups(path, "--meaning", "A=active", "--inactive", "skip")[0]["n"] == 5
+    meanings = ["--meaning", "A=active", "--meaning", "R=retired"]
+    assert groups(path, *meanings, "--inactive", "skip")[0]["n"] == 5
     assert groups(path, "--column", "status=none")[0]["n"] == 7
+
+
+@pytest.mark.parametrize("status", ["Maintenance", "Offline", "Awaiting parts", "Aktiv"])
+def test_skip_does_not_drop_a_controller_whose_status_is_not_understood(tmp_path, status):
+    rows = [[*row, {1: "Retired", 6: status}.get(index, "Active")] for index, row in enumerate(ROWS)]
+    path = csv_file(tmp_path, [[*HEADER, "Status"], *rows])
+    (group,) = groups(path, "--inactive", "skip")
+    assert group["n"] is None
+    count, drop = re.search(r"pass (.*) to count such rows, or (.*) to leave", group["problem"]).groups()
+    assert groups(path, "--inactive", "skip", *shlex.split(count))[0]["n"] == 6
+    assert groups(path, *shlex.split(drop))[0]["n"] == 5
+    assert groups(path, "--inactive", "count")[0]["n"] == 7
 
 
 def test_hidden_and_struck_rows(tmp_path):

@@ -90,6 +90,7 @@ def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
 @pytest.mark.parametrize(
     ("lines", "options", "why"),
     [
+        (NORTH[:3], {}, "removed n4"),
         (rows("North", 3), {}, "moved n1, n2, n3, n4"),
         (rows("North", 1, kind="2 crashes"), {}, "its fault model is now crash:2"),
         (rows("North", 1, budget=6), {}, "its budget is now 6"),
@@ -109,6 +110,8 @@ def test_reasons_for_a_new_epoch(roll, lines, options, why):
         ([*NORTH[:3], "North,N4,1 crash,30,TBD"], {}, "row 5 has no address"),
         ([*NORTH[:3], "North,N4,1 crash,30,127.9.1"], {}, "not one host or IP address"),
         (rows("North", 3), {"live": "inconclusive"}, "its live run is inconclusive"),
+        (NORTH[:2], {}, "n3, n4 would leave at once"),
+        ([line.replace(",N", ",N0") for line in NORTH], {}, "n1, n2, n3, n4 would leave at once"),
         (NORTH, {"key": Ed25519PrivateKey.generate()}, "signed with another key"),
     ],
 )

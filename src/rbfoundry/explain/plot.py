@@ -72,6 +72,8 @@ class Plot:
             Point(series, text, self.x(at), self.y(messages)) for series, text, at, messages in marks
         ]
         self._taken += [_Box(x - _MARK, y - _MARK, x + _MARK, y + _MARK) for _, _, x, y in self.points]
+        if self.budget_y is not None:
+            self._taken.append(_Box(self.left, self.budget_y - 1, self.right, self.budget_y + 1))
         for point in self.points:
             self.label(point)
 

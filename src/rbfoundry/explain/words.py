@@ -7,6 +7,8 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
 from rbfoundry.language.roles import listeners
 
+_FEW_SENTENCES = 8  # up to which they keep the order of the file
+
 
 def counted(number: int, noun: str, plural: str | None = None) -> str:
     return f"{number:,} {noun if number == 1 else plural or noun + 's'}"
@@ -45,11 +47,16 @@ def protocol_in_words(protocol: Protocol) -> list[str]:
     for (at, tests), rules in triggers.items():
         actions = listed([_action(protocol, rule) for rule in rules])
         if tests:
-            ways.setdefault((at, actions), []).append(" and ".join(_heard(protocol, test) for test in tests))
+            ways.setdefault((at, actions), []).append(
+                " plus ".join(_heard(protocol, at, test) for test in tests)
+            )
         else:
             sentences.append(f"To broadcast, the origin {actions}.")
-    for (at, actions), heard in ways.items():
-        who = _who(protocol, at, "a")
+    in_order = list(ways.items())
+    if len(in_order) > _FEW_SENTENCES:  # Keep together what one node does.
+        in_order.sort(key=lambda way: (way[0][0].bit_count() == 1, ranks(way[0][0])))
+    for (at, actions), heard in in_order:
+        who = _who(protocol, at, "a", "any of")
         if len(heard) == 1:
             sentences.append(f"When {who} has {heard[0]}, it {actions}.")
         else:
@@ -94,23 +101,29 @@ def _action(protocol: Protocol, rule: Rule) -> str:
     return f"{verb} {_who(protocol, rule.to, 'every')}"
 
 
-def _heard(protocol: Protocol, test: Test) -> str:
-    name = protocol.types[test.type]
+def _heard(protocol: Protocol, at: int, test: Test) -> str:
+    name, size = protocol.types[test.type], test.senders.bit_count()
     if test.count == 1:
-        return f"{name} from {_who(protocol, test.senders, 'any')}"
-    return f"{name} from {test.count} different nodes{_among(protocol, test.senders)}"
+        is_own = size == 1 and test.senders == at
+        return f"{name} from {'itself' if is_own else _who(protocol, test.senders, 'any', 'any of')}"
+    if (named := _named(protocol, test.senders)) is not None:
+        return f"{name} from {test.count} different nodes{named}"
+    return f"{name} from {'each' if test.count == size else test.count} of {node_list(ranks(test.senders))}"
 
 
-def _who(protocol: Protocol, nodes: int, article: str) -> str:
+def _who(protocol: Protocol, nodes: int, article: str, before_numbers: str = "") -> str:
+    """A union of roles goes by its nodes' numbers, since "3 of a and b" could mean three of each."""
     if not nodes or nodes == ORIGIN:
         return "the origin" if nodes else "nobody"
-    if nodes.bit_count() == 1 or (article == "every" and _named(protocol, nodes) is None):
+    if nodes.bit_count() == 1:
         return node_list(ranks(nodes))
-    return f"{article} node{_among(protocol, nodes)}"
+    named = _named(protocol, nodes)
+    return (
+        f"{before_numbers} {node_list(ranks(nodes))}".lstrip() if named is None else f"{article} node{named}"
+    )
 
 
 def _among(protocol: Protocol, nodes: int) -> str:
-    """A union of roles goes by its nodes' numbers, since "3 of a and b" could mean three of each."""
     named = _named(protocol, nodes)
     return f" among {node_list(ranks(nodes))}" if named is None else named
 

@@ -1,12 +1,14 @@
 """Finds rows whose controllers may not be in service: retired, spare, hidden or struck out.
 
 Counting one gives a protocol for a larger group than exists, and leaving one out for a smaller. So the group
-waits until the engineer says which is meant.
+waits until the engineer says which is meant. `skip` covers only rows that are plainly out of service: a status
+such as "maintenance" or "offline" may well be that of a member, and needs a meaning of its own.
 """
 
 import re
+import shlex
 from collections.abc import Mapping
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from rbfoundry.fleet.entries import Entry, Listing
 from rbfoundry.fleet.marks import HIDDEN
@@ -27,6 +29,12 @@ _IN_SERVICE = re.compile(
     r"|[\d/. :-]{8,}"  # the date on which it went into service
 )
 _NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
+_NOT_IN_SERVICE = ("no", "n", "false", "0")
+
+
+class _Doubt(NamedTuple):
+    text: str
+    unknown_status: str | None = None
 
 
 def set_aside(
@@ -36,15 +44,17 @@ def set_aside(
     kept = []
     for listing in listings:
         doubtful = {id(entry): why for entry in listing.entries if (why := _why(entry, meanings))}
-        told = [f"{entry.place} {doubtful[id(entry)]}" for entry in listing.entries if id(entry) in doubtful]
-        if choice is not None:
-            notes += [f"{one}: {'counted' if choice == 'count' else 'left out'}" for one in told]
-        elif told:
+        told = [
+            f"{entry.place} {doubtful[id(entry)].text}" for entry in listing.entries if id(entry) in doubtful
+        ]
+        unknown = [why for why in doubtful.values() if why.unknown_status]
+        if told and (choice is None or (choice == "skip" and unknown)):
             more = f" and {len(told) - _ROWS_NAMED:,} more rows" * (len(told) > _ROWS_NAMED)
-            advice = "pass --inactive skip to leave such rows out, or --inactive count to count them"
-            listing.doubts.append(f"{', '.join(told[:_ROWS_NAMED])}{more}; {advice}")
-        if choice == "skip":
-            listing.entries = [entry for entry in listing.entries if id(entry) not in doubtful]
+            listing.doubts.append(f"{', '.join(told[:_ROWS_NAMED])}{more}; {_advice(unknown)}")
+        else:
+            notes += [f"{one}: {'counted' if choice == 'count' else 'left out'}" for one in told]
+            if choice == "skip":
+                listing.entries = [entry for entry in listing.entries if id(entry) not in doubtful]
         if listing.entries:
             kept.append(listing)
         else:
@@ -52,24 +62,32 @@ def set_aside(
     return kept
 
 
-def _why(entry: Entry, meanings: Mapping[str, str]) -> str | None:
+def _advice(unknown: list[_Doubt]) -> str:
+    if not unknown:
+        return "pass --inactive skip to leave such rows out, or --inactive count to count them"
+    active, retired = (shlex.quote(f"{unknown[0].unknown_status}={word}") for word in ("active", "retired"))
+    return f"pass --meaning {active} to count such rows, or --meaning {retired} --inactive skip to leave them out"
+
+
+def _why(entry: Entry, meanings: Mapping[str, str]) -> _Doubt | None:
     row, layout = entry.row, entry.layout
     marks = layout.sheet.marks.get(row.number, ())
     if HIDDEN in marks:
-        return "is hidden"
+        return _Doubt("is hidden")
     if any(row.cell(column) for column in marks):
-        return "is struck out"
-    statuses = layout.candidates.get("status", [])
+        return _Doubt("is struck out")
+    unknown = None
     for column, cell in enumerate(row.cells):
         if not cell or (column in layout.valued and column != layout.column("controller")):
             continue
         text, title = fold(meanings.get(fold(cell), cell)), layout.header.cell(column)
-        if column in statuses:
-            doubtful = not _IN_SERVICE.fullmatch(text)
-        else:
-            doubtful = bool(
-                _SAYS_GONE.search(text) or (_GONE_TITLE.fullmatch(fold(title)) and not _NO.fullmatch(text))
-            )
-        if doubtful:
-            return f'has "{cell[:40]}" under "{title[:40]}"'
-    return None
+        is_status = column in layout.candidates.get("status", [])
+        if (
+            _SAYS_GONE.search(text)
+            or (is_status and text in _NOT_IN_SERVICE)
+            or (_GONE_TITLE.fullmatch(fold(title)) and not _NO.fullmatch(text))
+        ):
+            return _Doubt(f'has "{cell[:40]}" under "{title[:40]}"')
+        if is_status and not _IN_SERVICE.fullmatch(text):
+            unknown = _Doubt(f'has "{cell[:40]}" under "{title[:40]}"', cell)
+    return unknown

@@ -41,6 +41,17 @@ class Change(NamedTuple):
     why: str = ""
 
 
+def _require_continuity(before: Roster, group: Group, folder: Path) -> None:
+    """A member that leaves counts as a fault of the old epoch, which must still finish its broadcasts."""
+    gone = set(before.names) - {member.name for member in group.roster}
+    if len(gone) > (most := max(1, *(model.f for model in before.models))):
+        raise InputError(
+            f"{', '.join(sorted(gone))} would leave at once, and a running group can lose {most} in an epoch. "
+            f"If they were only renamed, restore the names. Otherwise remove them in steps, or move {folder} "
+            "away to start a new group on empty data folders"
+        )
+
+
 class Rollout:
     """`prove` checks a protocol again before it is signed. `is_doubted` asks the ledger about a key."""
 
@@ -88,6 +99,7 @@ class Rollout:
                 cheaper = winner and winner.messages < bundle.proofs[0].messages
                 hint = f"--renew would move it to {winner.messages} messages" if winner and cheaper else ""
                 return Change(group.name, "unchanged", last, hint)
+            _require_continuity(before, group, last.parent)
         if winner is None or live_result(winner) != "confirmed":
             lack = f"its live run is {live_result(winner)}" if winner else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
