@@ -1,11 +1,57 @@
-"""A replica's disk in memory, which can lose its unsynced tail and be copied."""
+"""A ledger's parts in memory: a table, a log, and a disk that can lose its unsynced tail and be copied."""
 
 import copy
 import random
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
+from rbfoundry.ledger.application import Application, Vetting, Wait
 from rbfoundry.ledger.disk import START, Entry, Meta, Position
-from rbfoundry.ledger.state import MemoryTable, applied_position
+from rbfoundry.ledger.state import Command, State, applied_position, in_range, vet
+
+
+class MemoryTable:
+    """The naive twin of the table on disk."""
+
+    def __init__(self, pairs: Mapping[bytes, bytes] | None = None) -> None:
+        self.pairs = dict(pairs or {})
+
+    def get(self, key: bytes) -> bytes | None:
+        return self.pairs.get(key)
+
+    def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
+        return [self.pairs.get(key) for key in keys]
+
+    def scan(
+        self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        pairs = (pair for pair in self.pairs.items() if in_range(pair[0], prefix, start, reverse))
+        return iter(sorted(pairs, reverse=reverse))
+
+    def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        for key, value in changes.items():
+            if value is None:
+                self.pairs.pop(key, None)
+            else:
+                self.pairs[key] = value
+
+
+class MemoryLedger:
+    """An application on one table in memory, with no replication. For testing applications."""
+
+    def __init__(self, application: Application) -> None:
+        self.table = MemoryTable()
+        self._vetting = application if isinstance(application, Vetting) else None
+        self._state = State(self.table, application)
+
+    def submit(self, command: bytes, role: str, time: float = 0.0) -> bytes:
+        number = self._state.applied.op
+        findings = vet(self._vetting, command).unwrap()
+        body = Command(b"memory", number, number, time, role, command, findings).body()
+        return self._state.apply(Entry(1, body))[0][0].unwrap()
+
+    def query(self, query: bytes, role: str) -> bytes | Wait:
+        result = self._state.query(query, role)
+        return result if isinstance(result, Wait) else result.unwrap()
 
 
 class MemoryLog:

@@ -15,8 +15,8 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
-from rbfoundry.ledger.state import Command, MemoryTable, Outcome, State, applied_position
-from testbed.ledger.memory import MemoryDisk
+from rbfoundry.ledger.state import Command, Outcome, State, applied_position
+from testbed.ledger.memory import MemoryDisk, MemoryTable
 from testbed.ledger.promises import Promises, Tickets
 
 CLIENTS = 3

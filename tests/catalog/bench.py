@@ -12,9 +12,9 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Wait
-from rbfoundry.ledger.state import MemoryLedger
 from rbfoundry.worker.proving import evidence_of
 from testbed.known import source
+from testbed.ledger.memory import MemoryLedger
 
 LIAR = Model(7, liars=1)
 CRASH = Model(7, crashes=1)

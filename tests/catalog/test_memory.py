@@ -11,7 +11,8 @@ from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Leader, Stamp, encode
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.disk import Entry
-from rbfoundry.ledger.state import Command, MemoryTable, State
+from rbfoundry.ledger.state import Command, State
+from testbed.ledger.memory import MemoryTable
 from tests.catalog.bench import committee, proved, rebuilt
 
 SIZES = range(7, 10)

@@ -13,6 +13,7 @@ from rbfoundry.core.trace import Deliver, Receive, Send, Trace
 from rbfoundry.explain.claims import assumed, proven
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts, loads, most_messages
+from rbfoundry.explain.plot import Plot
 from rbfoundry.explain.saved import replayed
 from rbfoundry.explain.story import story
 from rbfoundry.explain.textbook import textbook
@@ -215,3 +216,12 @@ def test_claims_follow_the_model():
     assert "crashing" not in " ".join(proven(Model(7, crashes=3)))
     assert "No controller lies" in " ".join(assumed(Model(7, crashes=3)))
     assert "A mixture of these is not covered" in assumed(Model(9, crashes=3), Model(9, liars=2))[0]
+
+
+def test_no_label_of_a_plot_lies_on_its_budget_line():
+    for messages in range(80, 111):
+        drawn = Plot(range(1, 9), 152)
+        drawn.budget_y = drawn.y(110)
+        drawn.mark([("found", str(messages), 4, messages)])
+        (label,) = drawn.labels
+        assert not label.y - 11 < drawn.budget_y < label.y + 3

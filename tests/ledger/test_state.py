@@ -5,7 +5,8 @@ import pytest
 
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import Entry
-from rbfoundry.ledger.state import Command, MemoryLedger, MemoryTable, State
+from rbfoundry.ledger.state import Command, State
+from testbed.ledger.memory import MemoryLedger, MemoryTable
 from testbed.ledger.promises import Tickets
 
 

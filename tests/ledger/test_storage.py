@@ -14,13 +14,13 @@ from hypothesis import strategies as st
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
-from rbfoundry.ledger.state import Command, MemoryTable, State, Transaction
+from rbfoundry.ledger.state import Command, State, Transaction
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import segments
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import MEMTABLE_BYTES, RocksTable
 from rbfoundry.ledger.storage.volume import Volume
-from testbed.ledger.memory import MemoryLog
+from testbed.ledger.memory import MemoryLog, MemoryTable
 from testbed.ledger.promises import Tickets
 
 keys = st.lists(st.sampled_from(b"\x00ab\xff"), max_size=3).map(bytes)

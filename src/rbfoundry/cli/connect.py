@@ -71,7 +71,7 @@ def consulted(
 ) -> Iterator[Client]:
     """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
     if cluster is None and data is not None:
-        from rbfoundry.launch.local import require_ledger
+        from rbfoundry.launch.local import require_ledger  # As above.
 
         require_ledger(data)
     with connected(cluster, data, workers, small=small) as client:

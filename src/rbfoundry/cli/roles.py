@@ -30,13 +30,11 @@ def layout_options(command: Command) -> Command:
 
 def read_layout(role: str, replicas: str, coordinators: str, credentials: Path) -> Layout:
     """Also readies this process for the role, so that a bad certificate is reported at once."""
-    if len(parse_addresses(replicas)) != REPLICAS:
+    if len(addresses := parse_addresses(replicas)) != REPLICAS:
         raise InputError(f"--replicas is {replicas!r}: expected {REPLICAS} addresses with commas between")
     allow_many_files()
     Credentials(credentials, Role(role)).check()
-    return Layout(
-        credentials, tuple(parse_addresses(replicas)), tuple(map(Address.parse, coordinators.split(",")))
-    )
+    return Layout(credentials, addresses, parse_addresses(coordinators))
 
 
 def listen_at(address: str, offset: int = 0) -> socket.socket:

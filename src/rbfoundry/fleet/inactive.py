@@ -1,8 +1,8 @@
 """Finds rows whose controllers may not be in service: retired, spare, hidden or struck out.
 
 Counting one gives a protocol for a larger group than exists, and leaving one out for a smaller. So the group
-waits until the engineer says which is meant. `skip` covers only rows that are plainly out of service: a status
-such as "maintenance" or "offline" may well be that of a member, and needs a meaning of its own.
+waits until the engineer says which is meant. `skip` covers only rows that are plainly out of service. A
+status such as "maintenance" or "offline" may well be that of a member, and needs a meaning of its own.
 """
 
 import re
@@ -66,7 +66,10 @@ def _advice(unknown: list[_Doubt]) -> str:
     if not unknown:
         return "pass --inactive skip to leave such rows out, or --inactive count to count them"
     active, retired = (shlex.quote(f"{unknown[0].unknown_status}={word}") for word in ("active", "retired"))
-    return f"pass --meaning {active} to count such rows, or --meaning {retired} --inactive skip to leave them out"
+    return (
+        f"pass --meaning {active} to count such rows, "
+        f"or --meaning {retired} --inactive skip to leave them out"
+    )
 
 
 def _why(entry: Entry, meanings: Mapping[str, str]) -> _Doubt | None:

@@ -46,7 +46,7 @@ def _require_continuity(before: Roster, group: Group, folder: Path) -> None:
     gone = set(before.names) - {member.name for member in group.roster}
     if len(gone) > (most := max(1, *(model.f for model in before.models))):
         raise InputError(
-            f"{', '.join(sorted(gone))} would leave at once, and a running group can lose {most} in an epoch. "
+            f"{', '.join(sorted(gone))} would leave at once, and a running group can lose only {most}. "
             f"If they were only renamed, restore the names. Otherwise remove them in steps, or move {folder} "
             "away to start a new group on empty data folders"
         )

@@ -81,7 +81,7 @@ def supervise(
     parents = [Child(f"{role}s", partial(_parent, cluster, make), shared) for role, make in kinds.items()]
     family = Family(parents, plan.restart, strict=True)
     try:
-        from rbfoundry.ledger.storage.folder import prepare_ledger
+        from rbfoundry.ledger.storage.folder import prepare_ledger  # RocksDB loads while the parents do.
 
         cluster.let_go()
         prepare_ledger(plan.data)
