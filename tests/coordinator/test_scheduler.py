@@ -331,3 +331,13 @@ def test_live_runs_that_follow_their_answers_take_every_idle_worker_before_the_a
     world.quick += (LiveJob,)
     world.run(3)
     assert (world.jobs, world.sizes().keys()) == ([], {7})
+
+
+def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood(monkeypatch):
+    monkeypatch.setattr("rbfoundry.coordinator.searches.MOST_REVIEWED", 2)
+    world = World(2)
+    for n in range(8, 33):
+        world.submit(f"flood-{n}", "ada", n=n)
+    world.submit("lone", "bob")
+    world.round(0)
+    assert 7 in world.sizes()

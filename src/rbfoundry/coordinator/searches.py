@@ -169,9 +169,14 @@ class Searches:
         return tuple(islice(missing, MOST_WANTED))
 
     def review(self, workers: int) -> None:
-        """Bring the cells' needs up to date. With thousands open, those that have waited longest go first."""
+        """Bring the cells' needs up to date.
+
+        With thousands open, those with news go first, the newest of them before the rest.
+        """
         roomy = ROOMY_WORKERS * (sum(bool(c.waiters) for c in self.active.values()) - 1) < workers
-        resting = sorted((c for c in self.active.values() if not c.workers), key=lambda c: c.reviewed_at)
+        resting = sorted(
+            (c for c in reversed(self.active.values()) if not c.workers), key=lambda c: c.reviewed_at
+        )
         for cell in [*(c for c in self.active.values() if c.workers), *resting[:MOST_REVIEWED]]:
             cell.reviewed_at, family = self.clock, self._families[cell.scope[:-3]]
             if not family.loaded:
