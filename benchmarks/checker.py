@@ -27,7 +27,7 @@ from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.parse import parse
 from testbed.known import ANSWERS, load, source
 
-SPIN_MODEL = Path(__file__).resolve().parent / "peers" / "bracha.pml"
+SPIN_MODEL = Path(__file__).resolve().parent / "data" / "bracha.pml"
 BRACHA_TARGETS_MS = {7: 0.5, 16: 20.0}
 # With every reduction Bracha has under 100 states, so the rate is measured with some switched off.
 LARGE_SPACES = ((Reduction.ORDER, 12), (Reduction.PLACEMENTS, 8))

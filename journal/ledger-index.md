@@ -56,7 +56,7 @@ Limiting compaction's rate was not tried: at full load it could stall writes ins
 
 ## At 50 million
 
-| `benchmarks.ledger_load --verdicts 400000 --seconds 10 --rate 20000`, 14 cores of a busy machine, alternating | Empty | `--preloaded 50000000` |
+| `benchmarks.ledger.load --verdicts 400000 --seconds 10 --rate 20000`, 14 cores of a busy machine, alternating | Empty | `--preloaded 50000000` |
 |---|---|---|
 | Flat out | 60,700, 61,600, 57,300 | 51,100, 52,100, 51,600 |
 | p99 of a save at 20,000 a second | 37, 60, 88 ms | 34, 35, 31 ms |

@@ -8,7 +8,7 @@ looked up its keys in advance and forwarded the result, and the leader logged it
 
 ## Options
 
-`benchmarks.ledger_load`, flat out, in three alternating runs on a 32-core AMD EPYC virtual machine. Its host was noisy: the same code varied by a factor of two.
+`benchmarks.ledger.load`, flat out, in three alternating runs on a 32-core AMD EPYC virtual machine. Its host was noisy: the same code varied by a factor of two.
 
 | Design | 94% passes, verdicts a second | 90% failures | p99 at 10,000 a second |
 |---|---|---|---|

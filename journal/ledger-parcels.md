@@ -48,7 +48,7 @@ core at 88,000 verdicts a second, so it is the next limit after the leader.
 With vetting spread over the replicas, 500 worker machines saved 2.1 to 2.7 million verdicts a minute, where 462 had saved 1.1 to 1.3. The index was then a third of the
 leader's loop: see [ledger-index.md](ledger-index.md). Fifty million verdicts take 15 GB, where they took 28.
 
-| `benchmarks.ledger_load`, quiet machine, alternating runs, with those changes and the index's | 0.2.0 | After |
+| `benchmarks.ledger.load`, quiet machine, alternating runs, with those changes and the index's | 0.2.0 | After |
 |---|---|---|
 | Flat out from eight writers | 26,000, 37,800, 36,600 | 62,600, 69,400, 59,500 |
 | p99 at 20,000 a second | 138, 64, 66 ms | 34, 38, 53 ms |

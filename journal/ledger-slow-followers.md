@@ -2,7 +2,7 @@
 
 ## The problem
 
-A follower acknowledges what it has synced, and applies it later, so nothing slowed the leader for one that applies slowly. `benchmarks/ledger_lag.py` holds some followers to 10,000 verdicts a second.
+A follower acknowledges what it has synced, and applies it later, so nothing slowed the leader for one that applies slowly. `benchmarks/ledger/lag.py` holds some followers to 10,000 verdicts a second.
 
 | Slow followers, before | Result |
 |---|---|

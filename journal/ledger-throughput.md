@@ -40,7 +40,7 @@ stage of the leader, at 5,000 a second on a lightly loaded machine, gave:
 Nagle's algorithm, Python's collector and RocksDB's flush were suspects, and none was the cause. The checkpoint's time went into deleting old log files, 20 ms at
 12,000 a second, and the flush took 1 ms.
 
-The benchmark had also hidden two faults, since its eight writers send large batches. `benchmarks/ledger_crowd.py` has 500 workers, a learner and small urgent calls.
+The benchmark had also hidden two faults, since its eight writers send large batches. `benchmarks/ledger/crowd.py` has 500 workers, a learner and small urgent calls.
 At 16,700 a second offered it saved 10,700 to 14,900. Batches under 8 KB were vetted on the leader's own core, and a request waited behind every batch in the log.
 
 ## What was changed

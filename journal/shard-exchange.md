@@ -93,7 +93,7 @@ a single process.
 
 A speed is measured by the clock while the shard has work, so it sees a busy neighbour or a slow host.
 
-`python -m benchmarks.shard_scale kill:0.5 pause:0.5 kill:0.9` tries this on 200 simulated machines whose speeds differ by two,
+`python -m benchmarks.shard.scale kill:0.5 pause:0.5 kill:0.9` tries this on 200 simulated machines whose speeds differ by two,
 and one by five. With messages free of cost it reached 78% efficiency, with 292 moves among 3,200 ranges. Twenty killed or paused half way
 cost 1.12 times the calm run, and twenty killed at 90% cost 1.32.
 

@@ -32,7 +32,7 @@ and 7.2 at n=20.
 
 ## One machine
 
-`python benchmarks/shards.py --shards 32 --n 17 --one-core-seconds 5 kill:0.5 pause:0.5 kill:0.9 kill:spread`, on a quiet
+`python -m benchmarks.shard.processes --shards 32 --n 17 --one-core-seconds 5 kill:0.5 pause:0.5 kill:0.9 kill:spread`, on a quiet
 virtual machine with 32 AMD EPYC processors. The space has 787,375,386 states. Efficiency is against the unsharded check's
 first 5 s, while its table is small.
 
@@ -61,4 +61,4 @@ rest is the processes and their buffers.
 
 ## Simulator
 
-`python -m benchmarks.shard_simulation`: 20,000 of 20,000 seeds end with the verdict and tallies of a single process.
+`python -m benchmarks.shard.simulation`: 20,000 of 20,000 seeds end with the verdict and tallies of a single process.

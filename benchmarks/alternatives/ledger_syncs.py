@@ -1,4 +1,4 @@
-"""Ways to sync the ledger's files that were measured and not chosen. Takes the options of ledger_load.py.
+"""Ways to sync the ledger's files that were measured and not chosen. Takes the options of ledger/load.py.
 
     python -m benchmarks.alternatives.ledger_syncs reused-logs --seconds 10 --verdicts 200000 --rate 10000
 
@@ -12,7 +12,7 @@ import os
 import sys
 from functools import partialmethod
 
-from benchmarks import ledger_load
+from benchmarks.ledger import load
 from rbfoundry.ledger.storage import segments, table
 from rbfoundry.system.syncer import Syncer
 from testbed.ledger.rig import Rig
@@ -55,4 +55,4 @@ if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:
         sys.exit(__doc__)
     Rig.start = partialmethod(Rig.start, prepare=DESIGNS[sys.argv.pop(1)])
-    ledger_load.main()
+    load.main()

@@ -1,11 +1,11 @@
 """The design that lost: the leader vets all bulk on a thread, and starts no process for it.
 
-It takes the options of ledger_load.py.
+It takes the options of ledger/load.py.
 """
 
 from functools import partialmethod
 
-from benchmarks import ledger_load
+from benchmarks.ledger import load
 from rbfoundry.replica import vetting
 from testbed.ledger.rig import Rig
 
@@ -16,4 +16,4 @@ def without_processes() -> None:
 
 if __name__ == "__main__":
     Rig.start = partialmethod(Rig.start, prepare=without_processes)
-    ledger_load.main()
+    load.main()

@@ -1,4 +1,4 @@
-"""Bugs to plant in a copy of the checker. `python -m benchmarks.planted_bugs` tries them one at a time."""
+"""Bugs to plant in a copy of the checker. `benchmarks.check.planted_bugs` tries them one at a time."""
 
 import re
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""The Promela model at small bounds. `benchmarks/ledger_model.py` runs the larger ones."""
+"""The Promela model at small bounds. `benchmarks/ledger/model.py` runs the larger ones."""
 
 import shutil
 

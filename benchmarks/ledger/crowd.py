@@ -22,7 +22,7 @@ import click
 import psutil
 import uvloop
 
-from benchmarks.ledger_load import Batch, connect, new_verdicts, percentiles, real_verdicts
+from benchmarks.ledger.load import Batch, connect, new_verdicts, percentiles, real_verdicts
 from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog

@@ -1,7 +1,7 @@
 """The checker's tests and the differential run, on a kernel built with the address and undefined-behaviour
 sanitizers. Needs gcc. The build is in a copy of the package.
 
-    python -m benchmarks.sanitizers [OPTIONS OF benchmarks.differential]
+    python -m benchmarks.check.sanitizers [OPTIONS OF benchmarks.differential]
 """
 
 import signal
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.planted_bugs import copy_environment, copy_project, rebuild
+from benchmarks.check.planted_bugs import copy_environment, copy_project, rebuild
 
 FLAGS = "-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer -fno-wrapv"
 # Asks for two states from a buffer that holds one.

@@ -1,6 +1,6 @@
 """The checker on protocols with one role a node: records, records with listeners, and fresh ones.
 
-    python -m benchmarks.checker_per_node
+    python -m benchmarks.check.per_node
 
 Times are CPU seconds on one core, and include parsing, costs and the key. Every verdict is compared with the
 re-checker's. Exits with 1 if one differs or is inconclusive.

@@ -1,6 +1,6 @@
 """Plants each bug of testbed/check/plants.py in a copy of the package, and sees what becomes of it.
 
-    python -m benchmarks.planted_bugs [NAME...]
+    python -m benchmarks.check.planted_bugs [NAME...]
 
 The tests must catch it, and no wrong protocol may come out verified from the path that engineers use.
 Exits with 1 otherwise. Tests that only pin a number of states are left out, as too easy a catch.
@@ -22,7 +22,7 @@ import click
 
 from testbed.check.plants import PLANTS, Plant
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 _CHECK_TESTS = ("reductions", "store", "limits", "known_answers", "placements", "witness", "literal")
 TESTS = [*(f"tests/check/test_{name}.py" for name in _CHECK_TESTS), "tests/language/test_canonical.py"]
 SECONDS = 600
@@ -59,7 +59,7 @@ def run_in(folder: Path, *arguments: str, **environment: str) -> "subprocess.Com
 
 
 def rebuild(folder: Path, **environment: str) -> None:
-    built = run_in(folder, "-c", "from benchmarks.planted_bugs import build; build()", **environment)
+    built = run_in(folder, "-c", "from benchmarks.check.planted_bugs import build; build()", **environment)
     if built.returncode:
         raise click.ClickException(f"the kernel does not build:\n{built.stderr[-2000:]}")
 
@@ -109,7 +109,7 @@ def try_plant(plant: Plant | None) -> Result:
             rebuild(folder)
         tests = run_in(folder, "-m", "pytest", "-xq", "-k", "not pinned and not plant", *TESTS)
         failed = re.search(r"^FAILED tests/(\S+)", tests.stdout, re.MULTILINE)
-        asked = run_in(folder, "-c", "from benchmarks.planted_bugs import *; ask_for_wrong_protocols()")
+        asked = run_in(folder, "-c", "from benchmarks.check.planted_bugs import *; ask_for_wrong_protocols()")
         if asked.returncode or bool(tests.returncode) != bool(failed):
             raise click.ClickException(f"{plant}: a run broke:\n{tests.stdout[-2000:]}{asked.stderr[-2000:]}")
         return Result(failed[1] if failed else None, *json.loads(asked.stdout))

@@ -40,7 +40,7 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from testbed.ledger.rig import ALL, Rig
 
-SAMPLES = Path(__file__).with_name("data") / "verdicts.msgpack.xz"
+SAMPLES = Path(__file__).parents[1] / "data" / "verdicts.msgpack.xz"
 BATCH_SIZES = [16, 32, 64, 128, 128, 256]
 MEAN_BATCH = sum(BATCH_SIZES) / len(BATCH_SIZES)
 PRELOAD_BATCH, PRELOAD_SHARE = 250, 50_000

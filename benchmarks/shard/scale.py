@@ -1,4 +1,4 @@
-"""Many uneven machines in the simulator, on the production clocks: python -m benchmarks.shard_scale
+"""Many uneven machines in the simulator, on the production clocks: python -m benchmarks.shard.scale
 
 It shows how long shards wait: at the start, for the slowest, and after a loss. Messages take time but cost no
 processor time, so this is an upper bound on the efficiency of real machines, and no measurement of them.

@@ -1,4 +1,4 @@
-"""Many seeds of the shard simulator. Run from the root: python -m benchmarks.shard_simulation --seeds 20000
+"""Many seeds of the shard simulator. Run from the root: python -m benchmarks.shard.simulation --seeds 20000
 
 Each seed is one check under random faults, half of them with a key and random moves too.
  A right protocol must end with the tallies of a single process,

@@ -1,6 +1,6 @@
 """One check on many processes of this machine: parallel efficiency, bytes a state, and the cost of faults.
 
-    python benchmarks/shards.py --shards 32 --n 15 calm kill:0.5 pause:0.5 kill:0.9 kill:spread
+    python -m benchmarks.shard.processes --shards 32 --n 15 calm kill:0.5 pause:0.5 kill:0.9 kill:spread
 
 A run such as `kill:0.5` strikes a tenth of the shards when half of the states are stored; `spread` strikes
 them one by one through the whole check. Every run must be verified with the same count and checksum.
@@ -28,7 +28,7 @@ from rbfoundry.language.parse import parse, read_source
 from rbfoundry.worker.shards.local import LOCAL_TIMING
 from rbfoundry.worker.shards.pool import local_pool
 
-BRACHA = Path(__file__).parents[1] / "testbed" / "data" / "protocols" / "bracha.rbp"
+BRACHA = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp"
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 

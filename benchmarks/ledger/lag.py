@@ -14,7 +14,7 @@ import click
 import psutil
 import uvloop
 
-from benchmarks.ledger_load import Bench, real_verdicts
+from benchmarks.ledger.load import Bench, real_verdicts
 from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog

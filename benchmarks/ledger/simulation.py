@@ -17,7 +17,7 @@ def attempt(seed: int, slow_appliers: bool) -> Counter[str] | str:
         return simulate(seed, slow_appliers=slow_appliers)
     except Exception as error:
         options = f"--first {seed} --seeds 1{' --slow-appliers' * slow_appliers}"
-        return f"{error!r}\n  repeat: python -m benchmarks.ledger_simulation {options}"
+        return f"{error!r}\n  repeat: python -m benchmarks.ledger.simulation {options}"
 
 
 @click.command(help=__doc__)
