@@ -214,14 +214,16 @@ def test_the_atlas_has_each_cell_that_is_proven_or_asked_for(bench, monkeypatch)
     bench.offer(BRACHA)
     bench.offer(proved(committee(9), Model(9, liars=1)))
     bench.submit("r", n=8)
+    bench.submit("other", faults=("crash:1",))
     bench.record(effort=api.Effort(2, 64))
     first = bench.ask(c.GetAtlas(None))
     last = bench.ask(c.GetAtlas(first.next))
-    assert last.next is None
+    assert (len(first.cells), last.next) == (3, None)
     assert [(x.n, x.lower_bound, x.gap, x.requests, x.state) for x in (*first.cells, *last.cells)] == [
         (7, 18, 72, 0, "open"),
         (8, 21, None, 1, "open"),
         (9, 24, 0, 0, "optimal"),
+        (7, 12, None, 1, "open"),
     ]
     assert (first.cells[0].front, first.cells[0].effort.cpu_seconds) == ((api.Point(KEY, 90, 3, 18),), 64)
 

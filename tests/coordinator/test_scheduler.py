@@ -7,7 +7,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob
 from rbfoundry.coordinator import retries, shares, timing
 from rbfoundry.core.model import Model
-from rbfoundry.net.messages import Poll
+from rbfoundry.net.messages import Find, Poll
 from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
 
@@ -341,3 +341,14 @@ def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood(monkeypatch):
     world.submit("lone", "bob")
     world.round(0)
     assert 7 in world.sizes()
+
+
+def test_a_find_that_reaches_a_new_coordinator_before_its_cell_does_is_kept():
+    world = World(1)
+    world.submit("r", first=True)
+    world.run(0)
+    world.fail_over()
+    world.finds["byzantine:1/07"] = (Find(committee(7), 18, 2, checked=True),)
+    world.scheduler.heard(world.poll("w0"), world.now)
+    world.run(0)
+    assert world.costs("r") == [(18, 2)]

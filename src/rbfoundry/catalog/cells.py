@@ -1,7 +1,7 @@
 """What is known of each cell, which is a group size under a set of fault models, and the atlas of them."""
 
 import heapq
-from itertools import groupby, islice
+from itertools import groupby
 
 from msgspec.structs import replace
 
@@ -46,9 +46,13 @@ def atlas(tables: Tables, after: str | None) -> api.Atlas:
     fronts = Fronts(tables)
     asked = (scope for scope, _ in tables.asked.items(start=f"{after or ''}0"))
     merged = heapq.merge(scopes_after(tables, "", after or ""), asked)
-    scopes = list(islice((scope for scope, _ in groupby(merged)), ATLAS_PAGE))
-    cells = tuple(_cell(tables, fronts, scope) for scope in scopes)
-    return api.Atlas(cells, scopes[-1] if len(scopes) == ATLAS_PAGE else None)
+    cells: list[api.Cell] = []
+    last = ""
+    for scope, _ in groupby(merged):
+        if len(cells) >= ATLAS_PAGE and scope[:-3] != last[:-3]:  # A page holds whole families.
+            return api.Atlas(tuple(cells), last)
+        cells.append(_cell(tables, fronts, last := scope))
+    return api.Atlas(tuple(cells))
 
 
 def _cell(tables: Tables, fronts: Fronts, scope: str) -> api.Cell:

@@ -99,10 +99,13 @@ def _print_answer(request: Request) -> None:
     if answer is None:
         click.echo(f"OPEN: {asked}: {answers.progress_in_words(request)}")
         return
-    for index, found in enumerate(answer.protocols):
-        _print_protocol(found, request.question, is_winner=index == 0)
-    if answer.simplest and answer.simplest not in answer.protocols:
+    for found in answer.protocols[:1]:
+        _print_protocol(found, request.question, is_winner=True)
+    if answer.simplest and answer.simplest not in answer.protocols[:1]:
         _print_protocol(answer.simplest, request.question, is_winner=False, title="The shortest text, ")
+    if quicker := answer.protocols[1:]:
+        lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in quicker]
+        bullets("Also proven, with fewer steps", lines)
     if cheaper := answers.cheaper_in_words(request):
         paragraph(cheaper)
     for key in answer.retracted:

@@ -386,7 +386,7 @@ class Scheduler:
 
 
 def _doing(seat: Seat) -> str:
-    tasks = [f"search {seat.search}"] if seat.search else []
+    tasks = [f"search {seat.search[:-3]} at n={int(seat.search[-2:])}"] if seat.search else []
     tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
     tasks += ["shard"] if seat.lent_to else []
     return ", ".join(tasks) or "idle"

@@ -138,11 +138,14 @@ class Searches:
         self._improved_at = -math.inf
 
     def heard(self, scope: str, work: Work) -> bool:
-        """Returns whether a worker has brought news."""
-        if (family := self._families.get(scope[:-3])) is None or not family.loaded:
-            return False
+        """Returns whether a worker has brought news.
+
+        It says nothing twice, so its finds are kept even before the ledger has told of their cell.
+        """
+        family = self._families.setdefault(scope[:-3], Family(scope[:-3]))
         cell = self.active[scope] = family.cell(int(scope[-2:]))
-        cell.spend(work.effort, work.last_failure)
+        if family.loaded:
+            cell.spend(work.effort, work.last_failure)
         news = sum(cell.candidates.add(find, cell.entries) for find in work.finds)
         cell.reviewed_at = -math.inf if news else cell.reviewed_at
         return news > 0

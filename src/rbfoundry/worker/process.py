@@ -177,7 +177,7 @@ class _Shift:
         for scope, search in self._searches.items():
             if scope in poll.work:
                 search.heard(poll.work[scope])
-            if epoch != self._epoch:
+            if epoch != self._epoch:  # A new coordinator knows of none.
                 search.repeat_finds()
         self._epoch = epoch
 

@@ -43,6 +43,8 @@ class CellSearch:
 
     def resume(self, advice: Advice, policy: Policy) -> None:
         """Go on, with what the cluster has found and learned meanwhile."""
+        if advice.rejected != self._told[0].rejected:  # The rejected one may have pushed out one of these.
+            self.repeat_finds()
         self._told, self._running = (advice, policy), True
         self._stirred.set()
 
@@ -64,7 +66,6 @@ class CellSearch:
         self._unheard = [find for find in self._unheard if find not in work.finds]
 
     def repeat_finds(self) -> None:
-        """For a new coordinator."""
         self._unheard = list(self._finds)
 
     async def run(self) -> None:

@@ -21,10 +21,7 @@ PLOT_WIDTH = 24
 def command(
     n: int | None, faults: tuple[str, ...], cluster: str | None, data: Path | None, as_json: bool
 ) -> None:
-    """Show each known front, its lower bound, the gap between them and the effort spent.
-
-    A front is written as messages@steps, cheapest first. In the plot, # is the lower bound and + the gap.
-    """
+    """Show each known front, its lower bound, the gap between them and the effort spent."""
     wanted = {Model.parse(MAX_NODES, fault).fault for fault in faults}
     with consulted(cluster, data, small=True) as client:
         known = client.atlas().cells
@@ -49,6 +46,9 @@ def command(
             )
             for cell in cells
         ),
+    )
+    click.echo(
+        "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
     )
 
 
