@@ -275,17 +275,17 @@ def test_every_route_is_documented():
 
 
 def test_a_protocol_is_carried_to_a_larger_group_and_shown_in_the_atlas(cluster):
-    ask = ("search", "--fault", "crash:4", "--budget", 99)
-    small = cluster.json(*ask, "--n", 6, "--label", "Six Towers")
-    large = cluster.json(*ask, "--n", 9, "--time", 0)
+    ask = ("search", "--fault", "byzantine:1", "--budget", 99)
+    small = cluster.json(*ask, "--n", 13, "--label", "Six Towers")
+    large = cluster.json(*ask, "--n", 21, "--time", 0)
     assert [(a["lower_bound"], a["protocols"][0]["optimal"]) for a in (small, large)] == [
-        (25, True),
-        (40, True),
+        (36, True),
+        (60, True),
     ]
-    assert prove(large["simplest"]["source"], Model(9, crashes=4)).outcome == "verified"
-    (cell,) = cluster.json("atlas", "--n", 9, "--fault", "crash:4")["cells"]
-    assert (cell["lower_bound"], cell["front"][0]["key"]) == (40, large["protocols"][0]["key"])
-    assert "40@1" in cluster.call("atlas")
+    assert prove(large["simplest"]["source"], Model(21, liars=1)).outcome == "verified"
+    (cell,) = cluster.json("atlas", "--n", 21, "--fault", "byzantine:1")["cells"]
+    assert (cell["lower_bound"], cell["front"][0]["key"]) == (60, large["protocols"][0]["key"])
+    assert "60@2" in cluster.call("atlas")
     assert [r["id"] for r in cluster.json("requests", "--find", "towers", "--outcome", "found")] == [
         small["id"]
     ]
