@@ -210,6 +210,12 @@ def an_old_lease_accepted(history: h.History) -> None:
         call.got = Receipt()
 
 
+@shows_as(10, "came too late, and was saved")
+def an_inconclusive_verdict_refused_and_yet_kept(history: h.History) -> None:
+    call = next(w for w in Facts(history).accepted if [m.outcome for m in w.verdicts] == ["inconclusive"])
+    call.got = Receipt(stale=True)
+
+
 @shows_as(11, "is not disputed")
 def a_silent_conflict(history: h.History) -> None:
     history.of(h.Ended)[0].alarms.clear()

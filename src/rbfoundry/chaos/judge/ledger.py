@@ -22,6 +22,13 @@ def _named(mark: Mark) -> str:
     return f"the verdict on {mark.key[:16]} by {mark.build}"
 
 
+def _is_shown(facts: Facts, mark: Mark) -> bool:
+    """In the final reading. One build may have both an inconclusive verdict on a key and a later one."""
+    report = facts.last_reports.get(mark.key)
+    kept = [(one.build, one.verdict["verdict"]) for one in report.verdicts] if report else []
+    return (mark.build, mark.outcome) in kept
+
+
 def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     finding.rests_on(len(facts.saved_at), "acknowledged verdicts", 100)
     finding.rests_on(facts.leader_changes(), "changes of leader")
@@ -40,12 +47,7 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     if facts.end is None:
         return
     for mark, at in facts.saved_at.items():
-        if facts.is_hidden(mark):
-            report = facts.last_reports.get(mark.key)
-            kept = [(one.build, one.verdict["verdict"]) for one in report.verdicts] if report else []
-            present = (mark.build, mark.outcome) in kept
-        else:
-            present = mark in facts.positions
+        present = _is_shown(facts, mark) if facts.is_hidden(mark) else mark in facts.positions
         finding.demand(present, f"{_named(mark)} was acknowledged at {at:.3f}, and is lost or changed")
     for position, mark in read.items():
         if position < facts.end.verdicts:
@@ -173,11 +175,8 @@ def stale_writes_do_not_count(facts: Facts, finding: Finding) -> None:
             else:
                 rightful.add(mark)
     for mark in (stale | withdrawn) - rightful:
-        report = facts.last_reports.get(mark.key)
-        shown = report and any(one.build == mark.build for one in report.verdicts)
-        finding.demand(
-            mark not in facts.positions and not shown, f"{_named(mark)} came too late, and was saved"
-        )
+        saved = mark in facts.positions or _is_shown(facts, mark)
+        finding.demand(not saved, f"{_named(mark)} came too late, and was saved")
     for mark in facts.positions:
         finding.demand(
             mark.build not in withdrawn_at, f"{_named(mark)} stands, though its build is withdrawn"
