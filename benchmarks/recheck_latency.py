@@ -5,8 +5,10 @@
 Every answer is checked. With --against, an earlier design decides the same protocols, and must agree.
 """
 
+import json
 import statistics
 import time
+from pathlib import Path
 
 import click
 
@@ -15,7 +17,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.recheck import recheck
 from rbfoundry.recheck.reader import Faults
 from testbed import per_node
-from testbed.known import ANSWERS, source
+from testbed.known import ANSWERS, DATA, source
 from testbed.near_misses import ACKED_RING, COMMITTEE
 from testbed.recheck_unrolled import recheck_unrolled
 
@@ -23,6 +25,7 @@ Case = tuple[str, Model, str]
 """A protocol, its model and the expected outcome."""
 
 WALK_LENGTH = 60
+OWN_RECORDS = Path(__file__).parent.parent / "examples" / "records"
 
 
 def _shipped(text: str, n: int, faults: Faults, seconds: float) -> str:
@@ -37,7 +40,11 @@ def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
     kinds += [(source("ring"), "crash:1"), (source("ring"), "crash:3"), (ACKED_RING, "crash:3,uniform")]
     large = [("bracha", "byzantine:10"), ("bracha", "byzantine:5,crash:5,uniform"), ("arx-4f", "byzantine:8")]
     large += [("optimistic", "byzantine:10"), ("imbs-raynal", "byzantine:6"), ("ring", "crash:15")]
-    known = [(case["source"], Model.parse(case["n"], case["fault"]), case["verdict"]) for case in ANSWERS]
+    votes = map(json.loads, (DATA / "votes-with-next.jsonl").read_text().splitlines())
+    known, uneven = (
+        [(case["source"], Model.parse(case["n"], case["fault"]), case["verdict"]) for case in cases]
+        for cases in (ANSWERS, votes)
+    )
     fresh = [
         (text, model, answer.outcome)
         for number in range(walks)
@@ -45,6 +52,10 @@ def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
     ]
     return {
         "records": [(text, model, "verified") for _, text, model in per_node.records()],
+        "the search's records": [
+            (text, model, "verified") for _, text, model in per_node.records(OWN_RECORDS)
+        ],
+        "votes with next": uneven,
         "fresh per-node passes": [case for case in fresh if case[2] == "verified"],
         "other fresh per-node": [case for case in fresh if case[2] != "verified"],
         "committees and rings": [

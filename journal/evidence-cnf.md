@@ -19,6 +19,7 @@ arguments had already made the program small. Its weak spot is large irregular q
 
 The CNF is a generic translation of the re-checker's logic program, so there is one encoding and one argument, and each
 export checks clingo's answer with a second solver. The price is that it is not a third reading of the definition.
+(The re-check has [since moved to CaDiCaL](recheck-lost-solutions.md), and the two now share their clauses for counts.)
 
 ## Shipping the encoder
 

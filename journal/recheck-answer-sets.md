@@ -1,5 +1,7 @@
 # The re-check as a logic program
 
+The logic program is still in use, but clingo is not: [it lost solutions](recheck-lost-solutions.md).
+
 ## The problem
 
 With one role a node, the re-check took up to 33 CPU seconds on a record, and every answer waits for it. Timing its

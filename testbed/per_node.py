@@ -6,6 +6,7 @@ A walk keeps an edit when the re-checker still verifies the result, so every cas
 import random
 import re
 from collections.abc import Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.core.model import Model
@@ -28,9 +29,9 @@ def faults_of(model: Model) -> Faults:
     return Faults(model.liars, model.crashes, model.uniform)
 
 
-def records() -> list[tuple[str, str, Model]]:
+def records(folder: Path = DATA / "records") -> list[tuple[str, str, Model]]:
     """The name, text and model of every record, once for each model that its opening comment names."""
-    texts = {path.stem: path.read_text() for path in sorted((DATA / "records").glob("*.rbp"))}
+    texts = {path.stem: path.read_text() for path in sorted(folder.glob("*.rbp"))}
     return [
         (name, text, Model.parse(int(n), fault))
         for name, text in texts.items()

@@ -9,7 +9,9 @@ from collections.abc import Iterable, Sequence
 from rbfoundry.recheck.program import FALSE, Program
 
 # A circle of whole families stands for the many that differ only in their nodes, but it is costly to state.
-MOST_FAMILY_CIRCLES = 32
+MOST_FAMILY_CIRCLES = 16
+# Without a family of this size, the smallest circles teach the solver more.
+SMALLEST_FAMILY = 3
 
 Families = Sequence[Sequence[Sequence[int]]]
 """Groups of families of gates. The gates of a family play the same part at different nodes."""
@@ -57,10 +59,14 @@ class Circles:
         circles = []
         for group in self._families if len(self._family_circles) < MOST_FAMILY_CIRCLES else ():
             circle: set[int] = set()
+            largest = 0
             for family in group:
-                if lacking := missing.keys() & family:
-                    circle.update(family if lacking == true.intersection(family) else lacking)
-            if circle and sorted(circle) not in self._family_circles:
+                lacking = missing.keys() & family
+                circle |= lacking
+                if lacking and lacking == true.intersection(family):
+                    circle.update(family)
+                    largest = max(largest, len(family))
+            if largest >= SMALLEST_FAMILY and sorted(circle) not in self._family_circles:
                 circles.append(sorted(circle))
         self._family_circles += circles
         return circles

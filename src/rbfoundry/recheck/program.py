@@ -7,10 +7,12 @@ once.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import filterfalse
 from typing import NamedTuple
 
 TRUE = 1
 FALSE = -1
+_is_constant = frozenset((TRUE, FALSE)).__contains__
 
 
 class Gate(NamedTuple):
@@ -68,12 +70,10 @@ class Program:
 
     def at_least(self, literals: Sequence[int], threshold: int, number: Sequence[int] = ()) -> int:
         """Whether the count of true literals, plus a unary number, reaches the threshold."""
-        body = tuple([literal for literal in literals if abs(literal) != TRUE])
-        threshold -= literals.count(TRUE)
-        digits = tuple([digit for digit in number if abs(digit) != TRUE])
-        threshold -= number.count(TRUE)
+        threshold -= literals.count(TRUE) + number.count(TRUE)
         if threshold <= 0:
             return TRUE
+        body, digits = tuple(filterfalse(_is_constant, literals)), tuple(filterfalse(_is_constant, number))
         if threshold > len(body) + len(digits):
             return FALSE
         if not body:

@@ -15,7 +15,7 @@ from rbfoundry.recheck.program import FALSE, Program
 SOLVER = f"CaDiCaL 1.9.5 in python-sat {pysat.__version__}"
 # Plain conflict-driven search, which about halves the time of many short calls. With no simplification
 # between them, the solver never removes a clause or a variable that a later clause may need.
-OPTIONS = {"chrono": 0, "inprocessing": 0, "lucky": 0, "phase": 0, "rephase": 0, "shrink": 0, "stabilize": 0}
+OPTIONS = {"chrono": 0, "inprocessing": 0, "lucky": 0, "rephase": 0, "shrink": 0, "stabilize": 0}
 CONFLICTS_BETWEEN_CLOCK_CHECKS = 1000
 
 
