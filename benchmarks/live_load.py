@@ -25,6 +25,7 @@ import time
 import zlib
 from array import array
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -152,6 +153,8 @@ async def member(index, setting, pipe, first_start):
     options, bundle, group, keys, sockets, folder, counts, start = setting
     Controller.machine_class, mischief = (Machine, None) if index in counts else LIARS[options.liars]
     limits = Limits(history_bytes=options.history << 20)
+    if mischief is spam:  # it fills all the room that the others have
+        limits = replace(limits, slots=limits.slots * 2)
     node = Controller(
         bundle,
         group,

@@ -4,7 +4,6 @@
 
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
 always-stable  no vote is saved, and nothing is delivered until n - f members report it, which they do at once
-whole-turns    an origin's broadcasts are read as fast as they come, not a few in each turn of the event loop
 
 journal/controller-redesign.md has their figures.
 """
@@ -12,7 +11,6 @@ journal/controller-redesign.md has their figures.
 import sys
 
 from benchmarks import live_load
-from rbfoundry.controller import links
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.streams import Stream
@@ -41,11 +39,7 @@ def always_stable():
     Machine.synced = report_at_once
 
 
-def whole_turns():
-    links._BROADCASTS_A_TURN = float("inf")
-
-
-DESIGNS = {"unsaved-votes": unsaved_votes, "always-stable": always_stable, "whole-turns": whole_turns}
+DESIGNS = {"unsaved-votes": unsaved_votes, "always-stable": always_stable}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:

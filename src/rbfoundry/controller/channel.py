@@ -77,7 +77,6 @@ class Channel(asyncio.Protocol):
         self.host = ""  # of the other side
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
-        self.turns = 0.0  # or add to this: it sits out a turn of the event loop for each whole one
         self.heard_at = time.monotonic()
         self.greeted = asyncio.Event()  # it has opened, or never will
         self.closed = asyncio.Event()
@@ -147,11 +146,7 @@ class Channel(asyncio.Protocol):
             frame = buffer[_LENGTH_BYTES:end]
             del buffer[:end]
             self._take(frame)
-            if (
-                self.pause_seconds
-                or self.turns >= 1
-                or (buffer and time.monotonic() - began > _SLICE_SECONDS)
-            ):
+            if self.pause_seconds or (buffer and time.monotonic() - began > _SLICE_SECONDS):
                 self._take_turns()
                 return
 
@@ -167,10 +162,7 @@ class Channel(asyncio.Protocol):
             self.pause_seconds = 0.0
 
     def _resume(self) -> None:
-        self._pause, self.turns = None, max(self.turns - 1, 0.0)
-        if self.turns >= 1:
-            self._take_turns()
-            return
+        self._pause = None
         self._read_frames()
         if not self.is_paused and self.transport is not None and not self.transport.is_closing():
             self.transport.resume_reading()

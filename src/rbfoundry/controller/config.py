@@ -51,7 +51,9 @@ class Limits:
     window_bytes: int = 8 << 20
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
     overlap_seconds: float = 300.0  # how long old keys still serve, once n - f members have the new ones
-    slots: int = 1024  # open instances in one stream; an origin uses half of them
+    slots: int = (
+        1024  # open instances in one stream; an origin uses half, and an eighth are worked on at once
+    )
     vote_bytes: int = 2 << 20  # of values that one peer was first to send, for one origin and lane
     payload_bytes: int = 16 << 20  # of large payloads in one origin's and lane's open instances
     timing: Timing = Timing()

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.machine.store import OPEN, PART, PENDING
+from rbfoundry.controller.machine.store import OPEN, PART, PENDING, VALUE
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.controller.migration import migrate
 from rbfoundry.controller.redo import Redo
@@ -26,8 +26,10 @@ from rbfoundry.system.durable import make_folder, sync_path
 FORMAT = 3
 _PRAGMAS = """
 PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA page_size = 8192;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
+PRAGMA wal_autocheckpoint = 512;
 PRAGMA cache_size = -8192;
 PRAGMA journal_size_limit = 33554432;
 """
@@ -37,7 +39,7 @@ BEGIN;
 CREATE TABLE small (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
 CREATE TABLE large (key BLOB PRIMARY KEY, value BLOB);
 """
-_LARGE = frozenset(PART + PENDING)  # first bytes of keys
+_LARGE = frozenset(PART + PENDING + VALUE)  # first bytes of keys
 _BRIEF = frozenset(OPEN + PENDING)
 _ROWS_A_STATEMENT, _WAITING_ROWS = 64, 192
 _ROUND = b"\0"  # the key under which the database names the redo file's round

@@ -28,7 +28,6 @@ _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
 # Charged besides the machine's time: for a connection, a frame, and a section that the peer asks for.
 _CONNECTION_SECONDS, _FRAME_SECONDS, _SECTION_SECONDS = 0.002, 1e-5, 6e-5
-_BROADCASTS_A_TURN = 16  # of one origin, in one turn of the event loop
 
 
 class Links(Owner):
@@ -177,10 +176,9 @@ class Links(Owner):
         self._run(self._machine.connect, name, config.group.epoch)
 
     def on_frame(self, channel: Channel, frame: memoryview) -> None:
-        began, before = time.thread_time(), self._machine.voting.from_origins
+        began = time.thread_time()
         self._run(self._machine.receive, channel.peer, frame)
         channel.pause_seconds = self._charge(channel.peer, time.thread_time() - began + _FRAME_SECONDS)
-        channel.turns += (self._machine.voting.from_origins - before) / _BROADCASTS_A_TURN
 
     def on_refused(self, channel: Channel, reason: str) -> None:
         self.refused += 1

@@ -30,6 +30,8 @@ class _Lag:
     target: int  # what was witnessed at `since`
     since: float
     stop: int = 0  # the slots below this have been asked for
+    covered: int = 0  # and below this, of enough peers that had them, whichever of those lie
+    offered: int = 0  # how many of them the peers had reported then, all together
     asked_at: float = 0.0
     stalled: bool = False  # everyone has been asked, in vain
     hopeless: bool = False  # twice, and nothing could be skipped
@@ -123,7 +125,9 @@ class CatchUp:
         waits = stream.taken >= stream.quiet_below and not stream.own
         if waits and now < max(lag.since, 0.0 if lag.stop else stream.moved_at) + timing.lag:
             return
-        if stream.taken >= lag.stop:
+        if stream.taken >= lag.stop or (
+            stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered
+        ):
             self._ask(stream, lag, now, everyone=False)
         elif now > max(lag.asked_at, stream.moved_at) + timing.ask_again:
             self._on_stall(stream, lag, now)
@@ -171,11 +175,18 @@ class CatchUp:
         offers.sort(
             key=lambda peer: (peer in pruned, -min(peer.taken(stream.id), stop), peer.name < self._name)
         )
+        enough = 2 * max(epoch.config.liars for epoch in judges) + 1
         if not everyone:
-            offers = offers[: 2 * max(epoch.config.liars for epoch in judges) + 1]
+            offers = offers[:enough]
         lag.stop, lag.asked_at, lag.asked, lag.stalled = stop, now, offers, everyone
+        counts = [peer.taken(stream.id) for peer in offers]
+        lag.covered = counts[enough - 1] if len(counts) >= enough else start
+        lag.offered = self._offered(stream, lag)
         for peer in offers:
             peer.say(Ask(stream.id, start, stop))
+
+    def _offered(self, stream: Stream, lag: _Lag) -> int:
+        return sum(min(peer.taken(stream.id), lag.stop) for peer in self._epochs.newest.peers if peer.outbox)
 
     def _answers(self, peer: Peer, section: Witness | Vouch) -> Iterator[tuple[Stream, int, bytes]]:
         """The items that were asked for, and are still needed."""
@@ -188,7 +199,8 @@ class CatchUp:
     def on_witness(self, peer: Peer, witness: Witness) -> None:
         for stream, slot, raw in self._answers(peer, witness):
             instance = stream.instance(slot)
-            if not any(peer.name in each.witnesses for each in instance.candidates.values()):
+            others = (each for each in instance.candidates.values() if each.raw != raw)
+            if not any(peer.name in each.witnesses for each in others):
                 candidate = instance.candidate(raw)
                 candidate.witnesses[peer.name] = peer.epoch
                 self.consider(stream, slot, instance, candidate)

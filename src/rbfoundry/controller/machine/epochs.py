@@ -123,6 +123,12 @@ class Epochs:
 
     def seal_if_due(self, now: float) -> bool:
         newest = self.newest
+        if len(self.open) > 1:
+            oldest, said = self.open[0], [peer.status for peer in newest.members() if peer.status]
+            if sum(status.oldest_open > oldest.number for status in said) > newest.config.liars:
+                oldest.sealed_at = now  # as a correct member has
+                self._save()
+                return True
         if not self.may_seal:
             return False
         if self._quorum_at is None:

@@ -71,7 +71,8 @@ class Watch:
                 sum(peer.taken(each.id) > each.taken for peer in epoch.peers if peer.outbox)
                 for each in lacking
             )
-            return any(count > epoch.config.liars for count in ahead)
+            # Where n <= 2f, every member that had a stable value can be gone.
+            return any(count > epoch.config.liars or epoch.config.quorum > epoch.config.f for count in ahead)
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
 
     def faults_left(self, members: dict[str, str]) -> int:

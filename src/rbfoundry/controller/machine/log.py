@@ -48,6 +48,7 @@ class Highest(Struct, array_like=True):
     id: bytes = b""
     version: tuple[int, bytes] = (0, b"")
     pruned: bytes = b""  # id
+    skipped: bool = False  # values whose ids are not known: they are below the next that is no repeat
 
 
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
@@ -91,6 +92,10 @@ class Log:
             kind = Kind.REPLAYED  # with its higher version, which other members may have got first
         elif value_id <= highest.pruned:
             kind = Kind.REPLAYED
+        if highest.skipped and value.repeat:
+            kind = Kind.REPLAYED
+        elif highest.skipped:
+            highest.pruned, highest.skipped = max(highest.pruned, value_id), False
         late = (value.time, value_id) < highest.version
         if not late:
             highest.version = value.time, value_id
@@ -110,6 +115,7 @@ class Log:
         return value_id <= pruned or self._store.get(seen_key(flow, value_id)) is not None
 
     def miss(self, stream: Stream, start: int, stop: int) -> None:
+        self.highest.setdefault(stream.flow, Highest()).skipped, self._changed[stream.flow] = True, None
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)
         self.count(stream, 0)

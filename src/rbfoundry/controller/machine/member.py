@@ -47,7 +47,6 @@ from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.core.errors import InputError
 
 _KEPT_ALARMS = 32
-_MANY_SLOTS = 32  # a stream that has gained this many is reported at the next tick
 
 
 @dataclass
@@ -132,6 +131,7 @@ class Machine:
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
+        peer.say(self._status())
         self._status_due = True
         return True
 
@@ -287,7 +287,7 @@ class Machine:
         self.payloads.tick(now)
         self.catch_up.tick(now)
         self.recovery.tick(now)
-        self.voting.resume()
+        self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
         for stream in self.log.prune(self.bookmark.handled):
@@ -303,10 +303,9 @@ class Machine:
             self.alarm(text)
         if now >= self._committed_at + timing.save and (self._store.changed or self.streams.changed):
             self._commits.want()
-        many = max(self._unreported.values(), default=0) >= min(_MANY_SLOTS, self.limits.slots // 4 + 1)
         heartbeat = min(timing.heartbeat, self.limits.silence_seconds / 4)
         pause = timing.report if self._unreported or self._status_due else heartbeat
-        if many or now >= self._reported_at + pause:
+        if now >= self._reported_at + pause:
             self._report(now)
 
     def synced(self) -> None:
@@ -322,6 +321,10 @@ class Machine:
             stream.saved = taken
             self.catch_up.weigh_if_stable(stream)
         self.voting.on_synced()
+        if (
+            max(self._unreported.values(), default=0) > self.limits.slots // 16
+        ):  # its origin may wait for room
+            self._report(self._world.monotonic())
 
     def flush(self) -> Effects:
         """Call it after any inputs. Everything that they have caused leaves together."""
@@ -354,6 +357,8 @@ class Machine:
                 catch_up.weigh_reports(now)
             if not self.voting.recovered and self.recovery.may_vote(now):
                 self._on_recovered(now)
+            while order.advanced:
+                self.voting.resume(order.advanced.popitem()[0])
             while order.moved:
                 stream, _ = order.moved.popitem()
                 self.voting.on_moved(stream)
@@ -365,7 +370,7 @@ class Machine:
                 if (confirmed := self.origin.on_closed(stream, instance)) is not None:
                     self._effects.confirmed.append(confirmed.hex())
             self.origin.propose()
-            if not (order.moved or order.closed):
+            if not (order.moved or order.closed or order.advanced):
                 break
         if payloads.stirred:
             payloads.start_transfers(now)
@@ -376,6 +381,7 @@ class Machine:
         self._status_due |= self._said_recovering and not self.recovering
 
     def _on_recovered(self, now: float) -> None:
+        self._age_epochs(now)  # an old disk may have opened one again
         self.doubt.on_recovered()
         self.bookmark.on_recovered()
         self.catch_up.reported |= dict.fromkeys(self.streams)
@@ -384,7 +390,7 @@ class Machine:
         self.voting.recovered = self.order.delivering = True
         for stream in self.streams:
             self.order.advance(stream)
-        self.voting.resume()
+        self.voting.resume_all()
         self.catch_up.tick(now)
 
     def _commit(self, now: float) -> None:
@@ -398,11 +404,13 @@ class Machine:
         self.voting.on_commit()
         self._store.commit()
 
-    def _report(self, now: float) -> None:
+    def _status(self) -> wire.Status:
         unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
         oldest = self.epochs.running[0].number
-        status = wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark(), oldest)
-        pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), status)]
+        return wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark(), oldest)
+
+    def _report(self, now: float) -> None:
+        pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), self._status())]
         for peer in self.peers.values():
             if peer.outbox is not None:
                 peer.outbox.pieces += pieces
@@ -430,6 +438,9 @@ class Machine:
     def _is_drained(self, epoch: Epoch) -> bool:
         peers = self.epochs.newest.peers
         if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
+            return False
+        unknown = (stream for peer in peers for stream in peer.reports if stream not in self.streams.by_id)
+        if any(wire.StreamName.read(stream).epoch == epoch.number for stream in unknown):
             return False
         streams = [stream for stream in self.streams if stream.epoch is epoch]
         return all(peer.taken(stream.id) == stream.taken for stream in streams for peer in peers) and all(

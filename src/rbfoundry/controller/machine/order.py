@@ -30,6 +30,7 @@ class Order:
         self.delivering = False  # not before the peers have answered a member that has restarted
         # For the caller to collect.
         self.taken: dict[Stream, None] = {}  # streams whose `taken` has risen
+        self.advanced: dict[Stream, None] = {}  # the same, for another collector
         self.moved: dict[Stream, None] = {}  # streams whose `base` has
         self.closed: list[tuple[Stream, Instance]] = []  # instances of this member's own streams
         self._store, self._commits, self._world = store, commits, world
@@ -103,7 +104,7 @@ class Order:
 
     def _on_taken(self, stream: Stream) -> None:
         stream.moved_at = self._world.monotonic()
-        self.taken[stream] = self._streams.changed[stream] = None
+        self.taken[stream] = self.advanced[stream] = self._streams.changed[stream] = None
         self._commits.wanted = True
 
     def _close(self, stream: Stream) -> None:

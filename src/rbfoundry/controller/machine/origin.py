@@ -93,6 +93,7 @@ class Origin:
             value, self._time = Value.of(key[1:], time, payload), max(self._time, time)
             self._add(self._lanes[key[0]], _Pending(value, payload, world.monotonic(), True, provisional))
         self._time = max([self._time, *(stream.latest for stream in streams.by_origin.get(self._name, ()))])
+        self._saved_time = self._time
 
     @property
     def unconfirmed(self) -> int:
@@ -186,9 +187,7 @@ class Origin:
                 return
             self.ready = True
             write_note(self._store, "was ready", True)
-            for earlier in own:
-                sent = [each.broadcast.value.time for each in earlier.instances.values() if each.broadcast]
-                self._rise_above(max([earlier.latest, *sent]))
+            self._settle_versions(own)
         for lane in self._lanes:
             stream = lane.stream
             if lane.pending and (
@@ -233,13 +232,8 @@ class Origin:
         if slot >= stream.base + max(self._limits.slots // 2, 1) or (instance and instance.awaits_payload):
             return False
         lane.unplaced.popleft()
-        if pending.provisional or (not pending.sent and pending.value.time <= self._earlier_time):
-            time = pending.value.time
-            if not pending.sent or self._may_raise_old_versions():
-                time = min(max(time, self._earlier_time + 1), LAST_TIME)
-            pending.value, pending.provisional = replace(pending.value, time=time), False
-            self._time = max(self._time, time)
-            self._save(lane, pending)
+        if not pending.sent and pending.value.time <= self._earlier_time:
+            self._raise(lane, pending)
         value = pending.value
         if pending.sent or lane.greet or lane.follow:
             value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
@@ -251,10 +245,28 @@ class Origin:
         self._voting.propose(stream, slot, candidate)
         return True
 
-    def _may_raise_old_versions(self) -> bool:
-        """An old copy of a disk looks current, but what waits on it may have been overtaken since."""
-        pruned = any(stream.floor for stream in self._streams.by_origin[self._name])
-        return self._never_ready or (self._world.time_ns() <= self._earlier_time and not pruned)
+    def _settle_versions(self, own: list[Stream]) -> None:
+        """An old copy of a disk looks current, but what waits on it may have been overtaken since.
+
+        So an earlier life's version is raised only on good evidence that the clock was behind.
+        """
+        for stream in own:
+            sent = [each.broadcast.value.time for each in stream.instances.values() if each.broadcast]
+            self._rise_above(max([stream.latest, *sent]))
+        behind = self._earlier_time > max(self._saved_time, self._world.time_ns())
+        also_old = self._never_ready or (behind and not any(stream.floor for stream in own))
+        for lane in self._lanes:
+            for pending in lane.pending.values():
+                if pending.provisional:
+                    pending.provisional = False
+                    if also_old or not pending.sent:
+                        self._raise(lane, pending)
+                    self._save(lane, pending)
+
+    def _raise(self, lane: _Lane, pending: _Pending) -> None:
+        time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
+        pending.value, self._time = replace(pending.value, time=time), max(self._time, time)
+        self._save(lane, pending)
 
     def _greets(self, lane: _Lane) -> tuple[bytes, ...]:
         lives = {peer.name: peer.life for peer in self._epochs.newest.peers if peer.life}

@@ -50,7 +50,7 @@ class Candidate:
 
 
 class Instance(Node[Candidate]):
-    __slots__ = ("candidates", "decided", "disputed", "proposed", "recalled", "saved", "vouched")
+    __slots__ = ("candidates", "decided", "disputed", "finished", "proposed", "recalled", "saved", "vouched")
 
     def __init__(self, program: Program) -> None:
         super().__init__(program)
@@ -60,6 +60,7 @@ class Instance(Node[Candidate]):
         self.recalled: list[tuple[str, Candidate, int, bytes]] = []
         self.proposed = False  # by this life of the origin
         self.disputed = False  # this member is the origin, and an earlier life put another value here
+        self.finished = False  # it has decided, and sent all that it ever can
         self.saved = False
         self.vouched: dict[str, tuple[bytes, int]] | None = (
             None  # by peer: a digest, and the epoch of its keys
@@ -100,6 +101,8 @@ class Stream:
         self.program = _NO_RULES
         self.ranks: dict[str, int] = {}  # by name, in order
         self.heeds: list[int] = []  # by type: the ranks whose votes some rule counts
+        self.fewest: list[int] = []  # by type: the lowest count in any test
+        self.duties: list[tuple[int, int]] = []  # type and ranks of each rule that sends
         self.saves_votes = False
 
     def instance(self, slot: int) -> Instance:
@@ -116,11 +119,12 @@ class Stream:
             self.ranks = {name: rank for rank, name in enumerate(names[first:] + names[:first])}
             self.program = epoch.programs[self.ranks[epoch.config.name]]
             self.heeds = [0] * self.program.types
-            for rule in self.program.rules:
-                for test in rule.tests:
-                    self.heeds[test.type] |= test.senders
-            sends = any(rule.action is not Action.DELIVER for rule in self.program.rules)
-            self.saves_votes = sends and epoch.config.saves_votes
+            self.fewest, rules = [MAX_NODES] * self.program.types, self.program.rules
+            for kind, count, senders in (test for rule in rules for test in rule.tests):
+                self.heeds[kind] |= senders
+                self.fewest[kind] = min(self.fewest[kind], count)
+            self.duties = [(rule.type, rule.targets) for rule in rules if rule.action is not Action.DELIVER]
+            self.saves_votes = bool(self.duties) and epoch.config.saves_votes
         for instance in self.instances.values():
             instance.program = self.program
 

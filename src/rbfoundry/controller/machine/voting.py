@@ -70,8 +70,8 @@ class Voting:
         self.messages_sent = self.messages_received = 0  # to and from other members
         self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
         self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
-        self.from_origins = 0  # votes received from the origin of their stream
         self.crowding: dict[str, str] = {}  # the peers that have filled a quota, and the first origin's
+        self._ahead = max(limits.slots // 8, 4)  # undecided slots of one stream that are worked on at once
         self._unsaved: Outgoing = {}
         self._syncing: Outgoing = {}
         self._ready: Outgoing = {}
@@ -90,14 +90,14 @@ class Voting:
             return
         self.messages_received += len(section.items)
         rank, heeds = stream.ranks[peer.name], stream.heeds
-        if not rank:
-            self.from_origins += len(section.items)
         for slot, kind, raw, receipt in section.items:
             if kind >= len(heeds):
                 raise Malformed("a vote of an unknown type")
             if slot < stream.base or not heeds[kind] >> rank & 1:
                 continue
             instance = stream.instances.get(slot)
+            if instance is not None and instance.finished:
+                continue
             if instance is None or (candidate := instance.candidates.get(raw)) is None:
                 if not self._has_room(peer, stream, slot, instance):
                     continue
@@ -107,7 +107,8 @@ class Voting:
                 peer.introduced[stream.flow] = peer.introduced.get(stream.flow, 0) + cost
             if instance.receive(rank, kind, candidate):
                 candidate.receipts.append((peer.name, kind, receipt))
-                self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
+                if instance.received[kind, candidate].bit_count() >= stream.fewest[kind]:
+                    self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
 
     def receive(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
@@ -152,8 +153,13 @@ class Voting:
             self.receive(stream, slot, instance, candidate, rank, kind)
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
-        if stream.saves_votes:
-            self._streams.acted[stream, slot] = None
+        for kind, ranks in stream.duties:
+            if ranks & ~instance.sent.get((kind, candidate), 0):
+                if stream.saves_votes:  # what has made it deliver may yet make it send
+                    self._streams.acted[stream, slot] = None
+                break
+        else:
+            instance.finished = True
         if stream.program.rank or self._trusts_own_word(stream, instance):
             self._order.decide(stream, slot, instance, candidate)
 
@@ -169,18 +175,29 @@ class Voting:
         return instance.proposed and answered and not instance.disputed
 
     def _must_wait(self, stream: Stream, slot: int, instance: Instance) -> bool:
-        if slot < stream.quiet_below or slot >= stream.base + self._limits.slots:
+        if not stream.quiet_below <= slot < stream.base + self._limits.slots:
+            return True
+        if slot >= stream.taken + self._ahead and not stream.own:
             return True
         return bool(instance.recalled) and instance.awaits_payload
 
-    def resume(self) -> None:
+    def resume_all(self) -> None:
+        for stream in list(self._postponed):
+            self.resume(stream)
+
+    def resume(self, stream: Stream) -> None:
         """Take the steps that were put off."""
-        postponed, self._postponed = self._postponed, {}
-        for stream, slots in postponed.items():
-            for slot in sorted(slots):
-                for candidate in stream.candidates(slot):
-                    if (instance := stream.instances.get(slot)) is not None:
-                        self.act(stream, slot, instance, candidate, stream.program.rules)
+        if (slots := self._postponed.get(stream)) is None:
+            return
+        reach = stream.taken + (self._limits.slots if stream.own else self._ahead)
+        due = sorted(slot for slot in slots if slot < reach)
+        slots.difference_update(due)
+        if not slots:
+            del self._postponed[stream]
+        for slot in due:
+            for candidate in stream.candidates(slot):
+                if (instance := stream.instances.get(slot)) is not None:
+                    self.act(stream, slot, instance, candidate, stream.program.rules)
 
     def on_payload(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         recalled, instance.recalled = instance.recalled, []
@@ -229,7 +246,8 @@ class Voting:
 
         Some protocols pass on a liar's vote, and its junk then fills the quota of a correct peer.
         """
-        return stream.base + 1 + min(self._limits.slots // 8, stream.base)
+        slots, used = self._limits.slots, stream.base
+        return stream.base + 1 + min(slots // 8, used if stream.name.generation else used + slots // 64)
 
     def on_moved(self, stream: Stream) -> None:
         """Ask again for the votes that now have room."""
