@@ -4,6 +4,8 @@
 
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
 always-stable  no vote is saved, and nothing is delivered until n - f members report it, which they do at once
+inline-sync    the event loop waits for the disk itself, and saves the hand-over to a thread
+eager-thread   the thread that syncs may take the interpreter's lock after 0.1 ms, not 5
 
 journal/controller-redesign.md has their figures.
 """
@@ -14,6 +16,7 @@ from benchmarks import live_load
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.system.syncer import Syncer
 
 
 def unsaved_votes():
@@ -39,7 +42,23 @@ def always_stable():
     Machine.synced = report_at_once
 
 
-DESIGNS = {"unsaved-votes": unsaved_votes, "always-stable": always_stable}
+def inline_sync():
+    def start(self, sync, done):
+        self._loop.call_soon(lambda: done(sync()))
+
+    Syncer.start = start
+
+
+def eager_thread():
+    sys.setswitchinterval(0.0001)
+
+
+DESIGNS = {
+    "inline-sync": inline_sync,
+    "eager-thread": eager_thread,
+    "unsaved-votes": unsaved_votes,
+    "always-stable": always_stable,
+}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:

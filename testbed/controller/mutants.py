@@ -89,7 +89,7 @@ def split_sets(patch):
     def _(original, order, stream, *place):
         siblings = [each for each in order._streams if each.flow == stream.flow]
         waiting = sum(bool(instance.decided) for each in siblings for instance in each.instances.values())
-        if waiting < order._payloads._limits.slots // 4 or stream.name.origin == order._name:
+        if waiting < order._payloads._limits.slots // 4 or stream.own:
             original(order, stream, *place)
 
 

@@ -181,8 +181,15 @@ async def test_a_node_that_has_caught_up_notices_when_it_gets_no_votes_again(tmp
 async def test_messages_cross_any_number_of_resets(tmp_path):
     """Nobody reads reports, so no instance is closed and nothing is fetched: the protocol must do it all."""
     async with Rig(tmp_path, slots=100_000, window=100_000, vote_bytes=1 << 30) as rig:
+        arrived = set()
         for name in rig.names:
-            rig.machine(name).catch_up.on_report = lambda peer, report: None
+            machine = rig.machine(name)
+
+            def note(peer, votes, name=name, on_votes=machine.voting.on_votes):
+                arrived.update((name, peer.name, *vote[:2]) for vote in votes.items)
+                on_votes(peer, votes)
+
+            machine.voting.on_votes, machine.catch_up.on_report = note, lambda peer, report: None
         async with Traffic(rig, "b") as traffic:
             for name in "abcdabcd":
                 await traffic.flow()
@@ -190,13 +197,7 @@ async def test_messages_cross_any_number_of_resets(tmp_path):
         await rig.settle()
         assert all(rig.payloads(name) == traffic.sent for name in rig.names)
         assert sum(node.health().messages_sent for node in rig.nodes.values()) == 27 * len(traffic.sent)
-        counted = (
-            each.receipts
-            for name in rig.names
-            for one in rig.instances(name)
-            for each in one.candidates.values()
-        )
-        assert sum(map(len, counted)) == 27 * len(traffic.sent)
+        assert len(arrived) == 27 * len(traffic.sent)
 
 
 async def test_changing_the_protocol_under_traffic_stops_nothing(tmp_path):
