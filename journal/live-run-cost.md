@@ -1,0 +1,63 @@
+# What a live run costs
+
+## The problem
+
+A run took 1.1 to 1.4 s and 3 to 4.4 CPU seconds at n=16. Once search and proof took 0.1 s, it was nine tenths of a
+first-time request, and most of a burst's CPU time. The new run must also include a fork, a flood and a change of
+epoch, each of which adds work.
+
+## The roofline
+
+Measured alone on the same machine: a fork and exit of the loaded interpreter takes 5 ms of CPU, a page copied on write
+4 µs, a loopback connection 70 µs, a frame's two system calls 10 µs, and a sync 0.13 ms.
+
+| At n=16 | Count | Floor |
+|---|---|---|
+| Processes, with restarts | 18 to 20 | 0.10 s |
+| Pages touched | 2,200 a node | 0.16 s |
+| Connections | 160 to 200 | 0.01 s |
+| Frames, handshakes included | 3,000 to 3,800 | 0.04 s |
+| Syncs | under 100 | 0.01 s |
+
+So the kernel's floor is about 0.3 CPU s. The rest is the controller's own Python, some 700,000 calls in a flat
+profile, which is what the run is there to exercise. The only levers are fewer frames and no waiting. One round in
+which all 16 nodes report to each other is 240 frames, and costs about a twentieth of the run.
+
+## What changed
+
+| Change | Gain |
+|---|---|
+| [Drills side by side](live-drills-side-by-side.md) | About 0.7 CPU s |
+| About 25 broadcasts in place of 100. On 400 near misses, the drills found 395 of the 396 that were caught, so the acts are there for the runtime, and need each kind of event only once | Not measured alone |
+| Each node's clock stands still, and jumps when all is quiet | No run waits for a timer. The runtime's own are 0.1 s for a report and 2 s to seal an epoch or to recover |
+| The end of an act is found by counting frames at both ends of each connection. A node answers once it has the frames that it is owed, and only nodes whose counts disagree are asked again | No polling interval, where there was 15 ms and a 25 ms acknowledgement |
+| The forker does not answer, so forks and kills follow each other without a round trip | About 30 ms at the start, and 30 at the end |
+
+The next four can be switched back with `python -m benchmarks.alternatives.live_runs`:
+
+ALTERNATIVES
+
+Stopping the clocks early is safe because it can only confirm what is complete. If the audit finds anything, the clocks
+run until every timeout has passed, and the logs are audited again.
+
+## What was tried and dropped
+
+- Holding each flush for 1 or 3 ms, to put more in a frame, saved no CPU time and added wall time. It doubles the wakeups.
+- Keeping the nodes on 4 or 8 cores for warmer caches, and `SCHED_BATCH`, gained nothing beyond the noise.
+- A pool of idle node processes in each worker would save the forks, a fifth of the cost. It would also keep 512
+  processes alive on 32 workers, and no run would start from nothing. Not built.
+
+The result is in [figures.md](../docs/figures.md): a quarter of a second and 1.2 CPU seconds, four times the kernel's floor.
+
+## What went wrong
+
+- Two planted bugs were not caught at first. The liars attacked in the same breath as the change of epoch, which replaces
+  connections, and a liar does not send its lies again. The lies now land before the last nodes move.
+- Whether neighbours got a fork's two sides in opposite orders was left to timing, so the planted bug "one id for both
+  payloads" was once confirmed. Each node now puts off its deliver step for one side, by the parity of its place.
+- After a restart, polls waited for frame counts that belonged to the old connection, and timed out after 50 ms. That
+  showed only in a timeline of every request, not in a profile.
+- The audit accused a right protocol once in 360 runs. A crashed origin had delivered its own value, lost its disk, and
+  used the slot again. The audit took the first value for the true one. It now asks the correct nodes first.
+- The run found a real fault in the new runtime, twice in its first 200 runs. An origin with an old disk put a greeting in a slot
+  whose votes had all been lost, so its earlier life's next broadcast looked new, and its program got that twice.
