@@ -54,6 +54,8 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert f"{text} was confirmed, and never reached {last.node}" in judged(7, without)
     silent = {"event": "health", "members": {}, "epoch": 1, "faults_left": -1, "warnings": []}
     assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])
+    warned = [h.NodeOutput(last.node, missed), h.NodeOutput(last.node, silent | {"faults_left": 1})]
+    assert "after it had missed" in judged(8, [*events, *warned])
     whole = {one.node for one in got} - {one.node for one in outputs if one.printed["event"] == "missed"}
     lie = next(one for one in got if one.node in whole and one.printed["text"].startswith("breaker"))
     only_here = lie.printed | {"id": "new", "text": f"{lie.printed['text']}?", "version": "z"}

@@ -294,6 +294,29 @@ def test_a_node_whose_folder_is_gone_ends_without_a_word(tmp_path, monkeypatch, 
     assert capfd.readouterr().err == ""
 
 
+@pytest.mark.parametrize("order", [b"Drills", b"Phase", b"EndDrills", b"Attack", b"Reconfigure", b"Straddle"])
+async def test_a_faulty_nodes_machine_may_be_lost_at_any_point(tmp_path, order):
+    class Failing(LocalHost):
+        struck = False
+
+        async def call(self, request):
+            if order in request and not self.struck:
+                self.struck = True
+                for node in self._nodes.values():
+                    await self._kill(node)
+                raise ConnectionResetError
+            return await super().call(request)
+
+    sound, failing = LocalHost(tmp_path / "sound"), Failing(tmp_path / "failing")
+    options = {"hosts": [sound, sound, sound, failing, sound], "faulty": [3], "blind": True}
+    result = await run_live_async(source("bracha"), Model.parse(5, "byzantine:1"), folder=tmp_path, **options)
+    await sound.close()
+    await failing.close()
+    assert result.outcome == "confirmed", result.summary()
+    assert "lost machine" in result.faults
+    assert (result.drills == 0) == (order in (b"Drills", b"Phase", b"EndDrills"))
+
+
 async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):
     key, model = bytes(32), Model.parse(7, "byzantine:1,crash:1")
     locals_ = [LocalHost(tmp_path / f"host-{number}") for number in range(3)]

@@ -140,10 +140,12 @@ class Script:
                 await stage.settle()
         await self._tell({node: [orders.EndDrills()] for node in stage.nodes})
         await stage.settle()
-        undisturbed = len(stage.alive) == len(stage.nodes) and reconnections == stage.reconnections
-        if not undisturbed:  # a new connection repeats votes, and brings reports that end instances early
-            await stage.run_timers(to_the_end=True)
-        if await self._audit(caught_up=not undisturbed, drills=placed) and undisturbed:
+        if len(stage.alive) < len(stage.nodes):  # a fault too many; the storm's audit covers the broadcasts
+            self._note("a node was lost, so the drills are not judged")
+            return True
+        if reconnections != stage.reconnections:
+            raise NodeLost("a connection was reset during the drills, which may have lost their messages")
+        if await self._audit(caught_up=False, drills=placed):
             total = sum(status.votes for status in stage.statuses.values())
             self.messages = round(total / len(talkers))
             if total != self._expected * len(talkers):

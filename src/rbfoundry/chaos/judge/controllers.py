@@ -200,6 +200,16 @@ def health_warns(facts: GroupFacts, finding: Finding) -> None:
     for output in healths:
         finding.demand(output.printed["warnings"], f"{output.node} gave no warning in {output.printed}")
     finding.rests_on(len(healths), "reports of too many faults")
+    has_missed: set[str] = set()  # in its present start
+    for event in facts.history.events:
+        if isinstance(event, NodeStarted):
+            has_missed.discard(event.node)
+        elif isinstance(event, NodeOutput):
+            node, printed = event.node, event.printed
+            if printed["event"] == "missed":
+                has_missed.add(node)
+            elif printed["event"] == "health" and node in has_missed:
+                finding.demand(printed["warnings"], f"{node} gave no warning after it had missed events")
 
 
 def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
@@ -227,7 +237,8 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
     outdated = 0
     for node, lies in facts.lies.items():
         for lie in lies:
-            setting, _, value = lie.get("text", "").partition("=")
+            name, _, value = lie.get("text", "").partition("=")
+            setting = f"{name} of {lie['origin']}"
             if value and lie["version"] > ends[setting].get(node, ("",))[0]:
                 ends[setting][node] = lie["version"], value
             elif value:
