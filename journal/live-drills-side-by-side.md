@@ -42,7 +42,11 @@ miss 17, 16,400 miss 13 and 32,800 miss 10. We kept the smallest, because every 
 
 With real processes, one blind run each, on failed near misses that nothing was tuned on:
 
-BLIND
+| Near misses | 0.3.0 | Now | Caught by 0.3.0 alone |
+|---|---|---|---|
+| 400 of protocols with roles | 380 | 396 | 1 |
+| 300 more | 288 | 297 | 0 |
+| 300 of the per-node records | 278 | 292 | 2 |
 
 ## What went wrong
 

@@ -35,7 +35,15 @@ which all 16 nodes report to each other is 240 frames, and costs about a twentie
 
 The next four can be switched back with `python -m benchmarks.alternatives.live_runs`:
 
-ALTERNATIVES
+| Medians of 7 runs at n=16, on a busy machine | `crash:3` | `byzantine:2` |
+|---|---|---|
+| **Chosen** | 0.41 s, 1.57 CPU s | 0.30 s, 1.42 CPU s |
+| The forker is a new interpreter, as in 0.3.0. It still is for a caller with threads | 0.71, 1.72 | 0.59, 1.71 |
+| Every node has a SQLite folder, not only those that read it again | 0.48, 1.76 | 0.42, 1.90 |
+| All nodes change epoch after they have connected, not only the last two | 0.39, 1.57 | 0.32, 1.58 |
+| The clocks run until no node has anything left to report | 0.40, 1.60 | 0.32, 1.53 |
+
+We expected a tenth from each of the last two, going by the count of frames. They give between nothing and that.
 
 Stopping the clocks early is safe because it can only confirm what is complete. If the audit finds anything, the clocks
 run until every timeout has passed, and the logs are audited again.
@@ -59,5 +67,9 @@ The result is in [figures.md](../docs/figures.md): a quarter of a second and 1.2
   showed only in a timeline of every request, not in a profile.
 - The audit accused a right protocol once in 360 runs. A crashed origin had delivered its own value, lost its disk, and
   used the slot again. The audit took the first value for the true one. It now asks the correct nodes first.
+- On 16 machines with power losses, 3 of 17 runs hung, and 4 of 15 were unfinished in a second trial of the same code. A machine
+  lost during the drills made the run move the clocks early, and the old epoch was sealed before its last two nodes had
+  moved. And logs are no longer synced, so one could be lost while its node still counted as alive. A test now cuts the
+  power at each stage.
 - The run found a real fault in the new runtime, twice in its first 200 runs. An origin with an old disk put a greeting in a slot
   whose votes had all been lost, so its earlier life's next broadcast looked new, and its program got that twice.

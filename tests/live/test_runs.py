@@ -294,27 +294,32 @@ def test_a_node_whose_folder_is_gone_ends_without_a_word(tmp_path, monkeypatch, 
     assert capfd.readouterr().err == ""
 
 
-@pytest.mark.parametrize("order", [b"Drills", b"Phase", b"EndDrills", b"Attack", b"Reconfigure", b"Straddle"])
+class FailingHost(LocalHost):
+    """Loses power just before the first request that `strikes` picks, and is back for that request."""
+
+    def __init__(self, folder, strikes):
+        super().__init__(folder)
+        self.strikes, self.struck = strikes, False
+
+    async def call(self, request):
+        if not self.struck and self.strikes(request):
+            self.struck = True
+            for node in list(self._nodes.values()):
+                await self._kill(node)
+                (node.folder / "log.jsonl").write_bytes(b"")
+        return await super().call(request)
+
+
+@pytest.mark.parametrize("order", [b"Drills", b"Phase", b"EndDrills", b"ReadLog", b"Attack", b"Straddle"])
 async def test_a_faulty_nodes_machine_may_be_lost_at_any_point(tmp_path, order):
-    class Failing(LocalHost):
-        struck = False
-
-        async def call(self, request):
-            if order in request and not self.struck:
-                self.struck = True
-                for node in self._nodes.values():
-                    await self._kill(node)
-                raise ConnectionResetError
-            return await super().call(request)
-
-    sound, failing = LocalHost(tmp_path / "sound"), Failing(tmp_path / "failing")
+    sound, failing = LocalHost(tmp_path / "a"), FailingHost(tmp_path / "b", lambda request: order in request)
     options = {"hosts": [sound, sound, sound, failing, sound], "faulty": [3], "blind": True}
     result = await run_live_async(source("bracha"), Model.parse(5, "byzantine:1"), folder=tmp_path, **options)
     await sound.close()
     await failing.close()
     assert result.outcome == "confirmed", result.summary()
-    assert "lost machine" in result.faults
-    assert (result.drills == 0) == (order in (b"Drills", b"Phase", b"EndDrills"))
+    assert failing.struck
+    assert (result.drills > 0) == (order in (b"Attack", b"Straddle"))
 
 
 async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):

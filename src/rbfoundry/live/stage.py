@@ -169,13 +169,18 @@ class Stage:
         return waiting or midway
 
     async def logs(self) -> list[bytes]:
+        """A power loss cuts a log short, so a faulty node counts as alive only if it answers afterwards."""
+
         async def read(node: int) -> bytes:
+            if node not in self.liars + self.crashers:
+                return await self._call(orders.ReadLog(self._run, node, "log"))
             try:
-                return await self._insist(orders.ReadLog(self._run, node, "log"))
+                log = await self._insist(orders.ReadLog(self._run, node, "log"))
             except NodeLost:
-                if node in self.alive:
-                    raise
-                return b""  # its machine went down before it had begun one
+                self.alive.discard(node)
+                return b""
+            await self.tell(node)
+            return log
 
         return await together(map(read, self.nodes))
 
