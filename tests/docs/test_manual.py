@@ -28,7 +28,7 @@ def test_getting_started(tmp_path):
     assert run.returncode == 0, run.stdout + run.stderr
     outcomes = re.findall(r"^(FOUND|VERIFIED|FAILED|confirmed|violated)\b", run.stdout, re.MULTILINE)
     assert outcomes == ["FOUND", "FOUND", "VERIFIED", "confirmed", "VERIFIED", "FAILED", "violated"]
-    assert list((tmp_path / "evidence").glob("*.pml"))
+    assert len(list((tmp_path / "evidence").glob("*/claim.cnf"))) == 2
 
 
 @pytest.mark.parametrize("page", ["language.md", "../README.md"])
