@@ -82,7 +82,13 @@ So two of the three guesses were wrong, or became wrong when the run got faster.
 
 ## What `--first` pays
 
-FIRST_TEXT
+On an idle cluster, `first` has a median of 73 ms and a worst of 107 ms in 15 requests, against 37 and 76 ms for 0.3.0 on the same machine. That is a loss. In return the
+first protocol is optimal in the median, where 0.3.0's was a third dearer, and up to four times as dear. The first version took 84 to 99 ms.
 
-A short find is therefore proved on a thread of the worker, without a fork, which took about 30 ms off. The warm-up search is gone: a worker's
+Proving a short find on a thread of the worker, without a fork, brought it down from there. The warm-up search is gone: a worker's
 first searcher takes 6 ms to make against 2 ms for its second, and its first steps were no slower.
+
+## What is left in the tail
+
+The slowest loose requests of a mix, at 4.7 to 7.4 s, are all for `byzantine:2` with `crash:3`. Under load one of its proofs takes 1 to 3.7 s, and a request waits for the proof
+of every carried text that might beat its front. That is the price of "never dearer". The tail of all requests is the 24 s for which an open budget is searched once.
