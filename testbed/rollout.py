@@ -18,23 +18,30 @@ def fleet(inventory, folder, *options):
     return json.loads(done.stdout)["rollout"]
 
 
+def start(stack, home, state):
+    """A controller that has never run, from its folder. It is stopped when `stack` closes."""
+    environment = os.environ | {"PATH": PATH, "STATE_DIRECTORY": str(state)}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    node = subprocess.Popen([home / "start", "--first-start"], env=environment, text=True, **pipes)
+    stack.enter_context(node)
+    stack.callback(node.terminate)
+    return node
+
+
+def all_to_all(nodes, text, kinds=("delivery",)):
+    """Each node broadcasts `text`. Returns the number of deliveries, once all have delivered all."""
+    for node in nodes.values():
+        print(text, file=node.stdin, flush=True)
+    for node in nodes.values():
+        events = map(json.loads, node.stdout)
+        origins = (one["origin"] for one in events if one["event"] in kinds and one["text"] == text)
+        assert sorted(next(origins) for _ in nodes) == sorted(nodes)
+    return len(nodes) ** 2
+
+
 def exchange(epoch, states):
-    """Each member broadcasts its name. Returns the number of deliveries, once all have delivered all."""
-    homes = sorted(Path(epoch).iterdir())
+    """Starts a group from an epoch's folders, and has every member broadcast once."""
     with ExitStack() as stack:
-        nodes = []
-        for home in homes:
-            state = states / home.parts[-3] / home.name
-            environment = os.environ | {"PATH": PATH, "STATE_DIRECTORY": str(state)}
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-            node = subprocess.Popen([home / "start", "--first-start"], env=environment, text=True, **pipes)
-            nodes.append(stack.enter_context(node))
-            stack.callback(node.terminate)
-            print(home.name, file=node.stdin, flush=True)
-        deliveries = 0
-        for node in nodes:
-            events = (event for event in map(json.loads, node.stdout) if event["event"] == "delivery")
-            got = [next(events) for _ in homes]
-            assert sorted((one["origin"], one["text"]) for one in got) == [(h.name, h.name) for h in homes]
-            deliveries += len(got)
-        return deliveries
+        homes = Path(epoch).iterdir()
+        nodes = {home.name: start(stack, home, states / home.parts[-3] / home.name) for home in homes}
+        return all_to_all(nodes, "hello")

@@ -2,7 +2,10 @@
 
 import json
 import shutil
+import signal
 import subprocess
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -16,7 +19,7 @@ from rbfoundry.fleet.inventory import read_inventory
 from rbfoundry.fleet.rollout import Rollout
 from rbfoundry.fleet.solve import Result
 from testbed.known import source
-from testbed.rollout import exchange, fleet
+from testbed.rollout import all_to_all, exchange, fleet, start
 from tests.web.staged import found
 
 KEY = Ed25519PrivateKey.generate()
@@ -152,3 +155,22 @@ def test_groups_start_from_their_folders_and_deliver(tmp_path):
         assert exchange(change["folder"], tmp_path / "states") == 16
     again = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
     assert [change["state"] for change in again] == ["unchanged", "unchanged"]
+
+
+def test_a_controller_joins_a_running_group_from_the_new_epochs_folders(tmp_path):
+    def installed(size):
+        lines = rows("West", 4, size, kind="1 liar")
+        (change,) = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
+        return Path(shutil.copytree(change["folder"], tmp_path / "etc", dirs_exist_ok=True))
+
+    with ExitStack() as stack:
+        nodes = {home.name: start(stack, home, tmp_path / home.name) for home in installed(4).iterdir()}
+        assert all_to_all(nodes, "before") == 16
+        home = installed(5) / "w5"
+        for node in nodes.values():
+            node.send_signal(signal.SIGHUP)
+        nodes["w5"] = start(stack, home, tmp_path / "w5")
+        for node in nodes.values():
+            assert any(event.get("epoch") == 2 for event in map(json.loads, node.stdout))
+        # What is broadcast before the old epoch is sealed reaches the new member as `replayed`.
+        assert all_to_all(nodes, "after", ("delivery", "replayed")) == 25

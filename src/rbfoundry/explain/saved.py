@@ -1,13 +1,14 @@
 """What is saved under a key, in words, with its counterexample replayed before it is shown."""
 
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.explain.answers import moment
 from rbfoundry.explain.words import counted
 
@@ -38,18 +39,16 @@ def replayed(protocol: Protocol, model: Model, trace: Trace, claimed: object) ->
     return Counterexample(trace, str(claimed or shown[0]))
 
 
-def counterexample_of(verdict: dict[str, Any], protocol: Protocol, model: Model) -> Counterexample | None:
-    """From a verdict in its JSON form, if it has a trace. Raises TraceError unless that replays."""
-    if not verdict.get("trace"):
-        return None
-    return replayed(protocol, model, Trace.from_json(verdict["trace"]), verdict["violation"])
+def counterexample_of(verdict: Verdict, protocol: Protocol, model: Model) -> Counterexample | None:
+    """None unless the verdict has a trace. Raises TraceError unless that replays."""
+    return replayed(protocol, model, verdict.trace, verdict.violation) if verdict.trace else None
 
 
 def saved_counterexample(report: KeyReport, protocol: Protocol, model: Model) -> Counterexample | None:
     """The first that replays; `records` names any that does not. `protocol` is the report's text, parsed."""
     for saved in sorted(report.verdicts, key=lambda saved: saved.withdrawn):
         with suppress(TraceError):
-            if found := counterexample_of(saved.verdict, protocol, model):
+            if found := counterexample_of(saved.result(), protocol, model):
                 return found
     return None
 
@@ -58,14 +57,13 @@ def records(report: KeyReport, protocol: Protocol, model: Model) -> list[str]:
     """A sentence for each record under the key."""
     lines = []
     for saved in report.verdicts:
-        verdict = saved.verdict
-        result = "passed" if verdict["verdict"] == "verified" else verdict["verdict"]
-        why = verdict.get("violation") or verdict.get("detail")
-        steps = "not all deliver" if verdict["steps"] is None else counted(verdict["steps"], "step")
+        verdict = saved.result()
+        result = "passed" if verdict.outcome == "verified" else verdict.outcome
+        why = verdict.violation or verdict.detail
+        steps = "not all deliver" if verdict.steps is None else counted(verdict.steps, "step")
         lines.append(
             f"Exhaustive check: {result}{f' ({why})' if why else ''} after "
-            f"{counted(verdict['states'], 'state')}; "
-            f"{counted(verdict['messages'], 'message')}, {steps}; "
+            f"{counted(verdict.states, 'state')}; {counted(verdict.messages, 'message')}, {steps}; "
             f"{_build(saved.build, saved.withdrawn)} on {saved.worker}."
         )
         try:

@@ -111,20 +111,18 @@ def check_form(earlier: api.Check | None) -> str:
 def check(shown: api.Check) -> str:
     model = Model.parse(shown.question.n, shown.question.fault)
     protocol = parse(shown.question.source, model)
-    verdict = shown.verdict or {}
-    notes = [verdict.get("detail"), *slips(protocol, model)]
-    if verdict.get("steps") is not None:
-        notes.append(
-            f"Messages in a broadcast with no faults: {verdict['messages']}. Steps: {verdict['steps']}."
-        )
+    verdict = shown.result()
+    notes = [verdict and verdict.detail, *slips(protocol, model)]
+    if verdict and verdict.steps is not None:
+        notes.append(f"Messages in a broadcast with no faults: {verdict.messages}. Steps: {verdict.steps}.")
     return _protocol_page(
         protocol,
         model,
-        verdict.get("verdict", shown.state),
-        counterexample_of(verdict, protocol, model),
+        verdict.outcome.value if verdict else shown.state,
+        counterexample_of(verdict, protocol, model) if verdict else None,
         title=f"Protocol {protocol.name}",
         source=shown.question.source,
-        key=verdict.get("key"),
+        key=verdict and verdict.key,
         records=[note for note in notes if note],
         check=shown,
     )

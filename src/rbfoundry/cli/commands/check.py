@@ -142,10 +142,9 @@ def _decide_on_cluster(
         with suppress(api.NotFound, api.Unavailable):
             client.cancel_check(check_id)
         raise
-    if check.verdict is None:
+    if (verdict := check.result()) is None:
         stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
         return conclude(protocol, model, Reduction(options["reduce"]), stopped)
-    verdict = Verdict.from_json(check.verdict)
     if verdict.outcome == "verified" and not verdict.rechecked:
         return verdict.doubted(Reason.NOT_RECHECKED, "the cluster's verdict has not been re-checked")
     if verdict.trace and (flaw := verdict.flaw(protocol)):

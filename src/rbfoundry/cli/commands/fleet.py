@@ -179,7 +179,7 @@ def command(
         )
     else:
         _print_results(results, answers, folder)
-        _print_changes(changes)
+        _print_changes(changes, {result.why_not for result in results})
     complete = all(result.winner for result in results) and all(one.state != "blocked" for one in changes)
     sys.exit(EXIT_CODES["found" if complete else "none-found"])
 
@@ -203,11 +203,11 @@ def _rollout(client: Client, report: Path, folder: Path, key_file: Path | None) 
     return Rollout(folder, signing_key(key_file or folder / "foundry.key"), prove, is_doubted)
 
 
-def _print_changes(changes: list[Change]) -> None:
+def _print_changes(changes: list[Change], said: set[str | None]) -> None:
     for group, state, folder, why in changes:
         if state == "unlisted":
             paragraph(f"{group} is no longer in the inventory. Its folders are left as they were.", "- ")
-        elif why:
+        elif why and why not in said:
             paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
     if states := Counter(change.state for change in changes):
         click.echo(f"Rollout: {', '.join(f'{count:,} {state}' for state, count in states.most_common())}.")
