@@ -1,5 +1,6 @@
 """Finds the rows of a workbook that are hidden or struck out, which the reader of its values cannot see."""
 
+import re
 from collections.abc import Iterator
 from posixpath import join, normpath
 from xml.etree.ElementTree import Element, fromstring, iterparse
@@ -10,6 +11,8 @@ Marks = dict[int, set[int]]
 """For a row's number: HIDDEN, and the columns whose text is struck out."""
 
 _RELATION = "{*}Relationship"
+# Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
+_MAY_BE_MARKED = re.compile(rb"""hidden|strike|\sht\s*=\s*["'][^1-9]|\x00""")
 
 
 def read_marks(book: ZipFile) -> dict[str, Marks]:
@@ -24,7 +27,7 @@ def read_marks(book: ZipFile) -> dict[str, Marks]:
         styles = {
             str(i) for i, xf in enumerate(root.iterfind("{*}cellXfs/{*}xf")) if xf.get("fontId") in fonts
         }
-    if "sharedStrings" in by_kind:
+    if "sharedStrings" in by_kind and _MAY_BE_MARKED.search(book.read(by_kind["sharedStrings"])):
         strings = _elements(book, by_kind["sharedStrings"], "si")
         texts = {str(index) for index, text in enumerate(strings) if _is_struck(text)}
     return {
@@ -37,6 +40,8 @@ def read_marks(book: ZipFile) -> dict[str, Marks]:
 
 def _marks(book: ZipFile, path: str, styles: set[str], texts: set[str]) -> Marks:
     marks: Marks = {}
+    if not (styles or texts or _MAY_BE_MARKED.search(book.read(path))):
+        return marks
     number = 0
     for row in _elements(book, path, "row"):
         number, column = int(row.get("r", number + 1)), -1
