@@ -135,6 +135,7 @@ def time_commands(folder: Path) -> None:
         "export",
         sizes,
         lambda n: ["export", bracha, "--n", n, "--fault", "byzantine:1", "--out", next(fresh)],
+        runs=1,
     )
     each("live", [4, 16], lambda n: ["live", bracha, "--n", n, "--fault", "byzantine:1"], runs=3)
     fleets = [inventory(folder, controllers) for controllers in (4200, 100_000)]
@@ -148,6 +149,7 @@ def time_commands(folder: Path) -> None:
         for command in ("fetch", "follow", "cancel"):
             each(command, requests, lambda request, command=command: [command, request.id, *at])
         each("requests", [10, 1000], lambda limit: ["requests", "--limit", limit, *at])
+        each("atlas", [at], lambda at: ["atlas", *at])
         each("show", failures, lambda key: ["show", key, *at])
         each("replay", failures, lambda key: ["replay", key, *at], 10)
         each("fleet, from ledger", fleets, lambda file: ["fleet", file, "--time", 0, *at], runs=3)
@@ -172,12 +174,14 @@ def time_api(folder: Path) -> None:
         each("api request", requests, lambda request: client.request(request.id))
         each("api cancel", requests, lambda request: client.cancel(request.id))
         each("api requests", [10, 1000], lambda limit: client.requests(limit=limit), 30)
+        each("api filter: all, none", [4, 9], lambda n: client.requests(limit=10, n=n), 30)
+        each("api atlas", [client.atlas], lambda call: call(), 30)
         each("api show", failures, client.show)
         each("api check", [5, 31], lambda n: saved_failure(client, n), 30)
         each("api status, alarms", [client.status, client.alarms], lambda call: call())
         each("page request", requests, lambda request: page(f"requests/{request.id}"), 30)
         each("page key", failures, lambda key: page(f"keys/{key}"), 30)
-        each("page health", ["health"], page, 30)
+        each("page health, atlas", ["health", "atlas"], page, 30)
         each("page list, last page", ["requests", f"requests?before={requests[1].id}"], page, 30)
         each("page open, nobody's", ["requests?open=true", "requests?engineer=nobody"], page, 30)
 

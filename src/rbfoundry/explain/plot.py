@@ -67,14 +67,15 @@ class Plot:
         return round(self.bottom - (self.bottom - self.top) * messages / self._ceiling, 1)
 
     def mark(self, marks: Sequence[tuple[Series, str, int, int]]) -> None:
-        """Each is a series, a label, a column and messages. Earlier ones get the better place for a label."""
+        """Each is a series, a label, a column and messages."""
         self.points = [
             Point(series, text, self.x(at), self.y(messages)) for series, text, at, messages in marks
         ]
         self._taken += [_Box(x - _MARK, y - _MARK, x + _MARK, y + _MARK) for _, _, x, y in self.points]
         if self.budget_y is not None:
             self._taken.append(_Box(self.left, self.budget_y - 1, self.right, self.budget_y + 1))
-        for point in self.points:
+        # A name beside the wrong point would mislead, so names get the first choice of place.
+        for point in sorted(self.points, key=lambda point: point.series != "textbook"):
             self.label(point)
 
     def label(self, point: Point) -> None:

@@ -103,8 +103,8 @@ class Family:
                 os.wait()
 
 
-def keep_running(children: Sequence[Child], restart: bool = True, pids: Path | None = None) -> None:
-    family = Family(children, restart, pids)
+def keep_running(children: Sequence[Child]) -> None:
+    family = Family(children)
     try:
         family.watch()
     finally:
