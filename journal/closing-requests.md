@@ -92,3 +92,6 @@ first searcher takes 6 ms to make against 2 ms for its second, and its first ste
 
 The slowest loose requests of a mix, at 4.7 to 7.4 s, are all for `byzantine:2` with `crash:3`. Under load one of its proofs takes 1 to 3.7 s, and a request waits for the proof
 of every carried text that might beat its front. That is the price of "never dearer". The tail of all requests is the 24 s for which an open budget is searched once.
+
+A first request for `byzantine:3` at n=15 took 12.7 s. In a second try the wait after the stretch was the proof of a per-node find that was over 5% cheaper, which gets up to 10 s.
+A shorter grace would meet the target for the wait there, and miss the one for the cost.

@@ -94,7 +94,7 @@ def test_stale_writers_change_nothing_and_are_counted_by_kind(bench):
     assert bench.do(c.Offer(old, (evidence("bracha"),))).stale
     counts = bench.counts
     assert (counts.verdicts, counts.expired_lease, counts.earlier_life) == (0, 2, 1)
-    assert not bench.request("r").closed
+    assert not bench.request("r").front
     bench.do(c.Report(bench.epoch, (old,)))  # Late news of the old lease must not end the new.
     assert not bench.save(PASS).stale
 
