@@ -29,7 +29,8 @@ _HEADER = struct.Struct("<BQ")
 _MOST_BYTES = 1 << 20
 _RATE = 0.002  # messages that a value moves for each point of lead, at first
 _SETTLING = 2000  # races after which it moves less and less
-_FARTHEST = 0.5
+_FARTHEST = 0.15
+_NOISE = 2.5  # a summed lead of this many times the root of the races is put down to chance
 
 _Nodes = Annotated[int, Meta(ge=0, lt=1 << MAX_NODES)]
 
@@ -134,13 +135,12 @@ def family_of(models: Sequence[Model]) -> str:
 
 def perturbed(values: Values, lessons: Lessons, signs: int, direction: int) -> Values:
     """The values as the races so far have moved them, and moved again for one side of the next race."""
-    rate = _RATE / math.sqrt(1 + lessons.races / _SETTLING)
+    rate, noise = _RATE / math.sqrt(1 + lessons.races / _SETTLING), _NOISE * math.sqrt(lessons.races)
+    shifts = [math.copysign(min(rate * max(abs(lead) - noise, 0), _FARTHEST), lead) for lead in lessons.leads]
     return Values(
         *(
-            value
-            + max(-_FARTHEST, min(rate * lead, _FARTHEST))
-            + PERTURBATION * direction * sign(signs, index)
-            for index, (value, lead) in enumerate(zip(astuple(values), lessons.leads, strict=True))
+            value + shift + PERTURBATION * direction * sign(signs, index)
+            for index, (value, shift) in enumerate(zip(astuple(values), shifts, strict=True))
         )
     )
 

@@ -26,8 +26,8 @@ from rbfoundry.search.tidy import Accept, tidy
 
 HOLD_SECONDS = 0.15
 """The longest that an improvement waits. Like all times here, it is in seconds of search."""
-FAILURE_SECONDS = 30.0
-"""One failure is saved in this long. With its trace it takes about 1.5 KB, which is 50 bytes a second."""
+FAILURE_SECONDS = 60.0
+"""One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
 _TIDY_SHARE, _LEAST_TIDY_SECONDS, _MOST_TIDY_SECONDS = 0.05, 0.05, 0.5
 _CHECK_SECONDS = 0.25
 _CHECK_STATES = 1_000_000
