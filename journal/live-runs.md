@@ -1,5 +1,7 @@
 # Live runs that can fail, and do not flake
 
+This is the design of 0.3.0. The [drills](live-drills-side-by-side.md) and [the way that an act ends](live-run-cost.md) have changed since.
+
 ## The problem
 
 A live run follows every request, so it must take a second or two on a loaded machine. It must never accuse a
