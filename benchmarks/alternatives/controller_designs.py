@@ -5,7 +5,9 @@
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
 always-stable  no vote is saved, and nothing is delivered until n - f members report it, which they do at once
 inline-sync    the event loop waits for the disk itself, and saves the hand-over to a thread
-eager-thread   the thread that syncs may take the interpreter's lock after 0.1 ms, not 5
+ahead-N        a member works on 32, 64 or 128 undecided slots of a stream at once
+
+Join several with a plus sign.
 
 journal/controller-redesign.md has their figures.
 """
@@ -16,6 +18,7 @@ from benchmarks import live_load
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.system.syncer import Syncer
 
 
@@ -49,19 +52,28 @@ def inline_sync():
     Syncer.start = start
 
 
-def eager_thread():
-    sys.setswitchinterval(0.0001)
+def ahead(slots):
+    start = Voting.__init__
+
+    def start_with_other_reach(self, *arguments):
+        start(self, *arguments)
+        self._ahead = slots
+
+    Voting.__init__ = start_with_other_reach
 
 
 DESIGNS = {
     "inline-sync": inline_sync,
-    "eager-thread": eager_thread,
+    "ahead-32": lambda: ahead(32),
+    "ahead-64": lambda: ahead(64),
+    "ahead-128": lambda: ahead(128),
     "unsaved-votes": unsaved_votes,
     "always-stable": always_stable,
 }
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:
+    if len(sys.argv) < 2 or not DESIGNS.keys() >= set(sys.argv[1].split("+")):
         sys.exit(__doc__)
-    DESIGNS[sys.argv.pop(1)]()
+    for name in sys.argv.pop(1).split("+"):
+        DESIGNS[name]()
     live_load.main()

@@ -133,15 +133,16 @@ class CatchUp:
             self._on_stall(stream, lag, now)
 
     def _on_stall(self, stream: Stream, lag: _Lag, now: float) -> None:
-        for candidate in stream.candidates(stream.taken):
-            if (
-                self._is_proven(stream, stream.instances[stream.taken], candidate)
-                and not candidate.unobtainable
-            ):
-                return  # its payload is on its way
+        if self._is_coming(stream, stream.taken):
+            return
         lag.hopeless = lag.stalled
         if not (lag.stalled and self._skip(stream, lag)):
             self._ask(stream, lag, now, everyone=True)
+
+    def _is_coming(self, stream: Stream, slot: int) -> bool:
+        """Whether the slot's value is proven, and its payload is here or on its way."""
+        candidates = (each for each in stream.candidates(slot) if each.held or not each.unobtainable)
+        return any(self._is_proven(stream, stream.instances[slot], each) for each in candidates)
 
     def _skip(self, stream: Stream, lag: _Lag) -> bool:
         """No further than to where some peer has values again. Each peer can stop it there once."""
@@ -154,7 +155,15 @@ class CatchUp:
                 and stream.taken < (own := peer.reports.get(stream.id, (0, 0))[0]) < floor
             ):
                 floor, stopper = own, peer
-        lag.stoppers.append(stopper)
+        proven = [
+            slot
+            for slot in sorted(stream.instances)
+            if stream.taken < slot < floor and self._is_coming(stream, slot)
+        ]
+        if proven:
+            floor = proven[0]
+        else:
+            lag.stoppers.append(stopper)
         lag.stalled, lag.stop = False, 0
         self.missed.append((stream.name.origin, floor - stream.taken))
         self._order.skip(stream, floor)

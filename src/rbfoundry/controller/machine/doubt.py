@@ -85,6 +85,12 @@ class Doubt:
             return Kind.NEW
         if not value.repeat and self._was_never_sent(stream, slot):
             return Kind.NEW
+        if covered and from_epoch and from_epoch > 1:  # a repeat may be of a command from before it joined
+            if value.repeat and stream.flow not in self._trusted:
+                return Kind.REPLAYED
+            if stream.flow not in self._trusted:
+                self._trusted.add(stream.flow)
+                self._save()
         if covered:
             return Kind.NEW if self._first_start else Kind.UNSURE
         return Kind.UNSURE if stream.id in self._trusted and shown in self._trusted else Kind.REPLAYED

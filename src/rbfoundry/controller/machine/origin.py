@@ -238,7 +238,7 @@ class Origin:
         if pending.sent or lane.greet or lane.follow:
             value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
         if pending.sent:
-            value = replace(value, highest=max(each.latest for each in self._streams.by_origin[self._name]))
+            value = replace(value, highest=self._time)
         pending.sent = True
         candidate = stream.instance(slot).candidate(encode(value))
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
