@@ -82,7 +82,7 @@ class Judge:
         """`harmless` says that all correct members had everything. Its next disk has `revived` in flight."""
         self.watch()
         self.forgetful.add(node.name)
-        if revived or in_flight(node):
+        if revived or in_flight(node) or not (harmless or self._confirmed_lasts):
             self.interrupted.add(node.name)
         self._excuse(node, harmless)
         if not (harmless or self.uniform):

@@ -315,7 +315,10 @@ class Run:
         world.run(self.slowest)
         self._outwait_overlap()
         trial, pair = shares.race, len(self.judge.correct) > 1
-        if what < 0.05 and pair and all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct):
+        ample = all(
+            node.limits.history_bytes > 1 << 20 and node.limits.slots > 8 for node in self.judge.correct
+        )
+        if what < 0.1 and pair and ample:
             trial = shares.slow_uplinks
         elif what > 0.85:
             trial = shares.rolling_change
