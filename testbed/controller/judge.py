@@ -110,6 +110,12 @@ class Judge:
         """A confirmed broadcast is on n - f disks, which outlasts its origin only if that is more than f."""
         return all(len(group.names) > 2 * self.f for _, group, _ in self.world.epochs)
 
+    def on_sent_while_faulty(self, node, key):
+        """It has lost its disk, and may not have heard yet from the peer that has its last broadcast."""
+        if node.name in self.misdated:
+            self.undated.add(key)
+            self.interrupted.add(node.name)
+
     def on_start(self, node, revived=frozenset()):
         if node.clock_offset:
             self.misdated.add(node.name)

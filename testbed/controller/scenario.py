@@ -119,7 +119,10 @@ class Run:
         self.counts["broadcasts"] += 1
         payload = b"k%d=%d" % (self.rng.randrange(3), self.counts["broadcasts"])
         self.note(f"{node.name} broadcasts {payload}, {size} bytes{', urgent' * urgent}")
-        return node.broadcast(payload.ljust(size, b"."), urgent=urgent)
+        key = node.broadcast(payload.ljust(size, b"."), urgent=urgent)
+        if node.name in self.unwell:
+            self.judge.on_sent_while_faulty(node, key)
+        return key
 
     def lie(self, trick=None):
         if self.coalition.liars:
@@ -198,7 +201,8 @@ class Run:
         self.judge.on_disk_lost(node, careful, revived)
         node.put_disk_back(copy)
         node.clock_offset -= self.rng.choice((0, 0, 300))
-        self.unwell.add(node.name)
+        if not careful:
+            self.unwell.add(node.name)
         self.start(node, revived)
         if careful:
             self.meanwhile(self.rng.randrange(4))
