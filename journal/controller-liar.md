@@ -1,0 +1,93 @@
+# A liar and a judge for the controller
+
+## The problem
+
+The proof covers one broadcast. Release 0.3.0 added ordering, catch-up, limits and epochs by hand, and one liar broke
+that layer in nine ways. Its tests had liars too, but each test played one attack that the runtime's author had thought
+of. The new runtime is a pure state machine, so it can be run under seeds. The liar and the judge were written apart
+from it, from the promises in the manual.
+
+## Options
+
+| Choice | Taken | Not taken, and why |
+|---|---|---|
+| What a liar is | The real machine as a mask, a filter on what the mask sends to each peer, and 20 tricks that write frames directly | Random bytes alone: a bad frame convicts its sender at once, and the run then has no liar. One trick in 37 still sends them. |
+| What the judge reads | Events, `accepted`, `confirmed`, health, and the size of memory and disk | The machine's own counters. A judge that knows the design shares its mistakes. |
+| When a run is over | When every promise holds twice in a row, or after 120 simulated seconds | When no member is busy. A member that is stuck is not busy. |
+| A liar's share of memory | Repeat one trick until as many rounds again add under 24 bytes a round | A formula from the limits. The constant terms hide a leak for longer than a seed can run. |
+| A liar's share of time | A burst of 8 alarms must arrive within 0.2 s while liars flood | Counting requests to send again, which is the design's own mechanism |
+
+Restarts, partitions and slow links cost nothing, so a run may have any number beside f liars. A lost disk or a removal
+takes one of the f places, and gives it back only when health says so. That puts health under test too: if it says `up`
+too early, the next fault breaks a promise. With no place left they still happen, but only in a group that is whole.
+
+## Chance alone was not enough
+
+The first version drew steps and tricks independently. It found four faults in its first 4,000 seeds, which made it look
+strong. Taking fixes out of the runtime showed otherwise.
+
+| Fix taken out | Independent draws | What it needed | Then |
+|---|---|---|---|
+| Votes are saved before they are sent | 0 in 1,440 seeds | `ambush`: cut the power at the moment of the first delivery | 5 in 167 |
+| No quota on decided values that wait | not expressible: with equal limits all members stall alike | one member with more room | 5 in 25 |
+| The history is shared by origin | 0 in 426, reported under other promises | `drown`, and an exact count in `missed` | 5 in 78 |
+| A sealed epoch delivers only what is stable | 0 in 740 | `tip`: all types of message to one member, the first few to the rest | 1 in 691 |
+| A skipped value is vouched for by digest | 0 in 768 | a theme with small, unequal histories | 3 in 479 |
+
+So a run has *plots* of several moves, and three seeds in ten keep to a *theme* of a few steps and tricks.
+`testbed/controller/mutants.py` keeps 14 such mutants, ten of them for the nine faults of 0.3.0, and a test demands that
+each is found and that the same seed passes with the fix.
+
+A wrong guess: flooding a correct origin's slots with the same junk at every member did nothing, because the liar was
+then the first to send each value and paid for it. Only junk that differs for each victim is charged to the correct
+voter that passes it on.
+
+## What it found
+
+"Read" means found by reading the design, before any seed ran.
+
+| Fault | By | Fix |
+|---|---|---|
+| Two values with one digest in a slot: dropping the loser deleted the winner's payload, and the member crashed | read; 18 in 4,000 seeds | They share the rows |
+| After a restart, a saved `stable` above `taken` kept a member from ever fetching. No liar was needed | 3 in 4,000 | Reports are weighed against both counts |
+| One peer had pruned a value and one had not: too few to fetch it, too few to skip it, so its origin was stuck | read; 4 in 4,000 | Digests outlast values |
+| The same, because a member that skips has no digests and skipped further than it had to | 3 in 22,000 | FIX25 |
+| Reports that came before a stream was known were not counted. With f members silent, a confirmed broadcast was never delivered | 12 in 24,000 | FIX19 |
+| A removed member and a liar made a value stable in a sealed epoch, and one member alone delivered it | 1 in 22,000 | FIX23 |
+| A removed liar stayed connected when a later epoch was dropped before an earlier one | 4 in 22,000 | FIX24 |
+| Where a rule fires on one vote, junk passed on by a correct voter filled its quota, and a correct origin went slot by slot | read; 1 in 300 trials | The nearest slots always have room |
+| A liar that trickled a payload held up a correct origin for 1,000 s a MiB, and as an origin it kept one member behind | read; 1 in 26 trials | A transfer changes its source |
+| A pruned `missed` entry counted as one broadcast | 10 in 4,000 | It waits for the program |
+| A correct origin's versions fell when its clock went back, in four ways | 5 in 4,000 at first | Its highest version is never pruned, and is learnt again |
+| A liar's blocked stream made correct members look `behind`; a member absent from an older open epoch looked `up`; a report from a lost disk left a member `behind` for ever | 1 to 4 in 24,000 each | Health counts each rightly |
+| An origin that lost two disks delivered a recalled broadcast on its own word | 1 in 22,000 | FIX27 |
+| Reports of made-up streams took 15 MB a liar, 100 times all else | siege | 4,096 of them are kept |
+| A false alarm about an old disk; strangers that evicted a member's own dials; a sample program in which a liar could hold a setting for ever | read | |
+
+Two of these came in with a change for speed, minutes after the code around them had passed. Run the seeds after every
+change to the machine.
+
+## Where the judge was wrong
+
+Each of these was a failure that the manual does not call one.
+
+- A broadcast that the program missed, and that is sent again, may come as `replayed`.
+- `confirmed` outlasts its origin only if n > 2f. Two members that tolerate one crash confirm on one disk.
+- A disk lost beside f liars while an older epoch is still open is one fault too many. So is losing the last copy.
+- With two slots a stream, an origin has one broadcast in flight, so the 200 ms on a slow uplink is tried only with more.
+
+One promise could not be kept. A member that has lost a disk *and* had a wrong clock cannot always date a broadcast: on
+a restart, a current disk with an unsent broadcast looks the same as an old copy whose broadcast was overtaken long ago.
+Members still agree on every version. The manual states the exception, and the judge exempts exactly those broadcasts.
+
+## What it does not cover
+
+- Sockets, the handshake and the processor's shares, which are outside the machine. `chaos controllers` has those.
+- An epoch that changes the fault model, and histories that differ by more than 1,024 values.
+- Four defences against a lost disk could be taken out without a failure in 600 to 750 seeds: waiting for the peers'
+  answers, fetching before voting, leaving a disputed slot, and the origin's distrust of its own word. They overlap, and
+  each matters only with two faults at once. MUTANTS
+
+## Result
+
+RESULT
