@@ -244,7 +244,7 @@ class Tricks:
             value = replace(value, after=tuple(after))
         elif what < 0.5:
             lives = tuple(rng.choice(lives) for lives in coalition.lives.values())
-            value = replace(value, greets=lives, repeat=rng.random() < 0.3)
+            value = replace(value, greets=lives, repeat=rng.random() < 0.3, highest=LAST_TIME - time)
         coalition.said.append(value)
         return value
 
