@@ -45,6 +45,7 @@ class Program:
         self.first = {}  # by id: the first event, and when it came
         self.missed = Counter()  # by origin, or None
         self.binding = slice(0, None)  # the part of `events` that the other members must get too
+        self.lost = 0  # how many of `events` came from disks that are gone, and that no health can know of
         self.old_news = set()  # ids that were confirmed before the member was added
 
 
@@ -82,6 +83,7 @@ class Judge:
         """`harmless` says that all correct members had everything. Its next disk has `revived` in flight."""
         self.watch()
         self.forgetful.add(node.name)
+        self.program(node).lost = len(self.program(node).events)
         if revived or in_flight(node) or not (harmless or self._confirmed_lasts):
             self.interrupted.add(node.name)
         self._excuse(node, harmless)
@@ -301,7 +303,7 @@ class Judge:
             program = self.program(node)
             if program.missed and node.lives == 1 and not own.warnings:
                 raise Violation("health warns", f"{node.name} is silent about what it missed")
-            old = [event for event in program.events[program.binding] if program.first[event.id][1] <= since]
+            old = [event for event in program.events[program.lost :] if program.first[event.id][1] <= since]
             for other in running:
                 theirs = self.program(other)
                 lacks = not theirs.missed and any(event.id not in theirs.first for event in old)
