@@ -114,9 +114,9 @@ class Judge:
 
     def on_sent_while_faulty(self, node, key):
         """It has lost its disk, and may not have heard yet from the peer that has its last broadcast."""
+        self.interrupted.add(node.name)
         if node.name in self.misdated:
             self.undated.add(key)
-            self.interrupted.add(node.name)
 
     def on_start(self, node, revived=frozenset()):
         if node.clock_offset:

@@ -311,7 +311,9 @@ class Run:
             if settled and not violation:
                 return
             settled = not violation
-            pause = 0.25 if settled else min(pause * 1.5, 5)
+            # A count in `missed` may hide that a member lacks more, until health calls it behind.
+            hidden = any(program.missed for program in self.judge.programs.values())
+            pause = 0.25 + hidden * 2.5 * self.timing.stall if settled else min(pause * 1.5, 5)
 
     def try_shares(self):
         """Once every timer and slow frame of the past has run out."""
