@@ -21,7 +21,7 @@ from rbfoundry.chaos.history import (
 )
 from rbfoundry.client import Client
 
-PAUSE_SECONDS, ROUND_SECONDS = 0.2, 1.0
+PAUSE_SECONDS, SURVEY_SECONDS = 0.2, 1.0
 MAX_OPEN = 2
 MAX_AUDITED = 2000
 """An audit covers the whole ledger, so none is started after one that was this large."""
@@ -61,7 +61,7 @@ class Engineer:
 
     def plan(self, stop: threading.Event) -> None:
         """Do the main job: ask with default options, and then for a larger group at what that should cost."""
-        while not stop.wait(ROUND_SECONDS):
+        while not stop.wait(PAUSE_SECONDS):
             self._answer(samples.default_question(self._random), stop)
             smaller = samples.default_question(self._random, growing=True)
             for winner in self._answer(smaller, stop)[:1]:
@@ -69,7 +69,7 @@ class Engineer:
 
     def survey(self, stop: threading.Event) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
-        while not stop.wait(ROUND_SECONDS):
+        while not stop.wait(SURVEY_SECONDS):
             with self._history.call(AtlasCall()) as call:
                 call.got = self.client.atlas()
             self._answer(samples.borderline_question(self._random), stop)
