@@ -42,7 +42,7 @@ n=32, and why n=32 is searched as fast as n=12.
 | Branch on single faulty messages and locks | Simple and exact, but denying one message rules nothing out. For two liars or three crashes at n=9, no first proof ended in 4 s. |
 | Branch on gates in causal order, and choose messages at the leaves | 300 to 10,000 states for a record, at about 0.3 µs each. Kept. |
 | The same, deepest gate first, or widest first | 1.5 to 37 times as many states on most records. I had expected fewer. |
-| Replay mutants of the pool's attacks first (probes) | They find 93 to 98% of the flaws, at 2 µs for 512. Kept. |
+| Replay mutants of the pool's attacks first (probes) | They find 93 to 98% of the flaws, at under 2 µs for 512. Kept. |
 
 With two models, proofs had taken 2.9 million states for 188,000 edits. A dense start alone takes 300,000. So a net that survives the probes
 is treated as right, and is proved only when the descent pauses. A line then gets from 120 to about 85 in 0.17 s, where it had taken 1 to 2 s.
@@ -83,7 +83,32 @@ An on-and-off trial of 13 options, 4,800 runs of 4 s on seven hard requests:
 
 ## The roofline
 
-ROOFLINE
+For 45@4 at n=9, which has 10 signals with 38 inputs in all and 9 deliveries with 42, at 2.6 GHz. The times are from a sampled profile of 2.6 million edits.
+
+| | The least that it could take | Floor | Measured |
+|---|---|---|---|
+| An edit | About 300 instructions to draw it, rewire a node and price 19 gates, at 4 a cycle, and three branches that are random by design | 0.05 µs | 0.36 µs |
+| A replay of 512 attacks | Two values, two passes over the signals and one over the deliveries: 236 inputs, at 7 vector instructions each and 4 a cycle | 0.16 µs | 1.5 µs |
+
+So both are 7 to 9 times their floors. The loops run 1 to 7 times, over sets that change with each edit, so I think that the rest is
+mispredicted branches. This machine has no counters to confirm it. Only 7 to 16% of edits reach a replay, and the whole walk makes 1.3 to 1.8 million edits a second.
+Compiling each net to straight code would close much of the gap, but 2 to 4% of edits are accepted, and each would need a new compilation.
+
+I first used vectors of 512 bits everywhere, and left narrower machines to the compiler. It keeps a vector that is too wide in memory.
+
+| Seconds for the same work | AVX-512 | AVX2 | SSE2 |
+|---|---|---|---|
+| One block of 512 bits | 1.5 | 7.3 | 5.1 |
+| Two blocks of 256, with probes half as large | 1.3 | 1.8 | 4.0 |
+
+So x86-64 uses 256 bits and other machines 128. The 128-bit build ran clean under the address and undefined-behaviour sanitizers on x86-64. It has not been run on ARM.
+
+## Under 5n
+
+The prototype had stopped at exactly 5n for two liars. A 7 s run that was only meant to set a benchmark's budget reported 49 at n=10, and did not keep the
+text. It took five more runs to see it again. With that as a seed, dropping a node and repairing gave 44 at n=9 and 39 at n=8, which no search at those sizes had
+found from nothing, and larger cores gave 5n-2 from n=11 on. So a cheap protocol is often easier to find in a group with room to spare. A search does not yet look at
+groups larger than its own, and it probably should.
 
 ## What it cannot find
 
@@ -94,5 +119,5 @@ ROOFLINE
 
 ## Native code
 
-The walk is about 1,500 lines of C, for edits that take a third of a microsecond. One numpy call takes longer than that, and each edit depends on the
+The walk is about 1,600 lines of C, for edits that take a third of a microsecond. One numpy call takes longer than that, and each edit depends on the
 last, so there is nothing to batch. The tables that give values and odds are built in Python, and so is every choice that lasts longer than a few milliseconds.
