@@ -29,7 +29,7 @@ virtual machines, four each, so differences of a tenth can be noise.
 | Protocols for other fault models | 1.83 | 0.84 | | |
 | Protocols for the same faults at other sizes | 0.82 | 1.9 | | |
 
-- **The races do learn.** From values that price rules alone, they get two thirds of the way to the fitted ones, and find the bonus for relays by themselves.
+- **The races do learn.** From values that price rules alone, and with every lead heeded, they get two thirds of the way to the fitted ones, and find the bonus for relays by themselves.
 - **There is little left to learn** once the fitted values are shipped. I could have met more of the target by shipping worse defaults. But a first request on an empty ledger
   is the main job, so I did not.
 - **Noise did harm.** The sum of 3,000 races moves a value by 0.1 through chance alone. One went negative, and `byzantine:2` at n=10 took twice as long. The learner now ignores

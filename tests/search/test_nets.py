@@ -148,3 +148,12 @@ def test_a_search_is_settled_only_when_its_whole_front_is_at_the_bounds():
     assert searcher.settled
     searcher.lower_bar(37, 3)
     assert not searcher.settled
+
+
+@pytest.mark.parametrize("n", [1, 2, 3, 5, 32])
+@pytest.mark.parametrize("faults", ["byzantine:1", "crash:1,uniform"])
+def test_a_seed_that_cannot_be_made_right_only_costs_time(n, faults):
+    searcher = Searcher(goal_for(7, faults, 1), 5, tactics=Tactics(seeded=100, repair=1, stall=1, trial=1))
+    searcher.add_seed("protocol p\non broadcast: send A to all, deliver\non A from all: deliver\n", n)
+    searcher.add_seed("protocol p\non broadcast: send A to all\non A from all: deliver, send A to all\n", n)
+    assert not gather(searcher, lambda total: total.found, generations=120).found

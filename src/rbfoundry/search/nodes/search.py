@@ -53,7 +53,9 @@ class NodeSearch:
         return bool(self._starts) and bool(self._groups(None, False))
 
     def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
-        """A protocol for these faults in a group of any size."""
+        """A protocol for these faults in a group of any size. One too small to be right is ignored."""
+        if protocol.n < self._smallest(None):
+            return
         if from_ledger:
             self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
         elif self._groups(None, False) and (net := to_net(protocol)):
