@@ -96,6 +96,15 @@ def test_nothing_is_written_without_a_pass(tmp_path, arguments, code):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("limit", ["claims.MOST_SECONDS_FOR_A_PROOF", "cnf.LARGEST_CYCLE"])
+def test_a_proof_that_is_left_out_is_reported(tmp_path, monkeypatch, limit):
+    assert "left out" not in export(*BRACHA, "--out", tmp_path / "whole").stderr
+    monkeypatch.setattr(f"rbfoundry.recheck.export.{limit}", 0)
+    result = export(*BRACHA, "--out", tmp_path / "part")
+    assert result.exit_code == 0 and "left out" in result.stderr
+    assert "proof.drat" not in contents(tmp_path / "part")
+
+
 def test_a_folder_in_use_is_left_alone(tmp_path):
     (tmp_path / "README.md").write_text("mine")
     assert export(*BRACHA, "--out", tmp_path).exit_code == 2

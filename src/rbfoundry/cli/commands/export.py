@@ -21,7 +21,7 @@ from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import confirm, prove
-from rbfoundry.recheck.export.claims import RefutedError
+from rbfoundry.recheck.export.claims import MOST_SECONDS_FOR_A_PROOF, RefutedError
 from rbfoundry.recheck.export.folder import Evidence, evidence_files, write_folder
 
 FAILED = 10
@@ -105,6 +105,9 @@ def command(
         if verdict.outcome != "verified":
             why = verdict.violation or verdict.detail or verdict.reason
             _refuse(verdict.outcome, f"{why}, under {verdict.model.fault}" if proven[1:] else why, as_json)
+    if sys.stderr.isatty():
+        limit = min(seconds, MOST_SECONDS_FOR_A_PROOF)
+        click.echo(f"Seeking a SAT proof, for up to {limit:g} s for each fault model.", err=True)
     try:
         files = evidence_files(text, [_evidence(text, one) for one in proven], seconds)
     except RefutedError as error:
@@ -117,6 +120,10 @@ def command(
         write_folder(folder, files)
     except OSError as error:
         raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
+    if sum(Path(name).name == "proof.drat" for name in files) < len(proven):
+        click.echo(
+            "A SAT proof was left out, as it was too slow or too large. The README says more.", err=True
+        )
     if as_json:
         print_json({"verdict": "verified", "key": key, "folder": str(folder), "files": sorted(files)})
     else:
