@@ -88,3 +88,13 @@ for each rule made the hard records two to three times slower.
 - Dropping small families from a family circle left one vote undecided at 10 s.
 - Stating each type's circle in advance, other orders of shrinking, and twenty other solver settings were within the noise or slower.
   The hard records need about 100 calls, and about half of their time is Python's.
+
+## How it was checked, and what it costs
+
+On the final code, the differential run has no disagreement in 210,000 cases, of which both sides decided 201,395 with n
+of 4 to 16. The dense hunt has no difference in 225,000 protocols, which include the 38,000 above, or in 9,000 of their CNFs.
+
+Two near misses at n=13 under `byzantine:2,crash:1` now pass that run's limit of 60 s, which clingo met. They are
+verified in 75 and 109 s. On 758 fresh passes with one role a node, the median rose from 58 to 166 ms and the p99 from
+0.32 to 1.9 s, so the target of 1 s there is missed too. Finding circles during the solver's propagation, in native code,
+is the likely way to win that back.
