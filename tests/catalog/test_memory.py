@@ -47,7 +47,7 @@ def commands(draw):
             *[c.Report(1, decided=(draw.choice(asked),))] * 30,
             *[c.Cancel(draw.choice(asked), api.Engineer("ada"))] * 8,
             c.Withdraw(build, "root"),
-            c.Restored(),
+            c.Restored("origin"),
         ]
         yield draw.choice(kinds)
 

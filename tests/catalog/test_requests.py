@@ -160,7 +160,7 @@ def test_a_restored_ledger_serves_nothing_until_it_is_proved_and_run_again(bench
     bench.record(aims={MOST_STEPS: Aim(ripe=True, spent=True)})
     assert keys(bench.submit("before")) == [KEY]
 
-    bench.do(c.Restored(), "operator")
+    bench.do(c.Restored("origin"), "operator")
     bench.do(c.SaveAudit(bench.stamp, "background", 1, 2, (c.Finding(1, BRACHA.recheck),)))
     assert (keys(bench.request("before")), bench.request("before").answer.retracted) == ([], (KEY,))
     assert (keys(bench.submit("hit", seconds=0)), bench.standing(KEY)) == ([], "unconfirmed")

@@ -243,7 +243,7 @@ def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
 def test_after_a_restore_a_request_has_its_cells_own_protocols_proved_again_first():
     world = World(4, EVERYTHING)
     world.offer(proved(OPTIMAL, LIAR))
-    world.do(c.Restored(), "operator")
+    world.do(c.Restored("origin"), "operator")
     world.submit("r")
     world.run(0)
     assert world.costs("r") == [(18, 2)]

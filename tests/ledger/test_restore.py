@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import time
 
 import pytest
 
 from rbfoundry import api
 from rbfoundry.client import Client
+from rbfoundry.replica import admin
 from tests.chaos.runs import rbfoundry_command
 
 
@@ -32,14 +34,23 @@ def test_no_token_from_before_a_restore_opens_the_ledger(tmp_path, monkeypatch):
         run("token", "--revoke", revoked, "--data", old)
         run("down", "--data", old)
 
-        run("ledger", "restore", tmp_path / "backup", "--data", new)
+        with monkeypatch.context() as behind:  # The restoring machine's clock is a day behind the issuer's.
+            behind.setattr(time, "time", lambda now=time.time: now() - 86_400)
+            admin.restore(tmp_path / "backup", new)
+        run("ledger", "restore", tmp_path / "backup", "--data", twin := tmp_path / "twin")
+        of_a_twin = run("token", "ada", "--data", twin, "--credentials", old / "credentials")
+        of_no_ledger = run("token", "ada", "--credentials", old / "credentials")
         shutil.copytree(old / "credentials", new / "credentials")
         addresses = up(new)
-        for token in (revoked, kept):
+        for token in (revoked, kept, of_a_twin, of_no_ledger):
             with Client(addresses, token) as client, pytest.raises(api.Unauthorized, match="restored"):
                 client.requests()
-        with Client(addresses, run("token", "ada", "--data", new)) as client:
-            assert [request.id for request in client.requests()] == ["asked"]
+        replicas = ",".join(json.loads((new / "run" / "cluster.json").read_text())["replicas"])
+        afar = run("token", "ada", "--credentials", old / "credentials", "--replicas", replicas)
+        for token in (run("token", "ada", "--data", new), afar):
+            with Client(addresses, token) as client:
+                assert [request.id for request in client.requests()] == ["asked"]
+        assert "asked" in run("requests", "--find", "asked", "--json", "--data", new)
     finally:
         for data in (old, new):
             rbfoundry_command("down", "--data", data)

@@ -148,7 +148,7 @@ def _apply(tables: Tables, command: _Logged) -> object:
             tables.meta.revoked = sorted({*tables.meta.revoked, command.token_id})
             tables.touch("cluster")
         case c.Restored():
-            withdrawals.restored(tables)
+            withdrawals.restored(tables, command.origin)
         case Supervise():
             raise InputError("this command is from an earlier release: upgrade the coordinators")
         case _:

@@ -35,7 +35,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         meta.generation,
         meta.withdrawn,
         meta.revoked,
-        meta.restored_at,
+        meta.restored_as,
     )
     page = _Page(tables, changes, query.leading)
     page.add("audit", BACKGROUND_AUDIT)

@@ -206,6 +206,8 @@ class Revoke(Command[None], frozen=True):
 class Restored(Command[None], frozen=True):
     """The first command of a ledger made from a backup. What was proved before it must be proved again."""
 
+    origin: str
+
 
 AnyWrite = SaveVerdicts | Offer | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
@@ -356,7 +358,7 @@ class Changes(Struct):
     generation: int
     withdrawn: list[str]
     revoked: list[str]
-    restored_at: float
+    restored_as: str
     requests: dict[str, RequestRecord] = {}
     jobs: dict[str, AnyJob | None] = {}
     audits: dict[str, api.Audit] = {}

@@ -267,7 +267,8 @@ class Meta(Struct):
 
     `revision` grows with every change to what is proven or run. `restored_at` names the era in which a proof
     must have been made to count, which began at position `restored_verdicts`. `reviewing` is how far the scan
-    for doubted proofs has got. `upgraded` is set by the first command of format 4.
+    for doubted proofs has got. `upgraded` is set by the first command of format 4. `restored_as` is the
+    origin that a token must name, if the ledger was restored.
     """
 
     counts: Counts = msgspec.field(default_factory=Counts)
@@ -284,6 +285,7 @@ class Meta(Struct):
     reviewing: tuple[str, str] | None = None
     auditing: list[str] = []
     upgraded: bool = False
+    restored_as: str = ""
 
     @property
     def lineage(self) -> str:

@@ -32,10 +32,11 @@ def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
     return reliance.withdrawal
 
 
-def restored(tables: Tables) -> None:
+def restored(tables: Tables, origin: str) -> None:
     """The backup knows of no dispute or withdrawal that came after it, so none of its proofs counts."""
     meta = tables.meta
     meta.restored_at, meta.restored_verdicts = max(tables.now, meta.restored_at + 1), meta.counts.verdicts
+    meta.restored_as = origin
     meta.generation += 1
     meta.reviewing = _START
     tables.touch("cluster")

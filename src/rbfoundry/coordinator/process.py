@@ -58,7 +58,7 @@ class Coordinator:
         self.revoked: frozenset[str] = frozenset()
         self.read_at, self._read = -math.inf, asyncio.Event()
         self.withdrawn: list[str] = []
-        self.restored_at = 0.0
+        self.restored_as = ""
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
         others = [address for other, address in enumerate(layout.coordinators, 1) if other != number]
@@ -152,7 +152,7 @@ class Coordinator:
 
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
-        self.withdrawn, self.restored_at = changes.withdrawn, changes.restored_at
+        self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
         if self.scheduler is not None and self.scheduler.epoch != self.leader.epoch:
             _log.warning("another coordinator leads", extra={"epoch": self.leader.epoch})
             self.scheduler = None

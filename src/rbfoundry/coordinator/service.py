@@ -42,7 +42,7 @@ class Service:
         self._tokens = Tokens(coordinator.layout.credentials)
 
     def authenticate(self, token: str) -> api.Engineer:
-        return self._tokens.holder(token, self._coordinator.revoked, self._coordinator.restored_at)
+        return self._tokens.holder(token, self._coordinator.revoked, self._coordinator.restored_as)
 
     async def catch_up(self) -> bool:
         """Wait until `authenticate` knows of every revocation. Returns whether it had to."""

@@ -27,6 +27,7 @@ from rbfoundry.launch.plan import Lasting, Running
 from rbfoundry.launch.roles import WebLoader
 from rbfoundry.launch.start import launch
 from rbfoundry.launch.supervisor import Locks
+from rbfoundry.ledger.storage.folder import origin_of
 from rbfoundry.net.telemetry import first_error
 from rbfoundry.net.tokens import Tokens
 
@@ -204,7 +205,7 @@ def _join_or_start(
 
 def _access(data: Path, running: Running, shared: bool) -> Access:
     """Whoever can read the folder holds its credentials, so their token is an operator's."""
-    token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True))
+    token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True), origin_of(data))
     return Access(running.addresses, token, running.ca_file, shared)
 
 

@@ -2,14 +2,13 @@
 
 A token is signed, not stored, so a coordinator can accept it while the ledger has no quorum, which is when
 `status` is needed most. The key comes from the coordinators' certificate file, which only they hold.
-A token states when it was issued, because a restored ledger has forgotten the latest revocations and must
-refuse every token from before the restore.
+A restored ledger has forgotten the latest revocations, so it accepts only tokens that name its origin. That
+is drawn at random by the restore, so no earlier token can name it, whatever any clock said.
 """
 
 import hashlib
 import hmac
 import os
-import time
 from collections.abc import Container
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role
 
 _FORMAT = "rbf2"
-"""A token of the first format states no time, and counts as older than any restore."""
+"""A token of the first format names no origin, so it opens no restored ledger."""
 _ID_BYTES = 6
 
 REVOCATION_SECONDS = 1.0
@@ -33,24 +32,26 @@ class Tokens:
         except OSError as error:
             raise InputError(f"{file}: expected the coordinators' certificate ({error.strerror})") from error
 
-    def issue(self, engineer: Engineer) -> str:
+    def issue(self, engineer: Engineer, origin: str = "") -> str:
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
-        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}~{time.time_ns() // 1000}"
+        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}~{origin}"
         return f"{claim}~{self._signature(claim)}"
 
-    def holder(self, token: str, revoked: Container[str] = (), restored_at: float = 0.0) -> Engineer:
+    def holder(self, token: str, revoked: Container[str] = (), restored_as: str = "") -> Engineer:
+        """`restored_as` is the ledger's origin, if it was made by a restore."""
         claim, _, signature = token.strip().rpartition("~")
         if not token.isascii() or not hmac.compare_digest(signature, self._signature(claim)):
             raise Unauthorized(
                 "the token is not one of this cluster's: ask its operator for `rbfoundry token`"
             )
-        _, name, kind, identity, *issued = claim.split("~")
+        _, name, kind, identity, *origin = claim.split("~")
         if identity in revoked:
             raise Unauthorized(f"this token of {name} has been revoked")
-        if (int(issued[0]) / 1e6 if issued else 0.0) < restored_at:
+        if restored_as and origin != [restored_as]:
             raise Unauthorized(
-                f"this token of {name} is from before the ledger was restored: ask the operator for a new one"
+                f"the ledger was restored, and this token of {name} was not issued for it: ask the operator "
+                "for a new one, from `rbfoundry token` with --replicas or --data"
             )
         return Engineer(name, operator=kind == "operator")
 

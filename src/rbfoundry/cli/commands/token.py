@@ -1,6 +1,7 @@
 """`rbfoundry token`: issue or revoke an engineer's token."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import click
@@ -12,9 +13,12 @@ from rbfoundry.cli.connect import data_option
 from rbfoundry.cli.replicas import parse_addresses
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
+from rbfoundry.ledger.health import main_identity
+from rbfoundry.ledger.storage.folder import origin_of
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
+from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens, token_id
 
 REVOKE_SECONDS = 10.0
@@ -34,7 +38,10 @@ REVOKE_SECONDS = 10.0
     help="The credentials folder, for a cluster on several machines.",
 )
 @click.option(
-    "--replicas", metavar="HOST:PORT,...", envvar="RBFOUNDRY_REPLICAS", help="With --revoke, its replicas."
+    "--replicas",
+    metavar="HOST:PORT,...",
+    envvar="RBFOUNDRY_REPLICAS",
+    help="Its replicas: needed to revoke, and after a restore.",
 )
 def command(
     name: str | None,
@@ -53,7 +60,12 @@ def command(
         raise InputError("expected an engineer's NAME, or --revoke TOKEN, and not both")
     folder = credentials or local.data_folder(data) / "credentials"
     if name is not None:
-        click.echo(Tokens(folder).issue(Engineer(name, operator)))
+        tokens, origin = Tokens(folder), ""
+        if replicas is not None and data is None:
+            origin = uvloop.run(_ask_origin(folder, replicas))
+        elif data is not None or credentials is None:
+            origin = origin_of(local.data_folder(data))
+        click.echo(tokens.issue(Engineer(name, operator), origin))
     elif revoke is not None:
         identity = token_id(revoke)
         if replicas is None:
@@ -62,6 +74,16 @@ def command(
             replicas = ",".join(running.replicas)
         _revoke(identity, folder, replicas)
         click.echo(f"Token {identity} is revoked.")
+
+
+async def _ask_origin(folder: Path, replicas: str) -> str:
+    """It needs no quorum."""
+    ledger = LedgerClient(parse_addresses(replicas), Credentials(folder, Role.COORDINATOR))
+    with contextlib.closing(ledger):
+        identity = main_identity((await ledger.health()).replicas)
+    if identity is None:
+        click.echo("No replica answered, so this token will not open a ledger that was restored.", err=True)
+    return identity.origin if identity else ""
 
 
 def _revoke(identity: str, folder: Path, replicas: str) -> None:

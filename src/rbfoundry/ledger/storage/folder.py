@@ -139,13 +139,29 @@ def replica_folders(data: Path) -> list[Path]:
     return [data / f"replica-{number}" for number in range(1, REPLICAS + 1)]
 
 
-def format_ledger(data: Path, fill: Callable[[Path], Label] | None = None) -> list[Path]:
+def new_origin() -> str:
+    return os.urandom(8).hex()
+
+
+def origin_of(data: Path) -> str:
+    """That of the ledger which most of the folders under `data` belong to. Empty if none can be read."""
+    origins = []
+    for folder in replica_folders(data):
+        with contextlib.suppress(DiskUnusable, InputError, OSError):
+            if (label := read_label(folder)) and label.meta.identity and not label.meta.blank:
+                origins.append(label.meta.identity.origin)
+    return max(origins, key=origins.count, default="")
+
+
+def format_ledger(
+    data: Path, fill: Callable[[Path], Label] | None = None, origin: str | None = None
+) -> list[Path]:
     """Make the five folders of a new ledger, all or none. `fill` puts restored content in each."""
     folders = replica_folders(data)
     _finish_formatting(data)
     if existing := [folder for folder in folders if os.path.lexists(folder)]:
         raise InputError(f"{existing[0]} exists: expected a folder that holds no replica's folder")
-    identity = Identity(os.urandom(8).hex())
+    identity = Identity(origin or new_origin())
     draft = data / f"{_FORMATTING}-draft"
     try:
         make_folder(data)

@@ -33,7 +33,7 @@ def verify(folder: Path, last_entry: bytes | None = None) -> int:
         return last.op
 
 
-def restore(source: Path, data: Path, last_entry: bytes) -> int:
+def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = None) -> int:
     """Make `data`/replica-1 to 5 from `source`, which is left as it is. Returns how many entries it had.
 
     `last_entry` is added to the log, so the new ledger applies it before it answers anything.
@@ -55,7 +55,7 @@ def restore(source: Path, data: Path, last_entry: bytes) -> int:
 
     descriptor = layout.lock(source)
     try:
-        layout.format_ledger(data, fill)
+        layout.format_ledger(data, fill, origin)
     except DiskUnusable as error:
         raise InputError(f"{source} cannot be restored, because {error}") from error
     finally:
