@@ -1,13 +1,14 @@
 """When a request closes, with what, and what idle workers do afterwards."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob, scope_of
 from rbfoundry.coordinator import timing
 from rbfoundry.core.model import MAX_NODES, Model
-from rbfoundry.net.messages import Find
+from rbfoundry.net.messages import Find, Work
 from testbed.known import source
 from tests.catalog.bench import LIAR, committee, evidence, proved
 from tests.coordinator.world import TICK, World
@@ -161,6 +162,35 @@ def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
     world.run(TICK)
     assert world.costs("r") == [(48, 2)]
     assert world.request("r").cheaper.messages == 30
+
+
+def test_the_write_that_saves_a_first_protocol_closes_a_first_request_with_its_effort():
+    world = asked(quick=(), first=True)
+    world.submit("tight", budget=20, first=True)
+    world.submit("patient")
+    work = Work(api.Effort(0, 0.02, 384, 1, 1), finds=(Find(FAIR, 30, 2, checked=True),))
+    world.scheduler.heard(replace(world.poll("w0"), work={scope_of((LIAR,)): work}), world.now)
+    world.run(0)
+    assert not world.request("r").closed
+    world.offer(proved(FAIR, LIAR))
+    assert (world.costs("r"), world.request("r").effort.verified) == ([(30, 2)], 1)
+    assert not (world.request("tight").closed or world.request("patient").closed)
+
+
+def test_a_first_request_whose_effort_is_not_saved_yet_is_left_to_the_scheduler():
+    world = asked(quick=(), first=True)
+    world.offer(proved(FAIR, LIAR))
+    assert not world.request("r").closed
+    world.run(0)
+    assert world.costs("r") == [(30, 2)]
+
+
+def test_a_request_brings_its_family_along_only_if_that_has_no_cells():
+    world = World(1)
+    world.submit("r")
+    assert world.ask(c.GetChanges(world.cursor)).families == ["byzantine:1"]
+    world.offer(proved(FAIR, LIAR))
+    assert world.ask(c.GetChanges(world.cursor)).families == []
 
 
 def test_a_find_whose_proof_fails_is_withdrawn_from_the_workers_and_the_search_goes_on():

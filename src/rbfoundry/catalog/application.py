@@ -197,6 +197,8 @@ def _offer(tables: Tables, command: c.Offer) -> bool:
         and builds.isdisjoint(tables.meta.withdrawn)
     ):
         jobs.dequeue(tables, command.job)
+    for scope in tables.touched("cell") if tables.meta.upgraded else ():
+        Requests(tables, Fronts(tables)).answer_first(scope)
     digest = text_digest(command.evidence[0].verdict.source)
     return fronts.found(tables, digest, tuple(piece.verdict.model for piece in command.evidence)) is not None
 

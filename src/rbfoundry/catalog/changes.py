@@ -14,7 +14,7 @@ from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
 from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.fronts import Fronts, scopes_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, models_of
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, family_of, models_of
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 
 PAGE_BYTES = 1 << 20
@@ -93,6 +93,14 @@ class _Page:
         for scope in recorded.union(scopes_after(self._tables, f"{family}/")):
             self.add("cell", scope)
 
+    def _add_if_new(self, family: str) -> None:
+        """The coordinator would have to ask for it next, only to hear that it has no cells."""
+        if ("family", family) not in self._added:
+            self._added.add(("family", family))
+            cell_tables: list[Table[Any]] = [self._tables.cells, self._tables.fronts]
+            if not any(next(table.items(f"{family}/"), None) for table in cell_tables):
+                self._changes.families.append(family)
+
     def add(self, subject: str, name: str) -> None:
         if (subject, name) not in self._added:
             self._added.add((subject, name))
@@ -103,7 +111,10 @@ class _Page:
         tables, changes = self._tables, self._changes
         match subject:
             case "request":
-                return changes.requests.setdefault(name, tables.requests[name])
+                record = changes.requests[name] = tables.requests[name]
+                if self._leading and not record.closed:
+                    self._add_if_new(family_of(record.question.models()))
+                return record
             case "audit":
                 return changes.audits.setdefault(name, audits.load(tables, name))
             case "job":

@@ -4,6 +4,8 @@ The scheduler says when a request has had enough search. Whatever it says, none 
 another size might yet do better, or before the live run of the cheapest protocol that the ledger then holds.
 """
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -15,6 +17,8 @@ from rbfoundry.catalog.records import CellRecord, Indexed, RequestRecord, aim_of
 from rbfoundry.catalog.tables import Tables, place
 
 EVERYONE = "*"
+MOST_CLOSED_BY_A_PROOF = 8
+"""How many of a cell's open requests the command that saves a proof looks at."""
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:
@@ -75,6 +79,17 @@ class Requests:
         record = load(self._tables, request_id)
         if not record.closed and (record.question.seconds == 0 or self._may_close(record.question)):
             self._close(record, "done")
+
+    def answer_first(self, scope: str) -> None:
+        """Close what waited only for a first protocol, in the write that saves it, and so one write sooner.
+
+        A request whose search is not on record yet is left to the scheduler, or it would show no effort.
+        """
+        for request_id in list(islice(self._tables.open.values(f"{scope}/"), MOST_CLOSED_BY_A_PROOF)):
+            record = load(self._tables, request_id)
+            question, searched = record.question, self._cell(scope).effort - record.searched
+            if question.first and searched.verified > 0 and self._admitted(question):
+                self.decide(request_id)
 
     def cancel(self, command: Cancel) -> RequestRecord:
         record = load(self._tables, command.id)

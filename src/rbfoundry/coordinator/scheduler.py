@@ -187,7 +187,8 @@ class Scheduler:
         return self._now < self._pressed_at + timing.CALM and self._now <= self._staffed_at + timing.CALM
 
     def has_news(self, now: float) -> bool:
-        return bool(self._expired) or now >= self._pulsed + timing.PULSE or self.searches.has_ready(now)
+        due = self.searches.effort_is_due or now >= self._pulsed + timing.PULSE
+        return due or bool(self._expired) or self.searches.has_ready(now)
 
     def news(self, now: float) -> Report:
         """What the ledger should hear now. Call `saved` with it once it has."""

@@ -51,6 +51,8 @@ class Searches:
         self.attempts: dict[str, int] = {}
         self.active: dict[str, Cell] = {}
         """By scope, the cells that have requests, workers or candidates."""
+        self.effort_is_due = False
+        """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._families: dict[str, Family] = {}
         self._recent: dict[str, None] = {}
         self._cell_of: dict[str, Cell] = {}
@@ -148,6 +150,7 @@ class Searches:
             cell.spend(work.effort, work.last_failure)
         news = sum(cell.candidates.add(find, cell.entries) for find in work.finds)
         cell.reviewed_at = -math.inf if news else cell.reviewed_at
+        self.effort_is_due |= news > 0 and any(w.record.question.first for w in cell.needs.searching)
         return news > 0
 
     def finished(self, job: ProveJob | ResizeJob, report: JobReport) -> None:
@@ -243,7 +246,7 @@ class Searches:
 
     def news(self, now: float, unstaffed: bool) -> tuple[dict[str, CellRecord], list[str]]:
         """The records to save, and the requests to close."""
-        records, decided = {}, list[str]()
+        records, decided, self.effort_is_due = {}, list[str](), False
         for cell in self.active.values():
             ready = cell.needs.ready
             if unstaffed:
