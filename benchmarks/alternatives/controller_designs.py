@@ -4,7 +4,8 @@
 
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
 always-stable  no vote is saved, and nothing is delivered until n - f members report it, which they do at once
-inline-sync    the event loop waits for the disk itself, and saves the hand-over to a thread
+thread-sync    a thread waits for the disk, however quick that is
+unpaced        an origin may broadcast at any rate beside the others
 ahead-N        a member works on 32, 64 or 128 undecided slots of a stream at once
 
 Join several with a plus sign.
@@ -15,11 +16,12 @@ journal/controller-redesign.md has their figures.
 import sys
 
 from benchmarks import live_load
+from rbfoundry.controller import controller
+from rbfoundry.controller.machine import pace
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.streams import Stream
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.system.syncer import Syncer
 
 
 def unsaved_votes():
@@ -45,11 +47,12 @@ def always_stable():
     Machine.synced = report_at_once
 
 
-def inline_sync():
-    def start(self, sync, done):
-        self._loop.call_soon(lambda: done(sync()))
+def thread_sync():
+    controller._QUICK_SYNC_SECONDS = 0.0
 
-    Syncer.start = start
+
+def unpaced():
+    pace.SURE_RATE = float("inf")
 
 
 def ahead(slots):
@@ -63,7 +66,8 @@ def ahead(slots):
 
 
 DESIGNS = {
-    "inline-sync": inline_sync,
+    "thread-sync": thread_sync,
+    "unpaced": unpaced,
     "ahead-32": lambda: ahead(32),
     "ahead-64": lambda: ahead(64),
     "ahead-128": lambda: ahead(128),

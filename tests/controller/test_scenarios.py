@@ -330,3 +330,20 @@ def test_a_returning_member_catches_up_from_peers_that_have_pruned_different_amo
     (missed,) = (event.count for event in world["c"].events if isinstance(event, Missed))
     assert payloads(world["c"]) == payloads(world["b"])[missed:]
     assert missed <= world["b"].machine.streams.by_id[stream("b")].floor
+
+
+@pytest.mark.parametrize("alone", [False, True])
+def test_an_origin_that_broadcasts_flat_out_is_held_to_its_share_only_beside_others(alone):
+    world = group(ONE_LIAR, "byzantine:1")
+    counts = []
+    for _ in range(2):
+        for _ in range(10):
+            while world["a"].broadcast(b"") and world["a"].machine.health().unconfirmed < 250:
+                pass
+            assert alone or delay(world, "b", b"alarm") < 0.03
+            world.run(0.05)
+        counts.append((len(world["c"].events), world.now))
+    rate = (counts[1][0] - counts[0][0]) / (counts[1][1] - counts[0][1])
+    assert rate > 2000 if alone else 900 < rate < 1200
+    assert world.settle()
+    assert len(payloads(world["c"], "a")) == len(world["a"].submitted)

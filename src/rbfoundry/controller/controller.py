@@ -23,6 +23,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
+# A quicker disk is waited for in the event loop, since handing over to a thread would take longer than that.
+_QUICK_SYNC_SECONDS = 0.003
 
 
 class ControllerStopped(RuntimeError):
@@ -70,6 +72,7 @@ class Controller:
         self._syncer: Syncer | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._tick_at = 0.0
+        self._sync_seconds = 1.5 * _QUICK_SYNC_SECONDS  # a running mean
         self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
         self._room, self._news, self._synced = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._told: object = None  # what those who wait for `_news` have last been told
@@ -176,11 +179,10 @@ class Controller:
             return
         try:
             effects = self.machine.flush()
-            if effects.sync and self._syncer is not None:
+            threaded = self._syncer if self._sync_seconds > _QUICK_SYNC_SECONDS else None
+            if effects.sync and threaded is not None:
                 self._synced.clear()
-                self._syncer.start(self._store.sync, self._on_synced)
-            elif effects.sync:
-                self._run(self.machine.synced)
+                threaded.start(self._sync, self._on_synced)
             for name, frames in effects.frames.items():
                 self.links.send(name, frames)
             self.links.charge_for(effects.served)
@@ -188,8 +190,24 @@ class Controller:
                 self.links.drop(name)
             self._tell(effects)
             self._set_timer()
+            if effects.sync and threaded is None:
+                self._synced.clear()
+                self._loop.call_soon(self._sync_in_the_loop)  # after the program has had its events
         except Exception as error:
             self.fail(error)
+
+    def _sync(self) -> None:
+        began = time.monotonic()
+        self._store.sync()
+        self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
+
+    def _sync_in_the_loop(self) -> None:
+        failure = None
+        try:
+            self._sync()
+        except Exception as error:
+            failure = error
+        self._on_synced(failure)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._synced.set()

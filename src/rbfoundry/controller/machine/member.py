@@ -38,6 +38,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Outbox
+from rbfoundry.controller.machine.pace import Pace
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.recovery import Recovery
@@ -96,6 +97,7 @@ class Machine:
         self.catch_up = self.catch_up_class(name, limits, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
+        self._pace = Pace(epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, streams, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._crowding_told = 0
@@ -245,7 +247,7 @@ class Machine:
 
     @property
     def recovering(self) -> bool:
-        return not self.origin.ready or not self.recovery.finished
+        return not self.origin.ready or not self.recovery.finished or self.origin.awaits_payload
 
     def health(self) -> Health:
         config, members = self.epochs.newest.config, self._watch.members(self.recovering)
@@ -272,7 +274,7 @@ class Machine:
         fetching = self.payloads.busy or self.catch_up.busy or self.recovering
         queued = any(peer.outbox and peer.outbox.queues for peer in self.peers.values())
         sealing = self.epochs.may_seal and not self.epochs.serves_old_keys
-        return saving or telling or fetching or queued or sealing
+        return saving or telling or fetching or queued or sealing or bool(self._pace.held_back)
 
     def close(self) -> None:
         """For a clean stop, with no sync under way. Flush and sync once more, and send nothing."""
@@ -287,6 +289,7 @@ class Machine:
         self.payloads.tick(now)
         self.catch_up.tick(now)
         self.recovery.tick(now)
+        self._pace.tick(now)
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
@@ -378,7 +381,7 @@ class Machine:
             origin, count = catch_up.missed.pop()
             self._watch.missed = True
             self.alarm(f"{count:,} broadcasts of {origin} are missed: the peers no longer have them")
-        self._status_due |= self._said_recovering and not self.recovering
+        self._status_due |= self._said_recovering != self.recovering
 
     def _on_recovered(self, now: float) -> None:
         self._age_epochs(now)  # an old disk may have opened one again

@@ -3,6 +3,7 @@
 Knows nothing of rules or of what is sent. Only the slots from a stream's `base` on have instances.
 """
 
+import math
 import struct
 from collections.abc import Iterator
 from itertools import takewhile
@@ -90,6 +91,7 @@ class Stream:
         self.witnessed = 0  # reported by more peers than there can be liars
         self.ahead = MAX_NODES  # at least the number of peers that report more than `stable`
         self.voted = 0  # no vote of this member is in a later slot
+        self.reach = math.inf  # no slot from here on is worked on yet, because its origin is too fast
         self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
         self.latest = 0  # the highest time in the values taken

@@ -177,7 +177,7 @@ class Voting:
     def _must_wait(self, stream: Stream, slot: int, instance: Instance) -> bool:
         if not stream.quiet_below <= slot < stream.base + self._limits.slots:
             return True
-        if slot >= stream.taken + self._ahead and not stream.own:
+        if (slot >= stream.taken + self._ahead or slot >= stream.reach) and not stream.own:
             return True
         return bool(instance.recalled) and instance.awaits_payload
 
@@ -189,7 +189,7 @@ class Voting:
         """Take the steps that were put off."""
         if (slots := self._postponed.get(stream)) is None:
             return
-        reach = stream.taken + (self._limits.slots if stream.own else self._ahead)
+        reach = min(stream.taken + (self._limits.slots if stream.own else self._ahead), stream.reach)
         due = sorted(slot for slot in slots if slot < reach)
         slots.difference_update(due)
         if not slots:
