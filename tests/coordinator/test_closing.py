@@ -262,6 +262,35 @@ def test_a_slow_proof_of_a_slight_gain_does_not_hold_up_an_answer():
     assert world.costs("r") == [(30, 2)]
 
 
+@pytest.mark.parametrize(
+    ("messages", "options", "grace"), [(27, {}, 2), (24, {}, 4), (27, {"seconds": 3.5}, 10)]
+)
+def test_a_slow_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, options, grace):
+    world = asked(**options)
+    world.find(FAIR)
+    world.run(timing.SAVE)
+    world.quick = (LiveJob,)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, messages, 3),)
+    world.run(timing.LONG_STRETCH - timing.SAVE + grace - TICK)
+    assert world.costs("r") is None
+    world.run(2 * TICK)
+    assert world.costs("r") == [(30, 2)]
+    assert world.holders(ProveJob)
+
+
+def test_the_winner_so_far_is_run_while_a_slow_proof_is_awaited():
+    world = asked(quick=(ProveJob,))
+    world.find(FAIR)
+    world.run(timing.SAVE)
+    world.quick = ()
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 24, 3, checked=True),)
+    world.run(timing.LONG_STRETCH - timing.SAVE)
+    assert not world.holders(LiveJob)
+    world.run(timing.SLOW_PROOF)
+    assert world.job(*world.holders(LiveJob), LiveJob).source == FAIR
+    assert world.holders(ProveJob)
+
+
 def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
     world = asked()
     world.submit("other", "bob", ("byzantine:2",), seconds=99)

@@ -158,6 +158,8 @@ class Cell:
             runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
             if winner and runs and left <= roomy * timing.HEAD_START:
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
+                if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
+                    coming = []  # They may not come in time, and then this run is the one that counts.
                 rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
                 own = winner.entry.messages, winner.entry.steps
                 if not any(rival < own and question.in_time(rival[1]) for rival in rivals):
@@ -213,9 +215,10 @@ class Cell:
                 )
             if not question.admits(entry.messages, entry.steps):
                 return 0.0
-            slight = entry.messages >= (1 - SLIGHT_GAIN) * winner.entry.messages
-            unhurried = question.seconds is not None or (entry.messages, entry.steps) in self._bounds
-            return timing.SLIGHT_GRACE if slight and not unhurried else timing.GAIN_GRACE
+            if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
+                return timing.GAIN_GRACE
+            gain = 1 - entry.messages / max(1, winner.entry.messages)
+            return min(timing.SLIGHT_GRACE * max(1.0, gain / SLIGHT_GAIN), timing.GAIN_GRACE)
 
         waited = now - waiter.decided_at
         return [one.entry for one in self.candidates if one.owed and waited < grace(one.entry)]

@@ -49,7 +49,9 @@ HEAD_START = 0.5
 SAVE = 1.0
 """How often a search's best candidates are proved while nobody needs them yet."""
 SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
-"""How long a request waits for a proof: of a slightly or much cheaper protocol, or of its only one."""
+"""How long a request waits for a proof: for each 5% that it would save, at most, or for its only protocol."""
+SLOW_PROOF = 0.25
+"""With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 CARRY_CPU = 5
 """The CPU time for resizing a text, and again for proving it. Every answer waits for those."""
 UNSTAFFED = 2.0
@@ -72,6 +74,7 @@ _RELATIONS = {
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,
+    "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
     "a request with a protocol waits less than one without": STRETCH < LONG_STRETCH < YOUNG < PATIENCE,
 }
 if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:

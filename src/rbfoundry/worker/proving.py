@@ -8,6 +8,8 @@ import contextlib
 from dataclasses import replace
 from typing import Any
 
+from msgspec import structs
+
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
 from rbfoundry.coordinator import timing
@@ -42,19 +44,20 @@ def record_of(source: str, verdict: Verdict, note: bytes | None) -> VerdictRecor
 
 
 def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
-    model = record.model
-    result = recheck(record.source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
+    return _rechecked(record.key, record.source, record.model, seconds)
+
+
+def _rechecked(key: str, source: str, model: Model, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
+    result = recheck(source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
     detail = result.violation or result.reason
-    return RecheckRecord(
-        record.key, record.source, result.outcome, result.build, result.messages, result.steps, detail
-    )
+    return RecheckRecord(key, source, result.outcome, result.build, result.messages, result.steps, detail)
 
 
-def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
+def evidence_of(source: str, verdict: Verdict, note: bytes | None, rechecks: bool = True) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record))
+        return Evidence(record, recheck_of(record) if rechecks else None)
     form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
@@ -86,6 +89,20 @@ class Prover:
 
         return await self.offload.on_thread(compute)
 
+    async def evidence_side_by_side(self, source: str, model: Model) -> Evidence:
+        """For a large text that somebody waits for: the re-check does not wait for the check to pass."""
+        rechecking = asyncio.ensure_future(
+            self.offload.in_child("recheck", lambda: _rechecked("", source, model), RecheckRecord)
+        )
+        try:
+            record = (await self.evidence(source, model, b"", rechecks=False)).verdict
+            if record.outcome != "verified":
+                return Evidence(record, None)
+            return Evidence(record, structs.replace(await rechecking, key=record.key))
+        finally:
+            rechecking.cancel()
+            await asyncio.gather(rechecking, return_exceptions=True)
+
     async def evidence(
         self,
         source: str,
@@ -96,6 +113,7 @@ class Prover:
         shards: int | None = None,
         nice: int = 0,
         cpu_seconds: int | None = None,
+        rechecks: bool = True,
     ) -> Evidence:
         """Raises ChildFailed if a checker crashes. With a limit of `cpu_seconds`, it uses no shards."""
 
@@ -103,7 +121,7 @@ class Prover:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             protocol = parse(source, model)
             verdict = check(protocol, model, reduce=reduce, max_states=most, max_bytes=LOCAL_BYTES)
-            return evidence_of(source, verdict, note)
+            return evidence_of(source, verdict, note, rechecks)
 
         if shards is None:
             evidence = await self.offload.in_child("check", locally, Evidence, nice, cpu_seconds)
@@ -113,7 +131,9 @@ class Prover:
                 return evidence
         async with self._directing:
             verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
-        return await self.offload.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
+        return await self.offload.in_child(
+            "recheck", lambda: evidence_of(source, verdict, note, rechecks), Evidence
+        )
 
     async def _on_shards(
         self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
