@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import ReproveJob, Stamp, decode
+from rbfoundry.catalog.records import AnyJob, Leader, ReproveJob, Stamp, decode
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.net import ledger_wire
@@ -32,24 +32,45 @@ DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
 
 
-def as_then(request: api.Request) -> object:
-    """Without what answers have gained since. A cancelled request used to have none."""
-    answer = request.answer if request.state == "done" else None
-    protocols = [replace(found, optimal=False) for found in answer.protocols] if answer else None
-    over = answer and answer.cheapest_over_budget and answer.cheapest_over_budget.key
-    said = answer and (answer.outcome, answer.reason, answer.retracted, protocols, over)
-    times = request.submitted, request.finished
-    return request.id, request.engineer, request.question, request.state, times, request.effort, said
+def as_then(request: api.Request) -> api.Request:
+    """Without the fields that have been added since, and with everything else. Cancelling left no answer."""
+    answer = request.answer if request.state != "cancelled" else None
+    if answer:
+        (over,) = plain([answer.cheapest_over_budget]) if answer.cheapest_over_budget else (None,)
+        answer = replace(answer, protocols=plain(answer.protocols), cheapest_over_budget=over)
+        answer = replace(answer, lower_bound=None, simplest=None, searched=api.Effort())
+    return replace(request, answer=answer, front=plain(request.front), lower_bound=None, cheaper=None)
+
+
+def plain(protocols) -> tuple[api.Found, ...]:
+    return tuple(replace(found, optimal=False) for found in protocols)
+
+
+class ChangesThen(msgspec.Struct, array_like=True):
+    version: int  # Not compared: replaying a log counts changes anew, and no cursor outlives an upgrade.
+    whole: bool
+    leader: Leader
+    counts: api.Counts
+    generation: int
+    withdrawn: list[str]
+    revoked: list[str]
+    requests: list[api.Request]
+    known: object
+    jobs: dict[str, AnyJob | None]
+    audits: list[api.Audit]
+    leases: list[Stamp]
 
 
 async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) -> None:
     now = await catalog.query(query, timeout=120)
     if isinstance(query, c.ListRequests):
-        assert list(map(as_then, now.requests)) == list(map(as_then, decode(answer, list[api.Request])))
+        assert list(map(as_then, now.requests)) == decode(answer, list[api.Request])
     elif isinstance(query, c.GetChanges):
-        *_, requests, _, jobs, _, leases = decode(answer, list)
-        assert (list(now.requests), list(now.jobs)) == ([request["id"] for request in requests], list(jobs))
-        assert now.leases == [Stamp(*stamp) for stamp in leases]
+        then = decode(answer, ChangesThen)
+        for field in ("leader", "counts", "generation", "withdrawn", "revoked", "jobs", "leases"):
+            assert getattr(now, field) == getattr(then, field), field
+        assert (now.fresh, [*now.audits.values()]) == (then.whole, then.audits)
+        assert [as_then(await catalog.query(c.GetRequest(name))) for name in now.requests] == then.requests
     else:
         assert now == decode(answer, c.result_type(query))
 

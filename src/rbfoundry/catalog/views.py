@@ -27,14 +27,16 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
             return replace(found, optimal=True)
         return found
 
+    def best_so_far() -> tuple[api.Found, ...]:
+        return tuple(filter(None, (shown(one.digest) for one in in_time if one.messages <= question.budget)))
+
     in_time = [entry for entry in fronts.front(scope) if question.in_time(entry.steps)]
     request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
     if not record.closed:
         cell = cells.load(tables, scope)
-        front = [shown(entry.digest) for entry in in_time if entry.messages <= question.budget]
         effort = record.effort + (cell.effort - record.searched)
         failures = tuple(key for key in cell.failures if tables.keys.get(key))
-        return replace(request, front=tuple(filter(None, front)), effort=effort, failures=failures)
+        return replace(request, front=best_so_far(), effort=effort, failures=failures)
 
     named = {text: shown(text) for text in (*record.texts, record.simplest, record.nearest) if text}
     retracted = tuple(
@@ -61,8 +63,10 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     )
     best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
     improved = in_time and outcome != "impossible" and (best is None or in_time[0].messages < best.messages)
+    # Up to format 3, cancelling fixed no answer, and the request went on showing the best so far.
+    front = best_so_far() if record.outcome is None and not record.texts else protocols
     return replace(
-        request, front=protocols, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
+        request, front=front, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
     )
 
 
