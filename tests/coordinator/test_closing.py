@@ -291,6 +291,61 @@ def test_the_winner_so_far_is_run_while_a_slow_proof_is_awaited():
     assert world.holders(ProveJob)
 
 
+def closing_beside_a_tight_request(**options):
+    """`r` awaits its live run when a slight gain appears that another request of its family needs."""
+    world = asked(workers=16, quick=(ProveJob, ResizeJob))
+    world.find(FAIR)
+    world.submit("tight", "bob", budget=29, **options)
+    world.run(timing.LONG_STRETCH + 2 * timing.TOGETHER)
+    world.quick = ()
+    world.finds["byzantine:1/07"] = (Find("# slight\n" + BRACHA, 29, 3, checked=True),)
+    world.run(0)
+    return world
+
+
+def test_a_slight_gain_is_proved_as_soon_as_an_earlier_request_has_closed():
+    world = closing_beside_a_tight_request()
+    assert not world.holders(ProveJob)
+    world.live(world.job(*world.holders(LiveJob), LiveJob).key, "confirmed")
+    world.run(0)
+    assert (world.costs("r"), world.costs("tight")) == ([(30, 2)], None)
+    assert world.holders(ProveJob)
+
+
+def test_a_request_that_cannot_close_holds_a_proof_back_only_once_and_briefly():
+    world = closing_beside_a_tight_request()
+    world.run(timing.HELD - TICK)
+    assert not world.holders(ProveJob)
+    for _ in range(20):
+        world.run(TICK)
+        assert world.holders(ProveJob)
+
+
+@pytest.mark.parametrize("options", [{"first": True}, {"seconds": 4.5}])
+def test_first_and_timed_requests_proofs_are_never_held_back(options):
+    world = closing_beside_a_tight_request(**options)
+    world.run(2 * TICK)
+    assert world.holders(ProveJob)
+    assert not world.request("r").closed
+
+
+def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
+    world = asked(quick=(ProveJob,))
+    world.find(FAIR)
+    world.run(timing.SAVE)
+    world.quick = ()
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3, checked=True),)
+    world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE - TICK)
+    assert world.holders(ProveJob)
+    world.run(TICK)
+    assert not world.holders(ProveJob)
+    world.live(world.job(*world.holders(LiveJob), LiveJob).key, "confirmed")
+    world.run(0)
+    assert world.costs("r") == [(30, 2)]
+    world.run(timing.CALM)
+    assert world.holders(ProveJob)
+
+
 def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
     world = asked()
     world.submit("other", "bob", ("byzantine:2",), seconds=99)

@@ -13,7 +13,8 @@ from rbfoundry.catalog.records import Indexed, text_digest
 from rbfoundry.net.messages import Find
 
 MOST_CANDIDATES = 32
-MOST_PROOFS = 4
+MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
+"""Of one cell at a time. With workers to spare, a whole front is proved in one round."""
 MOST_REJECTED = 64
 BRIEFER = 1.5
 """A find is worth proving for its brevity alone if all that beat its cost have this many times its lines."""
@@ -29,6 +30,9 @@ class Candidate:
     """It was made from a protocol of another size."""
     owed: bool = False
     started: bool = False
+    held: bool = False
+    """Its proof waits, so that an earlier request can close."""
+    held_since: float | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its proof."""
 
@@ -62,6 +66,7 @@ class Candidates:
         for other in list(self) if new.checked else ():
             if other.is_beaten_by(entry) and not (other.started or other.carried):
                 new.owed |= self._all.pop(other.entry.digest).owed
+                new.held_since = other.held_since if new.held_since is None else new.held_since
         self._all[entry.digest] = new
         if len(spare := [one for one in self if not (one.started or one.carried)]) > MOST_CANDIDATES:
             del self._all[max(spare, key=lambda one: (not one.checked, _cost(one))).entry.digest]
@@ -85,12 +90,13 @@ class Candidates:
                 if not is_beaten(one.entry.messages, one.entry.steps, front):
                     self.rejected.append(digest)
 
-    def to_prove(self) -> list[Candidate]:
+    def to_prove(self, roomy: bool) -> list[Candidate]:
         """Those under way, and owed ones that need not wait to see whether a better one passes."""
         chosen = [one for one in self if one.started]
-        for one in sorted((one for one in self if one.owed and not one.started), key=_cost):
+        most = MOST_ROOMY_PROOFS if roomy else MOST_PROOFS
+        for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
             rivals = (other.entry for other in chosen if other.checked or not one.checked)
-            if len(chosen) < MOST_PROOFS + one.checked and not any(map(one.is_beaten_by, rivals)):
+            if len(chosen) < most + one.checked and not any(map(one.is_beaten_by, rivals)):
                 one.started = True
                 chosen.append(one)
         return [one for one in chosen if one.saved_at is None]

@@ -51,6 +51,8 @@ class Waiter:
     """It has needed some search."""
     decided_at: float | None = None
     """When it stopped needing any."""
+    in_time: frozenset[str] = frozenset()
+    """The digests of the candidates that there were then."""
 
 
 @dataclass(slots=True)
@@ -63,6 +65,12 @@ class Needs:
     closing: list[Waiter] = field(default_factory=list)
     """Those that need no more search, among them the ones that are `ready` to close."""
     ready: list[Waiter] = field(default_factory=list)
+    closing_since: float = math.inf
+    """When the search ended for the earliest of those that are not ready."""
+    awaited: dict[str, float] = field(default_factory=dict)
+    """By digest, since when a candidate's proof has been awaited. For ever, under `--first` or `--time`."""
+    sole: set[str] = field(default_factory=set)
+    """The digests of those that would be some request's only protocol."""
     carry: bool = False
     live: dict[str, LiveJob] = field(default_factory=dict)
 
@@ -86,7 +94,7 @@ class Cell:
         """Whether its clock runs, which it does from its first worker until nobody needs the search."""
         self.flushed_at, self.reviewed_at = 0.0, -math.inf
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
-        self._roomy = False
+        self.roomy = False
         self._best: list[tuple[int, int]] = []
 
     def learn(self, front: tuple[Proven, ...], record: CellRecord | None, generation: int) -> None:
@@ -135,7 +143,7 @@ class Cell:
 
         On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
         """
-        self._roomy = roomy
+        self.roomy = roomy
         self._mature()
         self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
@@ -155,6 +163,7 @@ class Cell:
             else:
                 needs.closing.append(waiter)
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
+            self._note_awaited(waiter, winner, proofs, now)
             runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
             if winner and runs and left <= roomy * timing.HEAD_START:
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
@@ -166,6 +175,45 @@ class Cell:
                     needs.live |= {job.id: job for job in runs}
             if left <= 0 and not (proofs or carries or runs):
                 needs.ready.append(waiter)
+            elif waiter.decided_at is not None:
+                needs.closing_since = min(needs.closing_since, waiter.decided_at)
+
+    def _note_awaited(self, waiter: Waiter, winner: Proven | None, proofs: list[Indexed], now: float) -> None:
+        needs, question = self.needs, waiter.record.question
+        since = now if waiter.decided_at is None else waiter.decided_at
+        fitting = (
+            one.entry for one in self.candidates if question.admits(one.entry.messages, one.entry.steps)
+        )
+        sole = [entry.digest for entry in fitting] if winner is None else []
+        needs.sole.update(sole)
+        since = -math.inf if question.first or question.seconds is not None else since
+        for digest in (*sole, *(entry.digest for entry in proofs)):
+            needs.awaited[digest] = min(needs.awaited.get(digest, math.inf), since)
+
+    def hold_back(self, closing_since: float, now: float) -> None:
+        """Put off the proofs that would keep the family's earliest closing request from closing.
+
+        A gain at any size must be carried to it, proved there and run, and on many workers the next gain
+        comes sooner than that. A held find is not in the ledger, so no answer is dearer than the ledger's.
+        """
+        needs = self.needs
+        for one in self.candidates:
+            entry, since = one.entry, needs.awaited.get(one.entry.digest, math.inf)
+            slight = bool(self.entries) and entry.messages >= (1 - SLIGHT_GAIN) * self.entries[0].messages
+            goes_on = (
+                closing_since == math.inf
+                or not one.owed
+                or one.carried
+                or one.saved_at is not None
+                or (entry.messages, entry.steps) in self._bounds
+                or since <= closing_since + timing.TOGETHER
+                or (since < math.inf and not slight)
+                or (one.started and entry.digest in needs.sole)
+            )
+            if one.held_since is None and not goes_on:
+                one.held_since = now
+            one.held = not goes_on and one.held_since is not None and now < one.held_since + timing.HELD
+            one.started &= not one.held
 
     def _search_left(self, waiter: Waiter) -> float:
         """The seconds for which it should still be searched: 0 for none, and infinite if nobody can tell."""
@@ -189,7 +237,7 @@ class Cell:
         if aim.found_at is None:
             return math.inf
         best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
-        far = self._roomy and best and least and best[0] > (1 + NEAR_BOUND) * least[0]
+        far = self.roomy and best and least and best[0] > (1 + NEAR_BOUND) * least[0]
         return max(timing.LONG_STRETCH if far else timing.STRETCH, aim.found_at + timing.STRETCH / 2)
 
     def _is_optimal_for(self, question: Question) -> bool:
@@ -200,7 +248,7 @@ class Cell:
         if question.seconds == 0 or (question.first and winner):
             return []
         if waiter.decided_at is None:
-            waiter.decided_at = now
+            waiter.decided_at, waiter.in_time = now, frozenset(one.entry.digest for one in self.candidates)
             if waiter.searched and not question.first:
                 self.candidates.owe()
         if winner is None:
@@ -218,6 +266,8 @@ class Cell:
             if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
                 return timing.GAIN_GRACE
             gain = 1 - entry.messages / max(1, winner.entry.messages)
+            if gain <= SLIGHT_GAIN and entry.digest not in waiter.in_time:
+                return 0.0
             return min(timing.SLIGHT_GRACE * max(1.0, gain / SLIGHT_GAIN), timing.GAIN_GRACE)
 
         waited = now - waiter.decided_at

@@ -77,10 +77,11 @@ class Family:
             for find in finds:
                 cell.candidates.add(find, cell.entries, carried=True)
 
-    def jobs(self, cell: Cell) -> list[AnyJob]:
+    def jobs(self, cell: Cell, now: float) -> list[AnyJob]:
         """Short ones first."""
+        cell.hold_back(min(other.needs.closing_since for other in self.cells.values()), now)
         jobs: list[AnyJob] = [cell.resizing[0]] if cell.resizing else []
-        for one in cell.candidates.to_prove():
+        for one in cell.candidates.to_prove(cell.roomy):
             job_id, seconds = (
                 f"prove/{cell.scope}/{one.entry.digest}",
                 timing.CARRY_CPU if one.carried else None,

@@ -205,7 +205,7 @@ class Searches:
         for cell in sorted(cells, key=lambda cell: not cell.needs.closing):
             owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
             if (family := self._families[cell.scope[:-3]]).loaded:
-                yield from ((job, owner) for job in family.jobs(cell))
+                yield from ((job, owner) for job in family.jobs(cell, self.clock))
 
     def claims(self) -> list[Claim]:
         """Those of the cells that requests need searched."""

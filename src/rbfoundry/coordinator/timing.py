@@ -52,6 +52,8 @@ SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
 """How long a request waits for a proof: for each 5% that it would save, at most, or for its only protocol."""
 SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
+HELD, TOGETHER = 3.0, 0.25
+"""The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
 CARRY_CPU = 5
 """The CPU time for resizing a text, and again for proving it. Every answer waits for those."""
 UNSTAFFED = 2.0
@@ -75,6 +77,7 @@ _RELATIONS = {
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,
     "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
+    "a held proof still comes in time for a request that has no other": 2 * HELD < PROOF_GRACE,
     "a request with a protocol waits less than one without": STRETCH < LONG_STRETCH < YOUNG < PATIENCE,
 }
 if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
