@@ -45,6 +45,7 @@ def test_a_liars_id_names_one_payload_and_ends_with_one_version():
     assert found([], [low], [high], liars=liar) == {"consistency"}
     assert found([], [low], [got("y", "1")], liars=liar) == {"consistency"}
     assert found([], [low, high], [high], liars=liar) == {"duplicate"}
+    assert "duplicate" in found([], [low, got("x", "2", "replayed")], [high])  # from a correct origin
 
 
 @pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"totality"})])

@@ -126,9 +126,11 @@ def _audit_sets(record: Record, got: list[list[Delivered]]) -> Iterator[Finding]
 def _audit_correct(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
     versions: dict[tuple[str, str], str] = {}
     by_origin: defaultdict[str, dict[str, Delivered]] = defaultdict(dict)
+    may_redate = {record.names[origin] for origin in record.liars | record.lost_disk}
     for line in got:
         before = versions.get((line.origin, line.id))
-        if before is not None and (line.kind != "replayed" or line.version <= before):
+        redated = line.origin in may_redate and line.kind == "replayed"
+        if before is not None and not (redated and line.version > before):
             yield Finding("duplicate", f"node {node} delivered alarm {line.id} of {line.origin} again")
         versions[line.origin, line.id] = line.version
         by_origin[line.origin].setdefault(line.id, line)
