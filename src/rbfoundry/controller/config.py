@@ -93,7 +93,8 @@ class Config:
         self.liars = max(model.liars for model in models)
         self.f = max(model.f for model in models)
         self.quorum = max(self.n - self.f, 1)  # the members that can be waited for
+        self.uniform = any(model.uniform for model in models)
         # With crashes alone, and no promise about what a crasher delivers, a forgotten vote does no harm.
-        self.saves_votes = bool(self.liars) or any(model.uniform for model in models)
+        self.saves_votes = bool(self.liars) or self.uniform
         bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
         self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]

@@ -18,7 +18,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import Action, Protocol, Rule
 from rbfoundry.core.step import Program
 
-_KEPT = 8  # a liar can keep a sealed epoch from being dropped, until there are this many
+_KEPT = 8  # a liar, or a uniform model, keeps a sealed epoch from being dropped until there are this many
 
 
 class Identity(Struct, array_like=True, frozen=True):

@@ -71,8 +71,9 @@ class Watch:
                 sum(peer.taken(each.id) > each.taken for peer in epoch.peers if peer.outbox)
                 for each in lacking
             )
-            # Where n <= 2f, every member that had a stable value can be gone.
-            return any(count > epoch.config.liars or epoch.config.quorum > epoch.config.f for count in ahead)
+            # A stable value may be with a peer that is away. Where n <= 2f, all who had it can be gone.
+            away = epoch.config.quorum > epoch.config.f and not all(peer.outbox for peer in epoch.peers)
+            return any(count > epoch.config.liars or away for count in ahead)
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
 
     def faults_left(self, members: dict[str, str]) -> int:

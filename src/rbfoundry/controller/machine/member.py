@@ -247,7 +247,7 @@ class Machine:
 
     @property
     def recovering(self) -> bool:
-        return not self.origin.ready or not self.recovery.finished or self.origin.awaits_payload
+        return not self.origin.ready or not self.recovery.finished or self.voting.awaits_own_payload
 
     def health(self) -> Health:
         config, members = self.epochs.newest.config, self._watch.members(self.recovering)
@@ -439,6 +439,8 @@ class Machine:
                 self._on_epochs_changed()
 
     def _is_drained(self, epoch: Epoch) -> bool:
+        if epoch.config.uniform:
+            return False  # a member that is gone may have delivered what the rest have yet to decide
         peers = self.epochs.newest.peers
         if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
             return False

@@ -105,15 +105,6 @@ class Origin:
         return min(oldest, default=None)
 
     @property
-    def awaits_payload(self) -> bool:
-        """Whether the next slot of a lane is taken by a lost life's broadcast that is still being fetched."""
-        for lane in self._lanes:
-            instance = lane.stream.instances.get(lane.next_slot) if lane.stream and lane.unplaced else None
-            if instance is not None and instance.awaits_payload:
-                return True
-        return False
-
-    @property
     def flows(self) -> list[bytes]:
         return [lane.flow for lane in self._lanes]
 

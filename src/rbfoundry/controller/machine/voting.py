@@ -72,6 +72,7 @@ class Voting:
         self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
         self.crowding: dict[str, str] = {}  # the peers that have filled a quota, and the first origin's
         self._ahead = max(limits.slots // 8, 4)  # undecided slots of one stream that are worked on at once
+        self._own_recalled: list[tuple[Stream, int]] = []  # slots that may await a lost life's payload
         self._unsaved: Outgoing = {}
         self._syncing: Outgoing = {}
         self._ready: Outgoing = {}
@@ -79,6 +80,15 @@ class Voting:
         self._cast = self._committed = self._synced = self._sent = 0
         self._dropped: dict[Stream, dict[Peer, tuple[int, int]]] = {}  # the slots that had no room
         self._postponed = {stream: set(stream.instances) for stream in streams if stream.instances}
+
+    @property
+    def awaits_own_payload(self) -> bool:
+        while self._own_recalled:
+            stream, slot = self._own_recalled[-1]
+            if slot in stream.instances and stream.instances[slot].awaits_payload:
+                return True
+            self._own_recalled.pop()
+        return False
 
     def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
         instance = stream.instances[slot]
@@ -363,6 +373,8 @@ class Voting:
                 # A lock without its payload would leave this member unable to finish what it began.
                 instance.recalled.append(vote)
                 self._payloads.want(stream, slot, candidate)
+                if stream.own:
+                    self._own_recalled.append((stream, slot))
 
     def _adopt(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
