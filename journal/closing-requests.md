@@ -95,3 +95,5 @@ of every carried text that might beat its front. That is the price of "never dea
 
 A first request for `byzantine:3` at n=15 took 12.7 s. In a second try the wait after the stretch was the proof of a per-node find that was over 5% cheaper, which gets up to 10 s.
 A shorter grace would meet the target for the wait there, and miss the one for the cost.
+
+[waiting-for-proofs.md](waiting-for-proofs.md) takes up these three.

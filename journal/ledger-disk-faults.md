@@ -66,8 +66,7 @@ because whatever filled the disk would take that room too.
 ## Restoring
 
 The restore appends one command to the restored log, so all five replicas apply it before the first answer. A flag in `meta` would not have reached the catalog through
-a snapshot. Tokens state when they were issued. Binding them to the ledger's identity would need no clocks, but issuing one would then need a running ledger,
-and a token is how an operator asks why the ledger is not running.
+a snapshot. [tokens-after-a-restore.md](tokens-after-a-restore.md) says how old tokens are refused.
 
 ## Upgrading
 
