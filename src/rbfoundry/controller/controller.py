@@ -23,7 +23,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
-# A quicker disk is waited for in the event loop, since handing over to a thread would take longer than that.
+# A quicker disk is waited for in the event loop, since handing over to a thread would cost as much.
 _QUICK_SYNC_SECONDS = 0.003
 
 
