@@ -130,6 +130,6 @@ def _told(protocol: Protocol, count: int, tellers: int, new: int) -> list[Rule]:
     by_brevity = sorted(range(protocol.n), key=lambda rank: len(_delivering(protocol, 1 << rank)))
     chosen, done = mask(by_brevity[:tellers]), len(protocol.types)
     telling = [
-        Rule(rule.at & chosen, rule.tests, Action.SEND, done, new) for rule in _delivering(protocol, chosen)
+        Rule(rule.at & chosen, rule.tests, Action.RELAY, done, new) for rule in _delivering(protocol, chosen)
     ]
     return [*protocol.rules, *telling, Rule(new, (Test(done, count, chosen),), Action.DELIVER)]
