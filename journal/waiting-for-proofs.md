@@ -63,3 +63,28 @@ Sixteen local workers gain too slowly to show that tail. With 14 staggered reque
 | After | 3.7, 4.6, 4.8 s | 1.8, 2.5, 1.9 s | 1,300, 1,238, 1,234 |
 
 Gains over 5% that some request awaits can still make an earlier one start again.
+
+## What 504 workers showed
+
+The hold was a wrong guess at the cause. These are runs of `benchmarks/mixes.py mix` on 63 machines of 8 cores, each from an empty ledger, with the leader,
+the active coordinator and 13 worker machines cut off at the peak (7 s after it in the first row). Each is one run.
+
+| Version | Seed | Loose requests: p99 | Worst |
+|---|---|---|---|
+| Before the hold | 71 | 9.8 s | 15.4 s |
+| With the hold | 71 | 17.1 s | 20.7 s |
+| With the two changes below | 71 | 5.2 s | 5.7 s |
+| The same, with models that nothing was tuned on | 172 | 16.0 s | 17.2 s |
+
+The workers' logs showed requests whose winner had been confirmed five seconds before they closed. They were waiting for rounds of carrying, which take
+turns, at 2 to 4.5 s each. Timing each carried text on its own showed two causes:
+
+- Most rounds carried points that could never be the winner: quicker, dearer protocols. A front has five or six points, so most gains are of that kind, and the
+  three-step ones took the re-checker up to 6 s. A closing request now waits only for what might be cheaper than its winner. The price is that its front may lack a quick
+  point until idle workers have carried it.
+- Lemma 5's new message was a `send`. Its lock decides nothing, but the checker branched on it, and three of 30 grown protocols were undecided after 6 s. As a `relay`, the same three
+  take 0.3 to 0.5 s. That is this change's gain by itself; on the cluster the two were measured only together.
+
+The last row's tail is all `byzantine:3`, where the winner itself gains every few seconds and each proof takes 4 to 9 s. That is still open. One tight request in that run
+waited 68 s, and closed at the moment when a 67 s proof of a large unchecked find ended. A carried text waited behind any cheaper text that was being proved, and the request waited for the carried one.
+It now goes ahead of unchecked finds. A unit test shows that order; the run was not repeated.

@@ -95,8 +95,10 @@ class Candidates:
         chosen = [one for one in self if one.started]
         most = MOST_ROOMY_PROOFS if roomy else MOST_PROOFS
         for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
-            rivals = (other.entry for other in chosen if other.checked or not one.checked)
-            if len(chosen) < most + one.checked and not any(map(one.is_beaten_by, rivals)):
+            # Requests wait for carried texts, whose proofs have a limit. Unchecked finds may take minutes.
+            ahead = [other for other in chosen if other.carried or other.checked or not one.carried]
+            rivals = (other.entry for other in ahead if other.checked or not one.checked)
+            if len(ahead) < most + one.checked and not any(map(one.is_beaten_by, rivals)):
                 one.started = True
                 chosen.append(one)
         return [one for one in chosen if one.saved_at is None]

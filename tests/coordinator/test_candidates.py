@@ -1,0 +1,20 @@
+"""The order in which a cell's unproven protocols are proved."""
+
+from rbfoundry.coordinator.candidates import MOST_PROOFS, Candidates
+from rbfoundry.net.messages import Find
+
+
+def proved(candidates):
+    return [one.source for one in candidates.to_prove(roomy=False)]
+
+
+def test_a_carried_text_waits_for_a_cheaper_one_only_if_that_proof_is_limited_too():
+    candidates = Candidates()
+    large = [f"large {steps}" for steps in range(MOST_PROOFS)]
+    for steps, text in enumerate(large):
+        candidates.add(Find(text, 140 - steps, 3 + steps, checked=False), [])
+    candidates.owe()
+    assert proved(candidates) == large[::-1]
+    candidates.add(Find("carried", 144, 9, checked=False), [], carried=True)
+    candidates.add(Find("carried and dearer", 150, 9, checked=False), [], carried=True)
+    assert set(proved(candidates)) == {*large, "carried"}
