@@ -4,7 +4,6 @@ from click.testing import CliRunner
 from rbfoundry.cli.main import cli
 from testbed.known import DATA
 
-
 # Flooding passes under the second model alone.
 BOTH = [str(DATA / "protocols/eager.rbp"), "--n", "4", "--fault", "byzantine:1", "--fault", "crash:1"]
 
