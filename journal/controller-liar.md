@@ -11,7 +11,7 @@ from it, from the promises in the manual.
 
 | Choice | Taken | Not taken, and why |
 |---|---|---|
-| What a liar is | The real machine as a mask, a filter on what the mask sends to each peer, and 20 tricks that write frames directly | Random bytes alone: a bad frame convicts its sender at once, and the run then has no liar. One trick in 37 still sends them. |
+| What a liar is | The real machine as a mask, a filter on what the mask sends to each peer, and 20 tricks that write frames directly | Random bytes alone: a bad frame convicts its sender at once, and the run then has no liar. One draw in 33 still sends them. |
 | What the judge reads | Events, `accepted`, `confirmed`, health, and the size of memory and disk | The machine's own counters. A judge that knows the design shares its mistakes. |
 | When a run is over | When every promise holds twice in a row, or after 120 simulated seconds | When no member is busy. A member that is stuck is not busy. |
 | A liar's share of memory | Repeat one trick until as many rounds again add under 24 bytes a round | A formula from the limits. The constant terms hide a leak for longer than a seed can run. |
@@ -29,7 +29,7 @@ strong. Taking fixes out of the runtime showed otherwise.
 | Fix taken out | Independent draws | What it needed | Then |
 |---|---|---|---|
 | Votes are saved before they are sent | 0 in 1,440 seeds | `ambush`: cut the power at the moment of the first delivery | 5 in 167 |
-| No quota on decided values that wait | not expressible: with equal limits all members stall alike | one member with more room | 5 in 25 |
+| No quota on decided values that wait | 0 in 425, with the quota on votes: all members then stall alike | the quota on decided values, and one member with more room | 5 in 25 |
 | The history is shared by origin | 0 in 426, reported under other promises | `drown`, and an exact count in `missed` | 5 in 78 |
 | A sealed epoch delivers only what is stable | 0 in 740 | `tip`: all types of message to one member, the first few to the rest | 1 in 691 |
 | A skipped value is vouched for by digest | 0 in 768 | a theme with small, unequal histories | 3 in 479 |
@@ -51,21 +51,28 @@ voter that passes it on.
 | Two values with one digest in a slot: dropping the loser deleted the winner's payload, and the member crashed | read; 18 in 4,000 seeds | They share the rows |
 | After a restart, a saved `stable` above `taken` kept a member from ever fetching. No liar was needed | 3 in 4,000 | Reports are weighed against both counts |
 | One peer had pruned a value and one had not: too few to fetch it, too few to skip it, so its origin was stuck | read; 4 in 4,000 | Digests outlast values |
-| The same, because a member that skips has no digests and skipped further than it had to | 3 in 22,000 | FIX25 |
-| Reports that came before a stream was known were not counted. With f members silent, a confirmed broadcast was never delivered | 12 in 24,000 | FIX19 |
-| A removed member and a liar made a value stable in a sealed epoch, and one member alone delivered it | 1 in 22,000 | FIX23 |
-| A removed liar stayed connected when a later epoch was dropped before an earlier one | 4 in 22,000 | FIX24 |
+| The same, because a member that skips has no digests and skipped further than it had to | 3 in 22,000 | A skip stops at each peer's floor, and at any proven slot |
+| Reports that came before a stream was known were not counted. With f members silent, a confirmed broadcast was never delivered | about 10 in 24,000 | They are counted |
+| A removed member and a liar made a value stable in a sealed epoch, and one member alone delivered it | 1 in 22,000 | Only an open epoch makes a value stable |
+| A removed liar stayed connected when a later epoch was dropped before an earlier one | 4 in 22,000 | A connection ends with its epoch |
+| An epoch counted as drained at members that had never heard of a stream which another had delivered from | 1 in 75,000 | Reports of unknown streams keep it |
+| Under a uniform model, a member delivered and died, and the rest dropped its epoch before they had decided | 1 in 40,000 | Such an epoch is kept |
+| An old disk opened an epoch again that all others had dropped, and delivered in it | 3 in 75,000 | It seals what a correct peer has sealed |
+| Witnesses were remembered under an epoch that was then dropped, so a value was never proven | 1 in 75,000 | A repeat renews them |
+| A duplicate, and an old command as fresh at a new member: a value that was skipped or not yet fetched came again as a repeat | 4 in 75,000 | Such a repeat is `replayed` |
+| A liar that withheld one answer and overstated its reports slowed a restarted origin | 2 in 75,000 | It asks again when a peer has more |
 | Where a rule fires on one vote, junk passed on by a correct voter filled its quota, and a correct origin went slot by slot | read; 1 in 300 trials | The nearest slots always have room |
 | A liar that trickled a payload held up a correct origin for 1,000 s a MiB, and as an origin it kept one member behind | read; 1 in 26 trials | A transfer changes its source |
 | A pruned `missed` entry counted as one broadcast | 10 in 4,000 | It waits for the program |
-| A correct origin's versions fell when its clock went back, in four ways | 5 in 4,000 at first | Its highest version is never pruned, and is learnt again |
+| A correct origin's versions fell when its clock went back, in six ways | 5 in 4,000 at first | Its highest version is never pruned, and is learnt again |
 | A liar's blocked stream made correct members look `behind`; a member absent from an older open epoch looked `up`; a report from a lost disk left a member `behind` for ever | 1 to 4 in 24,000 each | Health counts each rightly |
-| An origin that lost two disks delivered a recalled broadcast on its own word | 1 in 22,000 | FIX27 |
+| An origin that lost two disks delivered a recalled broadcast on its own word | 1 in 22,000 | It waits for witnesses |
 | Reports of made-up streams took 15 MB a liar, 100 times all else | siege | 4,096 of them are kept |
 | A false alarm about an old disk; strangers that evicted a member's own dials; a sample program in which a liar could hold a setting for ever | read | |
 
-Two of these came in with a change for speed, minutes after the code around them had passed. Run the seeds after every
-change to the machine.
+Two of these came in with other changes, to code that had just passed. Run the seeds after every change to the machine.
+The last faults came once in 40,000 to 75,000 seeds, and most needed a change of epoch or a lost disk, so that is where
+any that remain are likeliest to be.
 
 ## Where the judge was wrong
 
@@ -74,6 +81,9 @@ Each of these was a failure that the manual does not call one.
 - A broadcast that the program missed, and that is sent again, may come as `replayed`.
 - `confirmed` outlasts its origin only if n > 2f. Two members that tolerate one crash confirm on one disk.
 - A disk lost beside f liars while an older epoch is still open is one fault too many. So is losing the last copy.
+- Health cannot know what only a lost disk had.
+- Until every correct peer has answered a member that lost its disk, it is faulty, and its broadcasts may come `late`.
+- A count in `missed` hid that a member still lacked more, and the run took a second disk too early. It now waits for health.
 - With two slots a stream, an origin has one broadcast in flight, so the 200 ms on a slow uplink is tried only with more.
 
 One promise could not be kept. A member that has lost a disk *and* had a wrong clock cannot always date a broadcast: on
@@ -84,9 +94,13 @@ Members still agree on every version. The manual states the exception, and the j
 
 - Sockets, the handshake and the processor's shares, which are outside the machine. `chaos controllers` has those.
 - An epoch that changes the fault model, and histories that differ by more than 1,024 values.
-- Four defences against a lost disk could be taken out without a failure in 600 to 750 seeds: waiting for the peers'
-  answers, fetching before voting, leaving a disputed slot, and the origin's distrust of its own word. They overlap, and
-  each matters only with two faults at once. MUTANTS
+- Defences against a lost disk overlap, so ordinary seeds seldom need any one of them. Under the theme of lost disks, taking
+  out the recall of votes failed 12 of 255 seeds, the origin's distrust of its own word 12 of 989, leaving a disputed slot
+  7 of 1,402, and waiting for the peers or fetching before voting only 2 of 1,400 each.
+- The pacing of an origin above 500 broadcasts a second, which no seed sustains.
+
+The largest siege, two liars forging in every stream of an 8-member record, levelled off at 4.5 MB a member, but only
+after 25,600 rounds. The tests use 5 members.
 
 ## Result
 

@@ -62,7 +62,7 @@ def _with_one_roomier_member(run):
     node = run.judge.correct[0]
     node.stop()
     node.limits = Limits(timing=BRISK)
-    node.start()
+    run.start(node)
     run.play()
 
 
