@@ -104,4 +104,26 @@ after 25,600 rounds. The tests use 5 members.
 
 ## Result
 
-RESULT
+`python -m benchmarks.controller_simulation` passes seeds 0 to 99,999 on commit 5b4f580, at about 70 ms of processor time a
+seed. They hold 1.5 million broadcasts, 730,000 tricks, 387,000 restarts, 61,000 lost disks and 50,000 epochs, and
+programs were handed 1.3 million of the liars' broadcasts. Most of those seeds had been used to find faults.
+
+Of 45,000 seeds that had never run, from 300,000 on, two failed (305049 and 312012), both in one way. A disk that began
+empty is copied before the member has caught up, and is put back much later. Its broadcasts then get versions above the
+origin's newer ones, although the clock is right. The cause is a rule that raises versions on a disk that was never
+ready. It was meant to narrow the exception above, and trades a fault with a wrong clock for one with a right clock.
+Without that rule both seeds pass.
+
+| Fault of 0.3.0 | Promise that the mutant breaks | Seeds until it was found 5 times |
+|---|---|---|
+| `lost_alarm` | accepted everywhere | 21 |
+| `split_sets` | same sets | 167 |
+| `forked_setting` | one id, one payload; same settings | 8; 10 |
+| `epoch_split` | same sets | 27 |
+| `evicted_history` | a share of the history | 136 |
+| `stall` | no throttling | 7 |
+| `many_streams` | a share of memory and disk | 5 |
+| `restarts_add_up` | same sets | 156 |
+| `slow_link` | no throttling | 5 |
+
+Each mutant's seeds keep to the group, limits and steps that its fault needs.
