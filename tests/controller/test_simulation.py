@@ -25,6 +25,11 @@ def test_every_promise_holds(first):
     )
 
 
+@pytest.mark.parametrize("seed", [305049, 312012])
+def test_an_early_copy_of_an_empty_disk_does_not_outrank_later_settings(seed):
+    assert simulate(seed)["lost disks"]
+
+
 def test_a_seed_gives_the_same_run_again():
     runs = Run(7), Run(7)
     for run in runs:

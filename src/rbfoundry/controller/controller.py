@@ -163,6 +163,8 @@ class Controller:
         if self._running:
             try:
                 action(*arguments)
+                for text in self.machine.take_alarms():  # `health` shows their cause already
+                    self._on_alarm(text)
             except Exception as error:
                 self.fail(error)
             self.wake()

@@ -245,6 +245,11 @@ class Machine:
         self._alarms.append(text)
         self._effects.alarms.append(text)
 
+    def take_alarms(self) -> list[str]:
+        """Those that the next flush would report. They depend on no sync."""
+        alarms, self._effects.alarms = self._effects.alarms, []
+        return alarms
+
     @property
     def recovering(self) -> bool:
         return not self.origin.ready or not self.recovery.finished or self.voting.awaits_own_payload

@@ -20,7 +20,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
@@ -86,7 +86,6 @@ class Origin:
         self._name, self._life = epochs.newest.config.name, life
         self._lanes = [_Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in LANES]
         self._number = 0
-        self._never_ready = not read_note(store, "was ready", bool, False)  # in any earlier life on this disk
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
@@ -186,7 +185,6 @@ class Origin:
             if not self._voting.recovered or any(stream.quiet_below for stream in own):
                 return
             self.ready = True
-            write_note(self._store, "was ready", True)
             self._settle_versions(own)
         for lane in self._lanes:
             stream = lane.stream
@@ -254,7 +252,7 @@ class Origin:
             sent = [each.broadcast.value.time for each in stream.instances.values() if each.broadcast]
             self._rise_above(max([stream.latest, *sent]))
         behind = self._earlier_time > max(self._saved_time, self._world.time_ns())
-        also_old = self._never_ready or (behind and not any(stream.floor for stream in own))
+        also_old = behind and not any(stream.floor for stream in own)
         for lane in self._lanes:
             for pending in lane.pending.values():
                 if pending.provisional:
