@@ -6,7 +6,6 @@ The catalog asks before it closes a request, and the scheduler to know what to t
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from rbfoundry.api import Question
 from rbfoundry.catalog.records import Indexed, Models
 
 
@@ -52,16 +51,6 @@ def carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Car
             if not entry.grown and not is_beaten(least, steps, own):
                 hopeful.append(Carry(least, steps, n, entry.digest))
     return hopeful
-
-
-def cheaper(hopeful: Iterable[Carry], question: Question, admitted: Sequence[Indexed]) -> list[Carry]:
-    """Those that a request must wait for: they might fit it, with fewer messages than any in `admitted`.
-
-    Others could only add a quicker and dearer protocol to its front. On many workers those come faster than
-    they can be proved, so a request that waited for them would never close.
-    """
-    least = min((entry.messages for entry in admitted), default=question.budget + 1)
-    return [carry for carry in hopeful if carry.messages < least and question.in_time(carry.steps)]
 
 
 def untried(hopeful: Iterable[Carry], tried: Collection[str]) -> list[Carry]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import cells, jobs
-from rbfoundry.catalog.carrying import cheaper, untried
+from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import CellRecord, Indexed, RequestRecord, aim_of, family_of, scope_of
@@ -107,10 +107,10 @@ class Requests:
 
     def _may_close(self, question: api.Question) -> bool:
         models = question.models()
-        admitted = self._admitted(question)
-        hopeful = cheaper(self._fronts.carries(models), question, admitted)
+        hopeful = [c for c in self._fronts.carries(models) if question.admits(c.messages, c.steps)]
         if hopeful and untried(hopeful, set(self._cell(scope_of(models)).carried)):
             return False
+        admitted = self._admitted(question)
         winner = self._fronts.found(admitted[0].digest, models) if admitted else None
         if winner is None or not needs_live_run(question):
             return True

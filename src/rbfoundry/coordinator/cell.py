@@ -16,7 +16,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.carrying import Carry, cheaper, is_beaten
+from rbfoundry.catalog.carrying import Carry, is_beaten
 from rbfoundry.catalog.cells import bounds, current
 from rbfoundry.catalog.commands import Proven
 from rbfoundry.catalog.jobs import live_job_id
@@ -71,8 +71,7 @@ class Needs:
     """By digest, since when a candidate's proof has been awaited. For ever, under `--first` or `--time`."""
     sole: set[str] = field(default_factory=set)
     """The digests of those that would be some request's only protocol."""
-    carry: set[Carry] = field(default_factory=set)
-    """What to carry here next."""
+    carry: bool = False
     live: dict[str, LiveJob] = field(default_factory=dict)
 
 
@@ -148,16 +147,14 @@ class Cell:
         self._mature()
         self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
-        fitting: list[Carry] = []
         for waiter in self.waiters.values():
             question = waiter.record.question
             admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
             winner = admitted[0] if admitted else None
-            carries = cheaper(untried, question, [proven.entry for proven in admitted])
+            carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
             left = self._search_left(waiter)
-            needs.carry.update(carries)
+            needs.carry |= bool(carries)
             if left > 0:
-                fitting += [carry for carry in untried if question.admits(carry.messages, carry.steps)]
                 waiter.searched, waiter.decided_at = True, None
                 needs.searching.append(waiter)
                 needs.aims.add(aim_of(question))
@@ -180,8 +177,6 @@ class Cell:
                 needs.ready.append(waiter)
             elif waiter.decided_at is not None:
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
-        if not needs.closing:  # Rounds of carrying take turns, so a closing request would wait for these.
-            needs.carry.update(fitting)
 
     def _note_awaited(self, waiter: Waiter, winner: Proven | None, proofs: list[Indexed], now: float) -> None:
         needs, question = self.needs, waiter.record.question

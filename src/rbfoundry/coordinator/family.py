@@ -1,6 +1,6 @@
 """The cells of one set of fault models, and what passes between their sizes. Pure; knows no worker."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 
 from rbfoundry.catalog.carrying import Carry, carries, untried
 from rbfoundry.catalog.records import AnyJob, ProveJob, ResizeJob, aim_of, text_digest
@@ -51,15 +51,15 @@ class Family:
             cell.carrying = []
         cell.review(now, self.untried(cell), attempts, roomy)
         if cell.needs.carry:
-            self.start_carrying(cell, cell.needs.carry)
+            self.start_carrying(cell)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has
         # closed, only what is owed is proved, so that the front stands still.
         if now >= cell.flushed_at + timing.SAVE and not any(c.needs.closing for c in self.cells.values()):
             cell.flushed_at = now
             cell.candidates.owe()
 
-    def start_carrying(self, cell: Cell, wanted: Iterable[Carry]) -> None:
-        if cell.resizing or cell.carrying or not (chosen := sorted(wanted)[:MOST_CARRIED]):
+    def start_carrying(self, cell: Cell) -> None:
+        if cell.resizing or cell.carrying or not (chosen := sorted(self.untried(cell))[:MOST_CARRIED]):
             return
         sources = tuple(
             (proven.source, carry.n)

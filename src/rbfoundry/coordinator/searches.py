@@ -223,7 +223,7 @@ class Searches:
                 asked = [cell for cell in family.cells.values() if cell.record.aims]
                 cells += [cell for cell in asked if not cell.is_optimal and _is_awake(cell, now)]
                 for cell in [*asked, *family.larger_cells()]:
-                    family.start_carrying(cell, [] if cell.needs.closing else family.untried(cell))
+                    family.start_carrying(cell)
                     self.active |= {cell.scope: cell} if cell.resizing else {}
             cells.sort(key=lambda cell: (not cell.workers, cell.barren_seconds))
             self._improving = cells[:MOST_IMPROVED]
