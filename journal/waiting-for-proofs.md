@@ -73,15 +73,16 @@ the active coordinator and 13 worker machines cut off at the peak (7 s after it 
 |---|---|---|---|
 | Before the hold | 71 | 9.8 s | 15.4 s |
 | With the hold | 71 | 17.1 s | 20.7 s |
-| With the two changes below | 71 | 5.2 s | 5.7 s |
+| With the two changes below, of which the first is undone | 71 | 5.2 s | 5.7 s |
 | The same, with models that nothing was tuned on | 172 | 16.0 s | 17.2 s |
 
 The workers' logs showed requests whose winner had been confirmed five seconds before they closed. They were waiting for rounds of carrying, which take
 turns, at 2 to 4.5 s each. Timing each carried text on its own showed two causes:
 
 - Most rounds carried points that could never be the winner: quicker, dearer protocols. A front has five or six points, so most gains are of that kind, and the
-  three-step ones took the re-checker up to 6 s. A closing request now waits only for what might be cheaper than its winner. The price is that its front may lack a quick
-  point until idle workers have carried it.
+  three-step ones took the re-checker up to 6 s. We let a closing request wait only for what might be cheaper than its winner, and **then undid that**. Its front could lack a quick point that the
+  ledger could have had, and the fault test caught it in 14 of 3,862 answers on separate machines. The winner was never dearer, but the promise is about the whole answer. Commit 4e6a27d has the design.
+  What is left to try is to keep quick, dear finds out of the ledger for as long as a request of their family is closing.
 - Lemma 5's new message was a `send`. Its lock decides nothing, but the checker branched on it, and three of 30 grown protocols were undecided after 6 s. As a `relay`, the same three
   take 0.3 to 0.5 s. That is this change's gain by itself; on the cluster the two were measured only together.
 

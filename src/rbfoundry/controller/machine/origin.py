@@ -250,7 +250,11 @@ class Origin:
         """
         for stream in own:
             sent = [each.broadcast.value.time for each in stream.instances.values() if each.broadcast]
-            self._rise_above(max([stream.latest, *sent]))
+            # A liar can withhold a payload past the wait for it, but the vouched value has its time.
+            liars = (stream.epoch or self._epochs.newest).config.liars
+            there = (one for each in stream.instances.values() for one in each.candidates.values())
+            vouched = [max(one.value.time, one.value.highest) for one in there if len(one.witnesses) > liars]
+            self._rise_above(max([stream.latest, *sent, *vouched]))
         behind = self._earlier_time > max(self._saved_time, self._world.time_ns())
         also_old = behind and not any(stream.floor for stream in own)
         for lane in self._lanes:
