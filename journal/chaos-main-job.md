@@ -34,7 +34,7 @@ re-checked protocol below a bound, which the judge also looks for.
 
 ## What it found
 
-No wrong, changed or dearer answer. Reading the workers' logs and the code beside the histories found four lesser faults, all fixed since:
+At first, no wrong, changed or dearer answer. Reading the workers' logs and the code beside the histories found four lesser faults, all fixed since:
 
 - With two models, a pass under the first and a failure under the second were offered together, in two different texts. The ledger refused that, so the job counted as a crash and
   the failure was never saved. Of 40 resized texts for `byzantine:2` with `crash:3`, 8 pass under the first and fail under the second.
@@ -44,6 +44,10 @@ No wrong, changed or dearer answer. Reading the workers' logs and the code besid
 
 A test that replicas agree whatever they cache had been deleted with one cache, while the catalog gained another. `tests/catalog/test_memory.py` replaces it. Leaving out
 either of two invalidations fails five of its six seeds.
+
+**The last run before the release broke promise 15.** A late change had let a closing request wait only for resized protocols that might beat its winner, to shorten waits on
+500 workers. No winner was dearer, but 14 of 3,862 answers on 12 machines, and 8 of 920 on one, lacked a quicker point that Lemma 5 gives: 71@4 where 70@4 was to be had. The choice
+was to promise only the winner, or to undo the change. It was undone, and both runs then held, with the same seeds, load and faults.
 
 ## Two faults of the check itself
 
