@@ -112,7 +112,17 @@ Of 45,000 seeds that had never run, from 300,000 on, two failed (305049 and 3120
 empty is copied before the member has caught up, and is put back much later. Its broadcasts then get versions above the
 origin's newer ones, although the clock is right. The cause is a rule that raises versions on a disk that was never
 ready. It was meant to narrow the exception above, and trades a fault with a wrong clock for one with a right clock.
-Without that rule both seeds pass.
+Without that rule both seeds pass, and it is gone.
+
+Seeds from 400,000 on then found another (411863 and 437366). After a lost disk with a slow clock, a liar withheld an old payload until the
+member gave up waiting for it, and the member dated new broadcasts below that old one. It now also rises above the values that more peers than there are liars have vouched for.
+
+With both fixes, 99,998 of the seeds 400,000 to 499,999 pass. The other two are not diagnosed, and neither is a wrong or lost delivery:
+
+| Seed | What the judge saw |
+|---|---|
+| 487232 | Two members still waited for eight 600-byte broadcasts after 0.4 s, beside a liar that reconnects |
+| 494143 | A member with two links cut lacked a broadcast that another had, and the health of both looked well |
 
 | Fault of 0.3.0 | Promise that the mutant breaks | Seeds until it was found 5 times |
 |---|---|---|
