@@ -81,7 +81,7 @@ def requests(sizes: list[int]) -> Iterator[tuple[str, Goal]]:
 
 
 def drawn_requests(half: str) -> Iterator[tuple[str, Goal]]:
-    for line in Path(__file__).with_name("drawn.txt").read_text().splitlines():
+    for line in Path(__file__).with_name("data").joinpath("drawn.txt").read_text().splitlines():
         if line.startswith(half):
             _, n, faults, *budgets = line.split()
             models = tuple(Model.parse(int(n), fault) for fault in faults.split("+"))

@@ -23,9 +23,9 @@ from rbfoundry.live import run_live
 DATA = Path(__file__).parent.parent / "testbed/data"
 CASES = (
     ("protocols/ring.rbp", 16, "crash:3"),
-    ("records/byzantine2-n16-80-at-3.rbp", 16, "byzantine:2"),
-    ("records/crash3-uniform-n16-72-at-4.rbp", 16, "crash:3,uniform"),
-    ("records/byzantine2-n7-40-at-7.rbp", 7, "byzantine:2"),
+    ("records/n16/byzantine2-n16-80-at-3.rbp", 16, "byzantine:2"),
+    ("records/n16/crash3-uniform-n16-72-at-4.rbp", 16, "crash:3,uniform"),
+    ("records/n7/byzantine2-n7-40-at-7.rbp", 7, "byzantine:2"),
 )
 
 

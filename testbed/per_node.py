@@ -31,7 +31,9 @@ def faults_of(model: Model) -> Faults:
 
 def records(folder: Path = DATA / "records") -> list[tuple[str, str, Model]]:
     """The name, text and model of every record, once for each model that its opening comment names."""
-    texts = {path.stem: path.read_text() for path in sorted(folder.glob("*.rbp"))}
+    texts = {
+        path.stem: path.read_text() for path in sorted(folder.rglob("*.rbp"), key=lambda path: path.name)
+    }
     return [
         (name, text, Model.parse(int(n), fault))
         for name, text in texts.items()

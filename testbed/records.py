@@ -17,7 +17,7 @@ class Record(NamedTuple):
 
 def read_records(folder: Path) -> list[Record]:
     records = []
-    for path in sorted(folder.glob("*.rbp")):
+    for path in sorted(folder.rglob("*.rbp"), key=lambda path: path.name):
         source = path.read_text()
         n, messages, steps = map(int, re.findall(r"-n(\d+)-(\d+)-at-(\d+)$", path.stem)[0])
         models = tuple(Model.parse(n, fault) for fault in re.findall(r"--fault (\S+)", source))

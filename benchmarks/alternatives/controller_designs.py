@@ -10,7 +10,7 @@ ahead-N        a member works on 32, 64 or 128 undecided slots of a stream at on
 
 Join several with a plus sign.
 
-journal/controller-redesign.md has their figures.
+journal/controller/controller-redesign.md has their figures.
 """
 
 import sys

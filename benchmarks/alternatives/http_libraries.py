@@ -1,7 +1,7 @@
 """What each HTTP library costs: a server's CPU time for one call, and a command's time to make one.
 
 The servers decode a question and return 2 KB, on uvloop, under `wrk`.
-journal/http-libraries.md has the results.
+journal/serving/http-libraries.md has the results.
 
     apt-get install wrk; .venv/bin/pip install uvicorn httptools starlette httpx
     .venv/bin/python benchmarks/alternatives/http_libraries.py

@@ -32,7 +32,7 @@ def measure(file: Path, fault: str) -> tuple[float, str]:
 @click.command(help=__doc__)
 @click.option("--jobs", default=4, help="Checks at once.")
 def main(jobs: int) -> None:
-    files = sorted(RECORDS.glob("*.rbp"))
+    files = sorted(RECORDS.rglob("*.rbp"))
     cases = [(file, fault) for file in files for fault in re.findall(r"--fault (\S+)", file.read_text())]
     with Pool(jobs) as pool:
         results = sorted(pool.starmap(measure, cases, 1))

@@ -43,7 +43,11 @@ class Family(NamedTuple):
 
 
 def _records(*patterns):
-    paths = [path for pattern in patterns for path in sorted(DATA.glob(f"records/{pattern}-*.rbp"))]
+    paths = [
+        path
+        for pattern in patterns
+        for path in sorted(DATA.glob(f"records/*/{pattern}-*.rbp"), key=lambda path: path.name)
+    ]
     return tuple((path.read_text(), int(path.stem.split("-")[-4][1:])) for path in paths)
 
 

@@ -10,8 +10,8 @@ GROUPS = [
     (source("bracha"), "byzantine:1", 4),
     (source("ring"), "crash:2", 4),
     (source("majority-ack"), "crash:1,uniform", 3),
-    ((DATA / "records/byzantine2-n7-40-at-7.rbp").read_text(), "byzantine:2", 7),
-    ((DATA / "records/crash3-uniform-n7-36-at-4.rbp").read_text(), "crash:3,uniform", 7),
+    ((DATA / "records/n7/byzantine2-n7-40-at-7.rbp").read_text(), "byzantine:2", 7),
+    ((DATA / "records/n7/crash3-uniform-n7-36-at-4.rbp").read_text(), "crash:3,uniform", 7),
 ]
 
 

@@ -251,7 +251,7 @@ def test_restarts_that_have_finished_do_not_add_up(size):
 @pytest.mark.parametrize(("record", "n"), [("byzantine2-n7-49-at-4", 7), ("byzantine2-n16-80-at-3", 16)])
 def test_a_file_on_slow_links_is_sent_once_and_holds_up_no_alarm(record, n):
     names = "abcdefghijklmnop"[:n]
-    world = group((DATA / f"records/{record}.rbp").read_text(), "byzantine:2", names=names)
+    world = group((DATA / f"records/n{n}/{record}.rbp").read_text(), "byzantine:2", names=names)
     world.uplinks = dict.fromkeys(names, TWO_MBIT)
     calm = max(delay(world, name, bytes(300)) for name in names)
     before = sum(world.bytes_sent.values())

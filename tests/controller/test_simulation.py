@@ -1,4 +1,4 @@
-"""Controllers against liars in the seeded simulator. `benchmarks.controller_simulation` runs more."""
+"""Controllers against liars in the seeded simulator. `benchmarks.controller.simulation` runs more."""
 
 from collections import Counter
 

@@ -51,7 +51,7 @@ def test_no_right_protocol_is_accused_and_nearly_all_wrong_ones_are():
 
 def test_one_node_of_a_per_node_protocol_that_trusts_two_senders_is_caught():
     model = Model.parse(16, "byzantine:2")
-    text = (DATA / "records/byzantine2-n16-80-at-3.rbp").read_text()
+    text = (DATA / "records/n16/byzantine2-n16-80-at-3.rbp").read_text()
     assert not broken(parse(text, model), model)
     for pair in ("p1+p9", "p6+p14", "p13+p15"):
         assert "integrity" in broken(parse(f"{text}at p10 on C from 2 of {pair}: deliver\n", model), model)

@@ -22,7 +22,10 @@ def test_the_docs_show_the_list():
         f"| {part['for']} | {', '.join(f'`{name}`' for name in part['files'])} | `{part['build']}-` |\n"
         for part in PARTS
     ]
-    assert f"|---|---|---|\n{''.join(rows)}\n" in (Path(__file__).parents[2] / "docs/checker.md").read_text()
+    assert (
+        f"|---|---|---|\n{''.join(rows)}\n"
+        in (Path(__file__).parents[2] / "docs/internals/checker.md").read_text()
+    )
 
 
 def test_every_entry_names_a_file():

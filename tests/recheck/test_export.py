@@ -33,7 +33,7 @@ from testbed.near_misses import ACKED_RING, COMMITTEE
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]
-TWO_MODELS = DATA / "records" / "byzantine2-or-crash3-n9-80-at-7.rbp"
+TWO_MODELS = DATA / "records/n9/byzantine2-or-crash3-n9-80-at-7.rbp"
 needs_cadical = pytest.mark.skipif(not shutil.which("cadical"), reason="needs cadical")
 needs_spin = pytest.mark.skipif(not (shutil.which("spin") and shutil.which("cc")), reason="needs spin and cc")
 

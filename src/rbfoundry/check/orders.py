@@ -2,7 +2,7 @@
 
 No order is best for all protocols, so each is tried on a sample of the states. The choice depends on the
 space alone, never on a clock, so every shard makes the same one. The numbers are in
-journal/checker-one-role-a-node.md.
+journal/proof/checker-one-role-a-node.md.
 """
 
 from enum import IntFlag

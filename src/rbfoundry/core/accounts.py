@@ -16,7 +16,10 @@ CHECKSUMS = 1 << 64
 
 
 class Reduction(StrEnum):
-    """The stages of reduction, weakest first. Each includes those before it; docs/checker.md argues each."""
+    """The stages of reduction, weakest first. Each includes those before it.
+
+    docs/internals/checker.md argues each.
+    """
 
     NONE = "none"
     DECISIONS = "decisions"

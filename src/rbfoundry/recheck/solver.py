@@ -1,6 +1,6 @@
 """Finds a solution of a logic program with a SAT solver: solve its clauses, forbid any circles, and repeat.
 
-An answer-set solver does this faster, but clingo lost solutions (journal/recheck-lost-solutions.md).
+An answer-set solver does this faster, but clingo lost solutions (journal/proof/recheck-lost-solutions.md).
 """
 
 import time

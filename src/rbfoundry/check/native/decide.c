@@ -1,6 +1,6 @@
 /* The questions about the last state of a run, whose answers are a state's successors: which nodes send value
    0, which locks value 1 takes, which node goes without a delivery, and where faulty messages are held back.
-   Every other step follows from those. docs/checker.md gives the argument for each. */
+   Every other step follows from those. docs/internals/checker.md gives the argument for each. */
 
 static Nodes agreeing(const Outlook *look, Field field, uint32_t node) {
     Nodes same = ALL_NODES;

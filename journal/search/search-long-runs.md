@@ -73,7 +73,7 @@ of which children pass. Screening is a third of the time, and much of that goes 
 
 ## What it came to
 
-[The search's page](../docs/search.md#figures) has the figures. On the requests put aside, an answer takes 8.2 to 8.9 CPU seconds, where it took 14.4 to 18.1. **One of the 16 got worse**: n=12 `byzantine:2`
+[The search's page](../../docs/figures.md) has the figures. On the requests put aside, an answer takes 8.2 to 8.9 CPU seconds, where it took 14.4 to 18.1. **One of the 16 got worse**: n=12 `byzantine:2`
 75@3 was answered in 5 of 24 runs, against 18. I did not look into it, since that would have been tuning on it. [I did later](search-drawn-requests.md#close-budgets-nothing-else-helped).
 
 The baseline's 91 now takes 32 workers 5 to 7 s. 0.2.0 also found it once in three such runs, so it had been slow there, not blind. A cluster saved 168,000 to 178,000 verdicts a minute,

@@ -78,6 +78,6 @@ On the example itself, with its two budgets for each pair, the gain is within th
 on a contended host and with a newer search.
 
 At 100,000 rows, reading takes about 4 s and writing the workbook about 6. XlsxWriter wrote it in 3.2 to 3.6 s against openpyxl's 5.6 to
-6.9, and switching the garbage collector off gained nothing. Neither was worth a change then, at 24 times the size of the fleet. [XlsxWriter came later](command-latency.md#large-inventories-again).
+6.9, and switching the garbage collector off gained nothing. Neither was worth a change then, at 24 times the size of the fleet. [XlsxWriter came later](../serving/command-latency.md#large-inventories-again).
 
 Names that start like a formula get an apostrophe in the CSV file and the text type in the workbook.

@@ -26,7 +26,7 @@ So even a perfect table was worth only 3.3 times. The policy *saw* the counterex
 
 Egolf and Tripakis (arXiv 2501.14585; I read the abstract and the start of the introduction) use counterexamples to rule candidates out. Our screens already
 reject one in microseconds, so ruling out saves little. What is scarce is a good next candidate. The screens now report how far each rule fell short, at which
-role, and what that role had heard, and the [repairs](../docs/learning.md#repairs) read that.
+role, and what that role had heard, and the [repairs](../../docs/figures.md) read that.
 
 | Step | Before | After |
 |---|---|---|

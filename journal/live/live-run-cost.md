@@ -55,7 +55,7 @@ run until every timeout has passed, and the logs are audited again.
 - A pool of idle node processes in each worker would save the forks, a fifth of the cost. It would also keep 512
   processes alive on 32 workers, and no run would start from nothing. Not built.
 
-The result is in [figures.md](../docs/figures.md): a quarter of a second and 1.2 CPU seconds, four times the kernel's floor.
+The result is in [figures.md](../../docs/figures.md): a quarter of a second and 1.2 CPU seconds, four times the kernel's floor.
 
 ## What went wrong
 

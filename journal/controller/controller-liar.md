@@ -104,7 +104,7 @@ after 25,600 rounds. The tests use 5 members.
 
 ## Result
 
-`python -m benchmarks.controller_simulation` passes seeds 0 to 99,999 on commit 5b4f580, at about 70 ms of processor time a
+`python -m benchmarks.controller.simulation` passes seeds 0 to 99,999 on commit 5b4f580, at about 70 ms of processor time a
 seed. They hold 1.5 million broadcasts, 730,000 tricks, 387,000 restarts, 61,000 lost disks and 50,000 epochs, and
 programs were handed 1.3 million of the liars' broadcasts. Most of those seeds had been used to find faults.
 

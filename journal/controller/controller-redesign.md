@@ -63,7 +63,7 @@ round trip to each step. Coding was not needed: one copy for each member is alre
 Priorities inside the process do nothing once bytes are in the kernel or a modem, so each link has a window that
 follows the delay of its pings. The smallest windows together are 16 KiB, or 65 ms at 2 Mbit/s.
 
-`python -m benchmarks.controller_links`, 256 KiB, `byzantine:2`, one run each on a busy machine. The figures for 0.3.0
+`python -m benchmarks.controller.links`, 256 KiB, `byzantine:2`, one run each on a busy machine. The figures for 0.3.0
 are from the scripts that reported the fault.
 
 | | Copies for each peer | The file at 2 Mbit/s | Others' alarms, calm (median, worst) | Beside the file |

@@ -1,6 +1,6 @@
 """A dense hunt for wrong answers on small protocols rich in cycles, dead rules, relays and self-sends.
 
-    python -m benchmarks.recheck_cycles [--walks 4000] [--jobs 8]
+    python -m benchmarks.check.cycles [--walks 4000] [--jobs 8]
 
 The re-checker and the exported CNF are compared with the earlier encoding. Exits with 1 on any difference.
 """

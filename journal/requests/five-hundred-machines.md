@@ -1,10 +1,10 @@
 # 500 machines, three times
 
 [many-workers.md](many-workers.md) ended with 462 machines saving 2.7 times the verdicts of 50, against a target of 7. It guessed that more would
-need several logs. That was wrong: one log is enough once its leader handles batches and not verdicts. [ledger-parcels.md](ledger-parcels.md),
-[ledger-index.md](ledger-index.md) and [ledger-bulk.md](ledger-bulk.md) have those designs. This is what the real machines added to them.
+need several logs. That was wrong: one log is enough once its leader handles batches and not verdicts. [ledger-parcels.md](../ledger/ledger-parcels.md),
+[ledger-index.md](../ledger/ledger-index.md) and [ledger-bulk.md](../ledger/ledger-bulk.md) have those designs. This is what the real machines added to them.
 
-Each trial had new machines, so only figures within a row compare closely. The roles are as in [the manual](../docs/cluster.md#on-separate-machines).
+Each trial had new machines, so only figures within a row compare closely. The roles are as in [the manual](../../docs/figures.md).
 
 | Commit | What it had | Thousands of verdicts a minute, 50 workers | Millions, 500 workers | Ratio | Burst p99 at 500 | Its repeats |
 |---|---|---|---|---|---|---|

@@ -47,7 +47,7 @@ timed commit `baab81b`. The rest timed `d625aa9`, whose client leaves a frozen c
 Ratios are of the middle runs. The host's other tenants took most time from the baseline's first `cold` run and from the first `load` pair.
 
 So the first-time wait gained at start-up and exit, and not on a running cluster. The loss in `idle` is not explained. One guess was that the request,
-sent 0.3 s after `up` returns, comes before all workers have joined, since they now start one by one ([start-up](start-up.md)). With that pause
+sent 0.3 s after `up` returns, comes before all workers have joined, since they now start one by one ([start-up](../serving/start-up.md)). With that pause
 changed to 1.5 s and 15 samples a run, the median was still slower: 0.11, 0.11 and 0.10 s at the baseline, and 0.13, 0.14 and 0.12 s later.
 So the guess explains part of it at most. The worst waits were lower there: 0.34, 0.23 and 0.21 s, against 0.16, 0.20 and 0.21 s.
 
@@ -60,7 +60,7 @@ does not hold for tight budgets under that model.
 ## Against the first release
 
 Release `429ed82` and commits `993abf8` and `e5f0d7d`, alternately on the same kind of machine, with `--seed 9203`. The search, the ledger and
-[the request's path](request-path.md) all changed between them. The host's other tenants took much time from all but the `cold` and 4-core rows.
+[the request's path](../requests/request-path.md) all changed between them. The host's other tenants took much time from all but the `cold` and 4-core rows.
 
 | Scenario | Figure | Release | Later |
 |---|---|---|---|

@@ -18,7 +18,7 @@ A follower acknowledges what it has synced, and applies it later, so nothing slo
 | A follower that is behind stops acknowledging | Its lag moves from the state to the log. When it is next needed for a quorum, every write waits for it |
 | **Two may fall behind, as two may fail** | Chosen, as three rules |
 
-The first two were reasoned about and not built. The rules are in [the manual](../docs/ledger.md#followers-that-apply-slowly). None touches what is saved or who may vote, so the Promela model is unchanged.
+The first two were reasoned about and not built. The rules are in [the manual](../../docs/internals/ledger.md#followers-that-apply-slowly). None touches what is saved or who may vote, so the Promela model is unchanged.
 The simulator has a second mode in which followers stall, and its first mode's faults are as they were.
 
 With three slow followers the lag now stays at 8 MiB, and writes resumed after 0.41 to 0.50 s. The price is that the ledger then goes at their pace: 10,000 to 11,800 a second where it had saved 16,500.

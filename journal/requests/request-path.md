@@ -3,7 +3,7 @@
 ## The problem
 
 On an idle 32-worker cluster, release `429ed82` answered a tight request in a median of 0.12 to 0.15 s, slower than
-[the baseline](baseline.md)'s 0.10 to 0.11 s. I guessed at one slow step, and stamped the time at each hand-over in a private copy.
+[the baseline](../testing/baseline.md)'s 0.10 to 0.11 s. I guessed at one slow step, and stamped the time at each hand-over in a private copy.
 
 | Milliseconds from the client's call, medians, shared machine | 4 workers, 10 requests | 32 workers, 5 requests |
 |---|---|---|

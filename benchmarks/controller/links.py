@@ -1,7 +1,7 @@
 """What a large setting costs on the wire, and how long alarms wait beside it on slow uplinks.
 
-    python -m benchmarks.controller_links --n 7 --protocol testbed/data/records/byzantine2-n7-49-at-4.rbp
-    python -m benchmarks.controller_links --n 16 --mbit 0        no limit: only the copies are of interest
+    python -m benchmarks.controller.links --n 7 --protocol testbed/data/records/n7/byzantine2-n7-49-at-4.rbp
+    python -m benchmarks.controller.links --n 16 --mbit 0        no limit: only the copies are of interest
 
 Real controllers talk through proxies. Each member has one uplink, on which its connections take turns by
 packet, or with --fifo wait in one queue. Alarms are 300 bytes, five a second from each of two members, while
@@ -133,7 +133,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--protocol", type=Path, default=Path(__file__).parent / "data/discovered-16.rbp")
+    parser.add_argument("--protocol", type=Path, default=Path(__file__).parents[1] / "data/discovered-16.rbp")
     parser.add_argument("--n", type=int, default=16)
     parser.add_argument("--fault", default="byzantine:2")
     parser.add_argument("--mbit", type=float, default=2, help="of each uplink; 0 for no limit")

@@ -1,6 +1,6 @@
 """Exports every record and runs its folder's script, as it is and with a wrong rule added.
 
-    python -m benchmarks.evidence
+    python -m benchmarks.check.evidence
 
 With drat-trim on the PATH, the script checks the folder's proof too.
 """
@@ -36,7 +36,7 @@ def main() -> None:
         options.setdefault(name, ["--n", model.n]).extend(["--fault", model.fault])
     for name, models in options.items():
         with tempfile.TemporaryDirectory() as temporary:
-            folder, record = Path(temporary), DATA / "records" / f"{name}.rbp"
+            folder, record = Path(temporary), next(DATA.glob(f"records/*/{name}.rbp"))
             export = _timed(
                 PASSED, sys.executable, "-m", "rbfoundry", "export", record, *models, "--out", folder
             )

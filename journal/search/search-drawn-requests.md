@@ -12,7 +12,7 @@ of faults that no theorem rules out. One worker had 3 s for each, mostly at the 
 | Rings over the limit, such as n=32 `crash:8` at 279 | 10.5 million placements | Nothing: see below |
 | A uniform model beside one with many crashes, in a small group | They have no solution | A new theorem refuses them at once |
 
-Then 160 new shapes went into `benchmarks/drawn.txt`. Half were used here, and the other half only for the last table.
+Then 160 new shapes went into `benchmarks/data/drawn.txt`. Half were used here, and the other half only for the last table.
 
 ## Sampling the placements
 
