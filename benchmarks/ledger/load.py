@@ -30,8 +30,8 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.parcels import Vetted, wrap
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
+from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.table import RocksTable

@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import changes, verdicts, views, withdrawals
+from rbfoundry.catalog import changes, views, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, ReproveJob, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT
+from rbfoundry.catalog.verdicts import standing
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.parse import MAX_SOURCE
 from tests.catalog.bench import LIAR, committee, evidence, proved, rebuilt
@@ -94,7 +95,7 @@ def test_a_withdrawal_is_listed_and_queued_a_page_at_a_time(bench, monkeypatch):
 def test_endless_texts_of_one_key_do_not_pile_up_under_it(bench):
     own = evidence("bracha", note=None)
     for number in range(12):
-        text = f"{own.verdict.source}#{number}{'x' * (verdicts.RECHECKED_TEXT_KEPT // 2)}\n"
+        text = f"{own.verdict.source}#{number}{'x' * (standing.RECHECKED_TEXT_KEPT // 2)}\n"
         piece = replace(
             own, verdict=replace(own.verdict, source=text), recheck=replace(own.recheck, source=text)
         )

@@ -139,7 +139,7 @@ def test_a_late_reply_is_still_taken_when_the_other_coordinator_is_paused(
 def test_a_submit_that_does_not_wait_is_sent_to_the_other_coordinator_before_the_first_is_given_up(
     address, paused_coordinator, monkeypatch
 ):
-    monkeypatch.setattr("rbfoundry.net.timeouts.FIRST_GRACE", 3600)
+    monkeypatch.setattr("rbfoundry.system.timeouts.FIRST_GRACE", 3600)
     with Client([paused_coordinator, address], TOKEN) as client:
         assert client.submit(QUESTION).question == QUESTION
 

@@ -8,8 +8,8 @@ import time
 import pytest
 
 from rbfoundry import api
-from rbfoundry.net import timeouts
-from rbfoundry.net.gate import MAX_ANONYMOUS_BYTES
+from rbfoundry.system import timeouts
+from rbfoundry.system.gate import MAX_ANONYMOUS_BYTES
 from rbfoundry.web.calls import MAX_BODY_BYTES
 from tests.web.staged import TOKEN
 

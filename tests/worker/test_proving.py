@@ -6,8 +6,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.catalog.admission import require_sound
 from rbfoundry.catalog.records import unpack_verdict
+from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason

@@ -6,10 +6,10 @@ from dataclasses import replace
 
 import pytest
 
-from rbfoundry.catalog.admission import problem_in_depth, require_fit_to_offer
 from rbfoundry.catalog.carrying import carries
 from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
+from rbfoundry.catalog.verdicts.admission import problem_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized

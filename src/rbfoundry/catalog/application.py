@@ -7,29 +7,16 @@ from typing import assert_never, cast
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import (
-    admission,
-    audits,
-    batches,
-    cells,
-    changes,
-    fronts,
-    jobs,
-    leases,
-    requests,
-    sequence,
-    verdicts,
-    views,
-    withdrawals,
-)
+from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, views, withdrawals
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.disputes import MAX_LISTED
 from rbfoundry.catalog.earlier import Earlier, Supervise, upgrade
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.parcels import Vetted, wrap
 from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
+from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
+from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
@@ -240,7 +227,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.GetAudit():
             return audits.load(tables, query.id)
         case c.ShowKey():
-            return verdicts.report(tables, query.prefix)
+            return standing.report(tables, query.prefix)
         case c.ListAlarms():
             return list(islice(tables.alarms.values(reverse=True), max(0, min(query.limit, MAX_LISTED))))
         case c.PreviewWithdrawal():

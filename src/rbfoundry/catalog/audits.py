@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import sequence, verdicts
 from rbfoundry.catalog.commands import SaveAudit
-from rbfoundry.catalog.disputes import MAX_LISTED, dispute, is_disputed
 from rbfoundry.catalog.records import BACKGROUND_AUDIT
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.verdicts import sequence, standing
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, dispute, is_disputed
 from rbfoundry.core.errors import InputError
 
 MAX_OPEN = 16
@@ -49,7 +49,7 @@ def save(tables: Tables, command: SaveAudit) -> None:
         elif finding.recheck is not None:
             # A pass from before a restore does not count again on the re-checker's word alone.
             era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0
-            verdicts.save_recheck(tables, verdict, finding.recheck, "audit", era)
+            standing.save_recheck(tables, verdict, finding.recheck, "audit", era)
             undecided += finding.recheck.outcome == "inconclusive"
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None

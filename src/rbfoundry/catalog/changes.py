@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from rbfoundry.catalog import audits, cells, jobs
 from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
-from rbfoundry.catalog.disputes import is_disputed
 from rbfoundry.catalog.fronts import Fronts, scopes_after
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, family_of, models_of
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
+from rbfoundry.catalog.verdicts.disputes import is_disputed
 
 PAGE_BYTES = 1 << 20
 ITEM_BYTES = 4 << 10

@@ -9,11 +9,8 @@ from functools import cache
 from itertools import combinations
 
 from rbfoundry import api
-from rbfoundry.catalog import batches, verdicts
 from rbfoundry.catalog.carrying import Carry, carries, is_beaten
 from rbfoundry.catalog.commands import Offer
-from rbfoundry.catalog.disputes import is_disputed
-from rbfoundry.catalog.parcels import wrap
 from rbfoundry.catalog.records import (
     Evidence,
     Indexed,
@@ -26,6 +23,9 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.verdicts import batches, standing
+from rbfoundry.catalog.verdicts.disputes import is_disputed
+from rbfoundry.catalog.verdicts.parcels import wrap
 
 MOST_REMEMBERED = 4096
 _MOST_MODELS = 2 * api.MAX_MODELS
@@ -37,7 +37,7 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
     batches.save(tables, worker, wrap([record], [None], compress=False))
     if recheck is None or record.outcome != "verified" or record.build in tables.meta.withdrawn:
         return None
-    if not verdicts.save_recheck(tables, record, recheck, "disagreement", era):
+    if not standing.save_recheck(tables, record, recheck, "disagreement", era):
         return None
     verdict = record.result()
     costs = verdict.messages, verdict.steps or 0, verdict.states
@@ -83,10 +83,10 @@ def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
 def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
     """The text as an engineer gets it, if a proof of it stands under each model."""
     text = tables.texts.get(digest) or Text("", ())
-    standing = {proof.model: proof for proof in reversed(text.proofs) if proof_stands(tables, proof)}
-    if not standing.keys() >= set(models):
+    by_model = {proof.model: proof for proof in reversed(text.proofs) if proof_stands(tables, proof)}
+    if not by_model.keys() >= set(models):
         return None
-    proofs = [standing[model] for model in models]
+    proofs = [by_model[model] for model in models]
     return api.Found(
         key=proofs[0].key,
         messages=max(proof.messages for proof in proofs),
@@ -97,7 +97,7 @@ def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
 
 
 def _shown(tables: Tables, proof: ProofRecord) -> api.Proof:
-    runs = tables.live.get(verdicts.live_name(tables, proof.key))
+    runs = tables.live.get(standing.live_name(tables, proof.key))
     builds = proof.checker_build, proof.rechecker_build
     return api.Proof(
         proof.model.fault, proof.key, proof.steps, proof.states, *builds, runs[-1] if runs else None

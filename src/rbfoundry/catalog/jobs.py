@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck, SaveLive
-from rbfoundry.catalog.disputes import dispute, is_disputed
 from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, LiveJob, Models, unpack_verdict
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.catalog.verdicts import live_name
+from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
+from rbfoundry.catalog.verdicts.standing import live_name
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason

@@ -9,10 +9,10 @@ from collections.abc import Iterator
 from rbfoundry import api
 from rbfoundry.catalog import jobs
 from rbfoundry.catalog.commands import Reliance, Withdraw
-from rbfoundry.catalog.disputes import is_disputed, raise_alarm
 from rbfoundry.catalog.fronts import proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.disputes import is_disputed, raise_alarm
 
 PAGE_KIB = 2048
 """A record counts for its text's size, and at least 1."""

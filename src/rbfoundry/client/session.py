@@ -15,7 +15,7 @@ from rbfoundry import api
 from rbfoundry.access import Endpoint, endpoints, is_loopback, recall
 from rbfoundry.client.attempts import Call, Failure, Reply
 from rbfoundry.core.errors import InputError
-from rbfoundry.net import timeouts
+from rbfoundry.system import timeouts
 
 # An address that has never answered and refuses connections is more likely a slip than a restart.
 _UNKNOWN_ADDRESS_SECONDS = 1.0

@@ -23,8 +23,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.net import metrics, timeouts
+from rbfoundry.net import metrics
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
+from rbfoundry.system import timeouts
 
 MAX_SHARDS = 4096
 MOST_LISTED = 1000

@@ -9,7 +9,7 @@ from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.net import timeouts
+from rbfoundry.system import timeouts
 from rbfoundry.system.processes import FAILED, STOP_SIGNALS, Child, adopt_orphans, fork
 
 AT_ONCE, RAMP_DELAY_SECONDS, RAMP_SECONDS = 8, 0.1, 0.008

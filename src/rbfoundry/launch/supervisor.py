@@ -21,11 +21,11 @@ import uvloop
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import Family
 from rbfoundry.launch.plan import Plan
-from rbfoundry.net import timeouts
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.telemetry import start_logging
+from rbfoundry.system import timeouts
 from rbfoundry.system.processes import Child
 
 _log = logging.getLogger(__name__)

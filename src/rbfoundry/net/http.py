@@ -8,8 +8,8 @@ from contextlib import asynccontextmanager
 
 from aiohttp import web
 
-from rbfoundry.net import timeouts
-from rbfoundry.net.gate import MAX_ANONYMOUS, MAX_ANONYMOUS_BYTES, Entrant, Gate
+from rbfoundry.system import timeouts
+from rbfoundry.system.gate import MAX_ANONYMOUS, MAX_ANONYMOUS_BYTES, Entrant, Gate
 
 _LINGER_SECONDS = 2.0
 """How long the rest of a refused body may take, so that its sender gets to read the refusal."""

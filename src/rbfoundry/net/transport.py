@@ -18,12 +18,12 @@ import msgspec
 
 from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
-from rbfoundry.net import timeouts
 from rbfoundry.net.credentials import Credentials, Role, role_of
 from rbfoundry.net.frames import MAX_UNSENT_BYTES, Connection, Kind, framed
 from rbfoundry.net.frames import Refused as Refused
-from rbfoundry.net.gate import Entrant, Gate, notice_silent_peer
 from rbfoundry.net.layout import Address
+from rbfoundry.system import timeouts
+from rbfoundry.system.gate import Entrant, Gate, notice_silent_peer
 
 MAX_CALLS_A_CONNECTION = 4096
 MAX_HANDSHAKES = 2048

@@ -9,7 +9,7 @@ from aiohttp import web
 from rbfoundry import api
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
-from rbfoundry.net import timeouts
+from rbfoundry.system import timeouts
 
 MAX_BODY_BYTES = 1 << 20
 SERVICE = web.AppKey("service", Service)

@@ -16,7 +16,6 @@ from typing import Any, Literal, assert_never
 from msgspec import structs
 
 from rbfoundry import api
-from rbfoundry.catalog import admission
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     AuditJob,
@@ -29,6 +28,7 @@ from rbfoundry.catalog.records import (
     VerdictRecord,
     pack_body,
 )
+from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
 from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.backlog import is_background

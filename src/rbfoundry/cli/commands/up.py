@@ -14,7 +14,7 @@ from rbfoundry.cli.web import load_web
 from rbfoundry.client import Client
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting
-from rbfoundry.net import timeouts
+from rbfoundry.system import timeouts
 from rbfoundry.system.processes import usable_cores
 
 

@@ -5,11 +5,11 @@ from itertools import islice
 from msgspec.structs import asdict, replace
 
 from rbfoundry import api
-from rbfoundry.catalog import sequence
-from rbfoundry.catalog.batches import credit
-from rbfoundry.catalog.disputes import dispute, is_disputed
 from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, is_hex, text_digest, unpack_body
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.verdicts import sequence
+from rbfoundry.catalog.verdicts.batches import credit
+from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
 from rbfoundry.core.errors import InputError
 from rbfoundry.proof.agreement import agree, conflict
 

@@ -9,10 +9,10 @@ from typing import cast
 import msgspec
 
 from rbfoundry.catalog.commands import Page, ReadVerdicts
-from rbfoundry.catalog.disputes import is_disputed
-from rbfoundry.catalog.parcels import unwrap
 from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.verdicts.disputes import is_disputed
+from rbfoundry.catalog.verdicts.parcels import unwrap
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Store
 

@@ -17,7 +17,7 @@ import ssl
 from collections.abc import Callable
 from typing import cast
 
-from rbfoundry.net import timeouts
+from rbfoundry.system import timeouts
 
 MAX_ANONYMOUS = 512
 MAX_NAMED = 8192

@@ -5,9 +5,9 @@ import contextlib
 
 import pytest
 
-from rbfoundry.net import gate, timeouts
-from rbfoundry.net.gate import Entrant, Gate
 from rbfoundry.net.layout import Address, listen
+from rbfoundry.system import gate, timeouts
+from rbfoundry.system.gate import Entrant, Gate
 
 
 class Greeter(asyncio.Protocol):

@@ -10,12 +10,12 @@ from itertools import chain, compress
 from typing import cast
 
 from rbfoundry import api
-from rbfoundry.catalog import sequence
 from rbfoundry.catalog.commands import Receipt
-from rbfoundry.catalog.disputes import dispute
-from rbfoundry.catalog.parcels import Label, Parcel
 from rbfoundry.catalog.records import KeyEntry, decode, encode
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts import sequence
+from rbfoundry.catalog.verdicts.disputes import dispute
+from rbfoundry.catalog.verdicts.parcels import Label, Parcel
 from rbfoundry.ledger.application import Store
 
 
