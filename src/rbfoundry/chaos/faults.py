@@ -7,6 +7,7 @@ number more than the two that are promised. Faults of the other roles run beside
 import asyncio
 import contextlib
 import itertools
+import math
 import signal
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -16,6 +17,7 @@ from random import Random
 from rbfoundry import api
 from rbfoundry.chaos import samples
 from rbfoundry.chaos.history import Recorder
+from rbfoundry.chaos.record import ENGINEERS
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
 from rbfoundry.chaos.steps import CLOCK_JUMPS, OUTAGE_SECONDS, TORN_BYTES, NotRecovering, Steps
 from rbfoundry.core.errors import InputError
@@ -34,7 +36,8 @@ LATER_ROLE_FAULTS = ("cut off one way", "cut off from its kind", "full disk", "c
 FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 SLOW_SYNC_SECONDS = (0.2, 2.0)
 STORM_FAULTS = 8
-POWER_LOSSES = 3
+REPEATS = 3
+"""Of a fault that has only a moment in which to meet a write."""
 BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 140, 250_000
 """Together they are more than one frame can carry."""
 
@@ -44,6 +47,7 @@ class Striker(Steps):
         super().__init__(rig, calls, log, Random(f"{seed}/ledger"), patience)
         self._other_random = Random(f"{seed}/others")
         self._hit: set[str] = set()
+        self._give_up_at = math.inf
 
     async def strike(self, names: Sequence[str], rounds: int) -> None:
         """Strike each named fault of the ledger once a round, and end with two replicas destroyed."""
@@ -58,7 +62,6 @@ class Striker(Steps):
                     await LEDGER_FAULTS[name](self, await self._leader_first())
                     self._rig.start(REPLICAS)
                     await self._recovered()
-            await self._one_hit_check_has_ended()
             enough.set()
         await self._restart_learner()
         lost = (await self._leader_first())[:2]
@@ -88,10 +91,13 @@ class Striker(Steps):
             await self._outage()
 
     async def cut_minority(self, order: list[str]) -> None:
-        """The leader keeps one follower, and its clients."""
-        async with self._rig.network.cut(self._struck("cut off", order[:2]), order[2:]):
-            await self._outage()
-            await self._written(order[2:])
+        """The leader keeps one follower, and its clients. It soon turns them away, so this is repeated."""
+        for _ in range(REPEATS):
+            await self._recovered()
+            order = await self._leader_first()
+            async with self._rig.network.cut(self._struck("cut off", order[:2]), order[2:]):
+                await self._outage()
+                await self._written(order[2:])
 
     async def followers(self, order: list[str]) -> None:
         """Two at a time fail in each way, so the leader needs both of the others."""
@@ -136,7 +142,7 @@ class Striker(Steps):
                 await self._stop("kill", self._random.sample(failing, self._random.randint(1, count - 1)))
             self._rig.start(REPLICAS)
             await self._recovered()
-        await self._acknowledged()
+        await self._written()
         await self._lose_power(order)
 
     async def full_disks(self, order: list[str]) -> None:
@@ -222,10 +228,10 @@ class Striker(Steps):
 
     async def power_loss(self, order: list[str]) -> None:
         """Each comes as new verdicts are acknowledged. A checkpoint may save those, but not every time."""
-        for _ in range(POWER_LOSSES):
+        for _ in range(REPEATS):
             self._rig.start(REPLICAS)
             await self._recovered()
-            await self._acknowledged()
+            await self._written()
             await self._lose_power(order)
 
     async def torn_writes(self, order: list[str]) -> None:
@@ -263,7 +269,7 @@ class Striker(Steps):
         kinds = random.sample(ROLE_FAULTS, len(ROLE_FAULTS))
         later = [*random.sample(LATER_ROLE_FAULTS, len(LATER_ROLE_FAULTS)), *kinds]
         for turn, kind in enumerate(itertools.chain(kinds, itertools.cycle(later))):
-            if turn >= len(kinds) and enough.is_set():
+            if turn >= len(kinds) and enough.is_set() and await self._has_done_its_part(role):
                 return
             await asyncio.sleep(random.uniform(1.0, 3.0))
             victims = random.sample(role, 1 if random.random() < 0.8 else len(role))
@@ -296,20 +302,32 @@ class Striker(Steps):
             with contextlib.suppress(api.Unavailable, InputError):
                 status = await asyncio.to_thread(self._rig.client.status)
                 if names := tuple(one["id"] for one in status.sharded_checks if one.get("frontier")):
-                    self._hit.update(names)
+                    self._hit.update(name for name in names if name.startswith(ENGINEERS))
                     return names, [w.name.rpartition("-")[0] for w in status.workers if "check" in w.doing]
             await asyncio.sleep(0.1)
         return (), []
 
-    async def _one_hit_check_has_ended(self) -> None:
-        """If none does in time, the judge will say that the run did too little."""
-        deadline = time.monotonic() + self._patience
-        while time.monotonic() < deadline:
+    async def _has_done_its_part(self, role: Sequence[str]) -> bool:
+        """Workers are struck until a sharded check that met a fault has a verdict.
+
+        Such checks get the peace to end: on few cores, each further fault sends them back to their start.
+        If none does in time, the judge will say that the run did too little.
+        """
+        if role is not self._rig.workers:
+            return True
+        self._give_up_at = min(self._give_up_at, time.monotonic() + self._patience)
+        while time.monotonic() < self._give_up_at:
+            if not self._hit:
+                return False
             for name in list(self._hit):
                 with contextlib.suppress(api.Unavailable, InputError):
-                    if (await asyncio.to_thread(self._rig.client.check, name)).verdict:
-                        return
+                    check = await asyncio.to_thread(self._rig.client.check, name)
+                    if check.verdict:
+                        return True
+                    if check.state == "cancelled":
+                        self._hit.remove(name)
             await asyncio.sleep(0.5)
+        return True
 
 
 LEDGER_FAULTS: dict[str, Callable[[Striker, list[str]], Awaitable[None]]] = {

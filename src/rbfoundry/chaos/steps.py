@@ -75,15 +75,6 @@ class Steps:
         for name in await self._stop("power loss", victims):
             self._rig.disks[name].lose_unsynced()
 
-    async def _acknowledged(self) -> None:
-        """Return the moment that a writer hears of new verdicts saved. The log also grows without any."""
-        tail = Tail(self._calls)
-        async with self._owed("no new verdict was acknowledged"):
-            while not any(
-                write.got == Receipt() and write.verdicts[0].build == BUILD for write in tail.writes()
-            ):
-                await asyncio.sleep(0.002)
-
     async def _outage(self) -> None:
         await asyncio.sleep(self._random.uniform(*OUTAGE_SECONDS))
 
@@ -93,16 +84,25 @@ class Steps:
         return sorted(order, key=lambda name: name != leader)
 
     async def _written(self, among: Sequence[str] = REPLICAS) -> str:
-        """Wait until a leader among these has saved more entries, and return its name."""
+        """Return a leader among these the moment that a writer hears of new verdicts saved.
+
+        Its log must first have grown. That alone would not do, since requests and leases also make it grow.
+        """
         first: dict[int, int] = {}
-        async with self._owed("no writes were saved"):
+        async with self._owed("no new verdicts were saved"):
             while True:
                 health = await self._rig.ledger.health()
                 for name, replica in zip(REPLICAS, health.replicas, strict=True):
                     leads = name in among and replica.state == "leader"
                     if leads and replica.commit >= first.setdefault(replica.view, replica.head) + ENTRIES:
+                        await self._acknowledged()
                         return name
                 await asyncio.sleep(0.05)
+
+    async def _acknowledged(self) -> None:
+        tail = Tail(self._calls)
+        while not any(write.got == Receipt() and write.verdicts[0].build == BUILD for write in tail.writes()):
+            await asyncio.sleep(0.002)
 
     async def _running(self, names: Sequence[str]) -> None:
         async with self._owed(f"{', '.join(names)} did not start"):
