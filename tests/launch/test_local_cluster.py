@@ -319,6 +319,27 @@ def test_a_command_ends_when_its_cluster_is_stopped(site):
     assert "has stopped" in command.communicate()[1]
 
 
+@pytest.mark.parametrize(
+    ("options", "code"),
+    [(("--n", 4), 2), (("--n", 6, "--fault", "byzantine:2", "--budget", 90), 10), ((*EASY, "--first"), 0)],
+    ids=["bad input", "impossible", "a running cluster"],
+)
+def test_a_command_that_needs_no_cluster_of_its_own_leaves_no_process_or_folder(site, options, code):
+    if code == 0:
+        site.up(workers=1).close()
+    program = """
+import os, psutil, rbfoundry.__main__ as entry
+try:
+    entry.main()
+finally:
+    if psutil.Process().children():
+        os._exit(99)
+"""
+    line = [sys.executable, "-c", program, "search", *map(str, options), "--data", site.data]
+    assert subprocess.run(line, env=site.environment, capture_output=True).returncode == code
+    assert site.data.exists() == (code == 0)
+
+
 def test_a_commands_own_cluster_gets_its_standby_and_learner_too(site):
     command = site.start("search", *HOPELESS, "--data", site.data, "--workers", 1)
     try:

@@ -11,6 +11,7 @@ import pytest
 
 from rbfoundry.chaos.conditions import Conditions, set_conditions
 from rbfoundry.chaos.disks import Disk, note_syncs
+from rbfoundry.ledger.storage import table
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,
@@ -76,16 +77,28 @@ def flip(file: Path, place: int) -> None:
         os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, place)[0] ^ 1]), place)
 
 
+def never_compact() -> None:
+    """Compaction reads a file through the open table, and so would replace a rotten footer unnoticed."""
+    keep_little_log()
+    options = table._options()
+    options.set_disable_auto_compactions(True)
+    table._options = lambda: options
+
+
 @pytest.mark.parametrize("first", ["rebuild", "backup"])
-def test_a_leader_whose_manifest_has_rotted_heals_itself_and_warns(rig, first):
+@pytest.mark.parametrize("part", ["manifest", "footer"])
+def test_a_leader_whose_disk_has_rotted_heals_itself_and_warns(rig, part, first):
     @trial
     async def run(rig, client):
-        await start_settled(rig, client, *ALL, prepare=keep_little_log)
+        await start_settled(rig, client, *ALL, prepare=never_compact if part == "footer" else keep_little_log)
         saved = {}
         while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
             saved |= await fill(client, f"{len(saved)}", 20, size=5000)
         leader = (await client.health()).leader
-        for file in rig.folders[leader - 1].glob("state-0/MANIFEST-*"):
+        state = rig.folders[leader - 1] / "state-0"
+        if part == "footer":
+            flip(oldest := min(state.glob("*.sst")), oldest.stat().st_size - 3)
+        for file in state.glob("MANIFEST-*") if part == "manifest" else ():
             flip(file, 20)
         if first == "rebuild":
             rig.kill(empty := leader % len(ALL) + 1)

@@ -4,10 +4,12 @@ import asyncio
 import os
 import signal
 import threading
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import psutil
+import pytest
 import uvloop
 
 from rbfoundry.ledger.application import Rejected
@@ -25,7 +27,9 @@ class Measuring:
         return b"%d %d" % (len(command), os.getpid())
 
 
-def test_processes_take_over_when_bulk_is_heavy_and_may_die(monkeypatch):
+@pytest.mark.parametrize("turns", range(5))
+def test_processes_take_over_when_bulk_is_heavy_and_may_die(monkeypatch, turns):
+    """The loop notices a loss in several steps. The next commands come after each number of its `turns`."""
     monkeypatch.setattr(vetting, "usable_cores", lambda: 3)
 
     async def vetted_by(vetter, sizes) -> set[int]:
@@ -42,6 +46,10 @@ def test_processes_take_over_when_bulk_is_heavy_and_may_die(monkeypatch):
         assert (await vetter.vet(b"bad" * 10_000, bulk=True)).rejection == "it is bad"
         for pid in first:
             os.kill(pid, signal.SIGKILL)
+        while turns and any(psutil.Process(pid).status() != psutil.STATUS_ZOMBIE for pid in first):
+            time.sleep(0.01)  # The loop must not run meanwhile.
+        for _ in range(turns - 1):
+            await asyncio.sleep(0)
         second = await vetted_by(vetter, heavy) - {os.getpid()}
         assert second and second.isdisjoint(first)
         vetter.close()
