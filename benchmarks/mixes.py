@@ -6,7 +6,7 @@
 
 It uses only the command line and the documented client, so any release's Python can run this file. Afterwards
 it has every distinct answer proved again, and counts those that were dearer than an earlier one. A request
-with a loose budget that gets no protocol counts as an infinite wait.
+with a budget that is known to be enough, and that gets no protocol, counts as an infinite wait.
 """
 
 import asyncio
@@ -81,6 +81,11 @@ class Shape(NamedTuple):
         """From about what a committee of voters costs, up to all nodes writing to all twice."""
         committee = int(1.6 * self.kind.record(self.n))
         return draw.choice([committee, draw.randint(committee, max(committee, 2 * self.n**2))])
+
+    def tight(self, draw: random.Random) -> int:
+        """The optimum where one is easily found, and otherwise up to 8% over the record."""
+        record = self.kind.record(self.n)
+        return record if self.kind in SETTLED else draw.randint(record, int(1.08 * record))
 
 
 class Wait(NamedTuple):
@@ -204,7 +209,13 @@ def _named(wait: Wait) -> str:
     return f"n={wait.shape.n} {'+'.join(wait.shape.kind.faults)} {wait.request.question.budget}"
 
 
-def first_time(bench: Bench, name: str, kinds: Sequence[Kind], **options: Any) -> None:
+def first_time(
+    bench: Bench,
+    name: str,
+    kinds: Sequence[Kind],
+    budget: Callable[[Shape, random.Random], int] = Shape.loose,
+    **options: Any,
+) -> None:
     """Each request meets an idle cluster that has never heard of its fault models."""
     draw, waits = random.Random(f"{bench.seed}/{name}"), list[Wait]()
     while len(waits) < bench.samples:
@@ -214,7 +225,7 @@ def first_time(bench: Bench, name: str, kinds: Sequence[Kind], **options: Any) -
             for kind in sorted(draw.sample(kinds, len(kinds)), key=lambda kind: len(kind.faults)):
                 shape = Shape(kind, draw.randint(kind.smallest, LARGEST))
                 time.sleep(0.3)
-                waits.append(bench.ask(client, shape, "loose", shape.loose(draw), **options))
+                waits.append(bench.ask(client, shape, "loose", budget(shape, draw), **options))
     bench.report(name, waits)
 
 
@@ -283,7 +294,8 @@ def mix(bench: Bench, name: str = "mix") -> None:
     bench.report(f"{name}, loose", [wait for wait in waits if wait.group == "loose"])
     bench.report(f"{name}, with a protocol", [wait for wait in waits if wait.protocols])
     bench.report(f"{name}, all", waits)
-    bench.report(f"{name}, an open budget again", again)
+    bench.report(f"{name}, an open budget again", [wait for wait in again if not wait.protocols])
+    bench.report(f"{name}, one that has been met since", [wait for wait in again if wait.protocols])
 
 
 def hits(bench: Bench) -> None:
@@ -376,6 +388,7 @@ def check_answers(ledgers: Sequence[Sequence[Wait]]) -> str:
 SCENARIOS: dict[str, Callable[[Bench], None]] = {
     "settled": lambda bench: first_time(bench, "settled", SETTLED),
     "open": lambda bench: first_time(bench, "open", UNSEEN if bench.unseen else OPEN),
+    "tight": lambda bench: first_time(bench, "tight", [*SETTLED[:2], *OPEN], Shape.tight),
     "first": lambda bench: first_time(bench, "first", [*SETTLED, OPEN[0]], first=True),
     "burst": burst,
     "mix": mix,
@@ -388,7 +401,7 @@ REMOTE = ("burst", "mix")
 @click.command(help=__doc__)
 @click.argument("scenarios", nargs=-1, type=click.Choice(list(SCENARIOS)))
 @click.option("--seed", default=1, help="Draws the requests. The searches themselves are never seeded.")
-@click.option("--samples", default=20, help="Requests for settled, open and first.")
+@click.option("--samples", default=20, help="Requests for settled, open, tight and first.")
 @click.option("--seconds", default=40.0, help="Over which a mix's engineers arrive.")
 @click.option("--workers", type=int, help="The local clusters' size.  [default: one a core]")
 @click.option("--unseen", is_flag=True, help="Add fault models that nothing was tuned on.")

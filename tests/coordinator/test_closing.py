@@ -146,9 +146,8 @@ def test_the_winner_is_run_before_the_search_ends_and_the_run_of_a_beaten_one_is
     world.run(TICK)
     assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [BRACHA]
     world.find(FAIR)
-    assert not world.holders(LiveJob)
-    world.run(timing.HEAD_START)
     assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [FAIR]
+    assert not world.request("r").closed
 
 
 def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
@@ -350,7 +349,7 @@ def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
     world = asked()
     world.submit("other", "bob", ("byzantine:2",), seconds=99)
     world.find(FAIR)
-    world.run(timing.STRETCH)
+    world.run(timing.CROWDED_STRETCH)
     assert world.costs("r") == [(30, 2)]
 
 

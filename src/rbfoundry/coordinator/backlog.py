@@ -69,7 +69,7 @@ class Backlog:
 
     @property
     def has_runs(self) -> bool:
-        return any(isinstance(job, LiveJob) for job in self.jobs.values())
+        return any(isinstance(job, LiveJob) for job in (*self.jobs.values(), *self.derived.values()))
 
     def get(self, job_id: str) -> AnyJob | None:
         return self.derived.get(job_id) or self.jobs.get(job_id)

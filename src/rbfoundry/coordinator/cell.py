@@ -2,7 +2,7 @@
 
 A request waits for four things in turn, and `review` finds out where each stands:
 
-1. Search, until its front is optimal, its own `--time` is up, or the cell has had its share (`Aim`).
+1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
 2. The proofs of the candidates that it is owed.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
@@ -32,11 +32,11 @@ from rbfoundry.catalog.records import (
     models_of,
 )
 from rbfoundry.catalog.requests import needs_live_run
-from rbfoundry.coordinator import timing
-from rbfoundry.coordinator.candidates import Candidates
+from rbfoundry.coordinator import stretches, timing
+from rbfoundry.coordinator.candidates import Candidate, Candidates
 from rbfoundry.net.messages import Advice
 
-SLIGHT_GAIN, NEAR_BOUND = 0.05, 0.08
+SLIGHT_GAIN = 0.05
 FAILURES_SHOWN = 5
 
 
@@ -56,12 +56,34 @@ class Waiter:
 
 
 @dataclass(slots=True)
+class Carrying:
+    """Protocols of other sizes on their way here: first the job resizes them, then its texts are proved."""
+
+    job: ResizeJob
+    names: list[str]
+    digests: set[str] | None = None
+    """Of those texts, once there are any."""
+
+
+@dataclass(slots=True)
+class Kin:
+    """What the searches of a family's other sizes do for a cell, by limit on steps."""
+
+    covered: set[int] = field(default_factory=set)
+    """One of them has had its stretch, and this cell is as near its bound as that one."""
+    leads: dict[int, str] = field(default_factory=dict)
+    """The scope of one that is searched in this cell's place."""
+
+
+@dataclass(slots=True)
 class Needs:
     """What a cell's requests need now."""
 
     searching: list[Waiter] = field(default_factory=list)
     aims: set[int] = field(default_factory=set)
     """Theirs."""
+    following: list[tuple[Waiter, str]] = field(default_factory=list)
+    """Those that wait for the search of another size, with its scope."""
     closing: list[Waiter] = field(default_factory=list)
     """Those that need no more search, among them the ones that are `ready` to close."""
     ready: list[Waiter] = field(default_factory=list)
@@ -71,7 +93,6 @@ class Needs:
     """By digest, since when a candidate's proof has been awaited. For ever, under `--first` or `--time`."""
     sole: set[str] = field(default_factory=set)
     """The digests of those that would be some request's only protocol."""
-    carry: bool = False
     live: dict[str, LiveJob] = field(default_factory=dict)
 
 
@@ -84,10 +105,7 @@ class Cell:
         self.candidates = Candidates()
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
-        self.resizing: tuple[ResizeJob, list[str]] | None = None
-        """The job that is making candidates, with the names of what it carries."""
-        self.carrying: list[str] = []
-        """The names of those whose candidates are being proved."""
+        self.carrying: list[Carrying] = []
         self.advice, self.advised_at = Advice(), -math.inf
         self.workers = self.streams = self.losses = 0
         self.running = False
@@ -117,14 +135,22 @@ class Cell:
         failures = (*self.record.failures, failure)[-FAILURES_SHOWN:] if failure else self.record.failures
         self.change(effort=self.record.effort + effort, aims=aims, failures=failures)
 
-    def best(self) -> list[tuple[int, int]]:
-        """The front as (messages, steps), cheapest first, if every checked candidate is proved."""
-        best: list[tuple[int, int]] = []
-        entries = [*self.entries, *(one.entry for one in self.candidates if one.checked)]
-        for messages, steps in sorted((entry.messages, entry.steps) for entry in entries):
-            if not best or steps < best[-1][1]:
-                best.append((messages, steps))
+    def best_texts(self) -> list[tuple[Indexed, str]]:
+        """The front, cheapest first, if every checked candidate is proved."""
+        best: list[tuple[Indexed, str]] = []
+        texts = [(proven.entry, proven.source) for proven in self.front]
+        texts += [(one.entry, one.source) for one in self.candidates if one.checked]
+        for entry, source in sorted(texts, key=lambda text: (text[0].messages, text[0].steps)):
+            if not best or entry.steps < best[-1][0].steps:
+                best.append((entry, source))
         return best
+
+    def best(self) -> list[tuple[int, int]]:
+        return [(entry.messages, entry.steps) for entry, _ in self.best_texts()]
+
+    def source_of(self, digest: str) -> str:
+        texts: list[Proven | Candidate] = [*self.front, *self.candidates]
+        return next(text.source for text in texts if text.entry.digest == digest)
 
     @cached_property
     def _bounds(self) -> list[tuple[int, int]]:
@@ -138,13 +164,24 @@ class Cell:
     def barren_seconds(self) -> float:
         return self.record.effort.seconds - self.record.gained_at
 
-    def review(self, now: float, untried: Sequence[Carry], attempts: Mapping[str, int], roomy: bool) -> None:
+    def gap(self, steps: int, proven: bool = False) -> int | None:
+        """How far the cheapest protocol within that many steps is above the lower bound."""
+        front = [(entry.messages, entry.steps) for entry in self.entries] if proven else self.best()
+        best, least = _cheapest(front, steps), _cheapest(self._bounds, steps)
+        return best[0] - least[0] if best and least else None
+
+    def asked_aims(self) -> set[int]:
+        return {aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0}
+
+    def review(
+        self, now: float, untried: Sequence[Carry], kin: Kin, attempts: Mapping[str, int], roomy: bool
+    ) -> None:
         """`untried` might still be carried here, and `attempts` says which keys need a live run.
 
         On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
         """
         self.roomy = roomy
-        self._mature()
+        self._mature(kin.covered)
         self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
         for waiter in self.waiters.values():
@@ -152,19 +189,13 @@ class Cell:
             admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
             winner = admitted[0] if admitted else None
             carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
-            left = self._search_left(waiter)
-            needs.carry |= bool(carries)
-            if left > 0:
-                waiter.searched, waiter.decided_at = True, None
-                needs.searching.append(waiter)
-                needs.aims.add(aim_of(question))
-                if question.first or left == math.inf:
-                    self.candidates.owe(question.admits)
+            if (left := self._search_left(waiter)) > 0:
+                self._keep_searching(waiter, left, kin.leads.get(aim_of(question)))
             else:
                 needs.closing.append(waiter)
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
             self._note_awaited(waiter, winner, proofs, now)
-            runs = list(self._runs(winner, attempts)) if winner and needs_live_run(question) else []
+            runs = list(self.runs(winner, attempts)) if winner and needs_live_run(question) else []
             if winner and runs and left <= roomy * timing.HEAD_START:
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
                 if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
@@ -177,6 +208,17 @@ class Cell:
                 needs.ready.append(waiter)
             elif waiter.decided_at is not None:
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
+
+    def _keep_searching(self, waiter: Waiter, left: float, lead: str | None) -> None:
+        needs, question = self.needs, waiter.record.question
+        waiter.searched, waiter.decided_at = True, None
+        if lead and question.seconds is None and left < math.inf:
+            needs.following.append((waiter, lead))
+            return
+        needs.searching.append(waiter)
+        needs.aims.add(aim_of(question))
+        if question.first or left == math.inf or left <= self.roomy * timing.HEAD_START:
+            self.candidates.owe(question.admits)
 
     def _note_awaited(self, waiter: Waiter, winner: Proven | None, proofs: list[Indexed], now: float) -> None:
         needs, question = self.needs, waiter.record.question
@@ -225,20 +267,17 @@ class Cell:
             own = self.record.effort - waiter.began
             tried = own.cpu_seconds >= min(question.seconds, timing.PATIENCE_CPU) / 4
             return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
-        aim = self.record.aims.get(aim_of(question), Aim())
+        aim = self.record.aims.get(steps := aim_of(question), Aim())
         if aim.spent or (aim.ripe and met):
             return 0.0
-        if met:
-            return max(self._ripe_at(aim_of(question), aim) - aim.seconds, timing.PULSE)
+        if met and (cheapest := _cheapest(self._best, steps)):
+            own_stretch = stretches.for_budget(cheapest[0], question.budget)
+            return stretches.left(aim, min(self._stretch(steps, aim), own_stretch))
         return math.inf
 
-    def _ripe_at(self, steps: int, aim: Aim) -> float:
-        """A first protocol is often far from the best, so even a late one gets half the stretch."""
-        if aim.found_at is None:
-            return math.inf
+    def _stretch(self, steps: int, aim: Aim) -> float:
         best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
-        far = self.roomy and best and least and best[0] > (1 + NEAR_BOUND) * least[0]
-        return max(timing.LONG_STRETCH if far else timing.STRETCH, aim.found_at + timing.STRETCH / 2)
+        return stretches.for_cell(aim, best[0], least[0], self.roomy) if best and least else math.inf
 
     def _is_optimal_for(self, question: Question) -> bool:
         return all(corner in self._best for corner in self._bounds if question.admits(*corner))
@@ -273,22 +312,19 @@ class Cell:
         waited = now - waiter.decided_at
         return [one.entry for one in self.candidates if one.owed and waited < grace(one.entry)]
 
-    def _runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
+    def runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
         for key, model in zip(winner.keys, self.models, strict=True):
             if attempt := attempts.get(key, 1):
                 yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
 
-    def _mature(self) -> None:
+    def _mature(self, covered: set[int]) -> None:
         """Note any gain, and which aims have had enough."""
         before, self._best = self._best, self.best()
         if gains := [point for point in self._best if not any(_beats(old, point) for old in before)]:
             self.change(gained_at=self.record.effort.seconds)
             self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
         aims = dict(self.record.aims)
-        for steps in {
-            *aims,
-            *(aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0),
-        }:
+        for steps in {*aims, *self.asked_aims()}:
             aim = aims.get(steps, Aim())
             cheapest = _cheapest(self._best, steps)
             if cheapest in gains:
@@ -296,21 +332,10 @@ class Cell:
             if cheapest and aim.found_at is None:
                 aim = replace(aim, found_at=aim.seconds)
             optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
-            aims[steps] = _matured(aim, optimal, self._ripe_at(steps, aim))
+            improved = steps in covered or not stretches.left(aim, self._stretch(steps, aim))
+            aims[steps] = stretches.matured(aim, optimal, improved)
         if aims != self.record.aims:
             self.change(aims=aims)
-
-
-def _matured(aim: Aim, optimal: bool, ripe_at: float) -> Aim:
-    improved = aim.seconds >= ripe_at
-    young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
-    gaining = aim.gained_at > aim.cpu_seconds / 2
-    tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
-    return replace(
-        aim,
-        ripe=aim.ripe or optimal or (improved and aim.cpu_seconds >= timing.STRETCH_CPU),
-        spent=aim.spent or optimal or tired or not (young or gaining),
-    )
 
 
 def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:

@@ -1,12 +1,28 @@
-"""The cells of one set of fault models, and what passes between their sizes. Pure; knows no worker."""
+"""The cells of one set of fault models, and what passes between their sizes. Pure; knows no worker.
+
+The cheapest protocols are a few voters and many listeners, and a listener costs what it adds to the lower
+bound. So once a group is large enough for the voters, every larger size is the same problem, and is as far
+above its bound. One search then serves them all.
+"""
 
 from collections.abc import Iterator, Mapping
+from functools import cache
 
 from rbfoundry.catalog.carrying import Carry, carries, untried
-from rbfoundry.catalog.records import AnyJob, ProveJob, ResizeJob, aim_of, text_digest
+from rbfoundry.catalog.records import (
+    MOST_STEPS,
+    Aim,
+    AnyJob,
+    ProveJob,
+    ResizeJob,
+    aim_of,
+    models_of,
+    text_digest,
+)
 from rbfoundry.coordinator import timing
-from rbfoundry.coordinator.cell import Cell
+from rbfoundry.coordinator.cell import Carrying, Cell, Kin
 from rbfoundry.core.model import MAX_NODES
+from rbfoundry.language.theorems import lower_bound
 from rbfoundry.net.messages import Advice, Find
 
 MOST_CARRIED = 16
@@ -40,47 +56,76 @@ class Family:
         smallest = min((n for n, cell in self.cells.items() if cell.front), default=MAX_NODES)
         return map(self.cell, range(smallest + 1, MAX_NODES + 1))
 
-    def untried(self, cell: Cell) -> list[Carry]:
-        return untried(self._hopeful_for(cell), set(cell.record.carried))
-
     def review(self, cell: Cell, now: float, version: int, attempts: Mapping[str, int], roomy: bool) -> None:
         cell.candidates.prune(cell.entries, version)
-        if cell.carrying and not any(one.carried for one in cell.candidates):
-            tried = {*cell.record.carried, *cell.carrying}
-            cell.change(carried=tuple(one.name for one in self._hopeful_for(cell) if one.name in tried))
-            cell.carrying = []
-        cell.review(now, self.untried(cell), attempts, roomy)
-        if cell.needs.carry:
-            self.start_carrying(cell)
+        hopeful, foreseen = self._hopeful_for(cell), self._foreseen_for(cell)
+        self._finish_carrying(cell, [*hopeful, *foreseen])
+        tried = set(cell.record.carried)
+        awaited = untried(hopeful, tried)
+        coming = [*awaited, *untried(foreseen, tried)]
+        cell.review(now, awaited, self._kin_of(cell, coming, roomy), attempts, roomy)
+        questions = [waiter.record.question for waiter in cell.waiters.values()]
+        if any(question.admits(one.messages, one.steps) for one in coming for question in questions):
+            self._start_carrying(cell, coming)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has
-        # closed, only what is owed is proved, so that the front stands still.
-        if now >= cell.flushed_at + timing.SAVE and not any(c.needs.closing for c in self.cells.values()):
+        # closed, only what is owed is proved, so that the front stands still. On a crowded cluster, so it is
+        # until a search has had its stretch: its early finds would all be carried, and all be beaten.
+        lasting = roomy or cell.record.effort.seconds > timing.LONG_STRETCH
+        closing = any(other.needs.closing for other in self.cells.values())
+        if now >= cell.flushed_at + timing.SAVE and lasting and not closing:
             cell.flushed_at = now
             cell.candidates.owe()
 
-    def start_carrying(self, cell: Cell) -> None:
-        if cell.resizing or cell.carrying or not (chosen := sorted(self.untried(cell))[:MOST_CARRIED]):
+    def _kin_of(self, cell: Cell, coming: list[Carry], roomy: bool) -> Kin:
+        kin, size = Kin(), cell.models[0].n
+        for steps in cell.asked_aims():
+            own, gap = cell.record.aims.get(steps, Aim()), cell.gap(steps)
+            if gap is None or own.ripe:
+                continue
+            for n, other in sorted(self.cells.items()):
+                aim = other.record.aims.get(steps)
+                if n == size or aim is None or n < min(size, _large_enough(self.name, steps)):
+                    continue
+                gaps = [one for one in (other.gap(steps, proven=True), other.gap(steps)) if one is not None]
+                if aim.ripe and gaps and gap <= gaps[0]:
+                    kin.covered.add(steps)
+                elif gaps and n < size and not roomy:
+                    ahead = steps in other.needs.aims and aim.seconds >= own.seconds - timing.TIGHT_STRETCH
+                    if any(carry.n == n for carry in coming) if aim.ripe else ahead:
+                        kin.leads.setdefault(steps, other.scope)
+        return kin
+
+    def carry_unasked(self, cell: Cell) -> None:
+        self._start_carrying(cell, untried(self._hopeful_for(cell), set(cell.record.carried)))
+
+    def _start_carrying(self, cell: Cell, wanted: list[Carry]) -> None:
+        """Those that are not on their way yet. They do not wait for those that are."""
+        under_way = {name for one in cell.carrying for name in one.names}
+        if not (chosen := sorted(untried(wanted, under_way))[: max(0, MOST_CARRIED - len(under_way))]):
             return
-        sources = tuple(
-            (proven.source, carry.n)
-            for carry in chosen
-            for proven in self.cells[carry.n].front
-            if proven.entry.digest == carry.digest
-        )
+        sources = tuple((self.cells[carry.n].source_of(carry.digest), carry.n) for carry in chosen)
         names = [carry.name for carry in chosen]
         job_id = f"resize/{cell.scope}/{text_digest(' '.join(names))[:16]}"
-        cell.resizing = ResizeJob(job_id, sources, cell.models), names
+        cell.carrying.append(Carrying(ResizeJob(job_id, sources, cell.models), names))
 
     def resized(self, cell: Cell, job: ResizeJob, finds: tuple[Find, ...]) -> None:
-        if cell.resizing and cell.resizing[0] == job:
-            cell.carrying, cell.resizing = cell.resizing[1], None
-            for find in finds:
-                cell.candidates.add(find, cell.entries, carried=True)
+        for one in cell.carrying:
+            if one.job == job and one.digests is None:
+                one.digests = {text_digest(find.source) for find in finds}
+                for find in finds:
+                    cell.candidates.add(find, cell.entries, carried=True)
+
+    def _finish_carrying(self, cell: Cell, hopeful: list[Carry]) -> None:
+        unproven = {one.entry.digest for one in cell.candidates if one.carried}
+        if done := [one for one in cell.carrying if one.digests is not None and not one.digests & unproven]:
+            tried = {*cell.record.carried, *(name for one in done for name in one.names)}
+            cell.change(carried=tuple(one.name for one in hopeful if one.name in tried))
+            cell.carrying = [one for one in cell.carrying if one not in done]
 
     def jobs(self, cell: Cell, now: float) -> list[AnyJob]:
         """Short ones first."""
         cell.hold_back(min(other.needs.closing_since for other in self.cells.values()), now)
-        jobs: list[AnyJob] = [cell.resizing[0]] if cell.resizing else []
+        jobs: list[AnyJob] = [one.job for one in cell.carrying if one.digests is None]
         for one in cell.candidates.to_prove(cell.roomy):
             job_id, seconds = (
                 f"prove/{cell.scope}/{one.entry.digest}",
@@ -96,13 +141,11 @@ class Family:
         if now < cell.advised_at + cell.workers / ADVICE_A_SECOND:
             return cell.advice
         size, best = cell.models[0].n, cell.best()
-        own = {(one.entry.messages, one.entry.steps): one.source for one in cell.candidates if one.checked}
-        own |= {(proven.entry.messages, proven.entry.steps): proven.source for proven in cell.front}
         others = [
-            (proven.source, n)
+            (source, n)
             for n in sorted(self.cells.keys() - {size}, key=lambda n: (n > size, abs(n - size)))
-            for proven in self.cells[n].front
-            if not proven.entry.grown
+            for entry, source in self.cells[n].best_texts()
+            if not entry.grown
         ]
         # For each limit on steps, the budget that is next to be met, or else the loosest.
         targets: dict[int, tuple[bool, int, int | None]] = {}
@@ -112,7 +155,7 @@ class Family:
                 targets[aim_of(question)] = target
         advice = Advice(
             tuple(best),
-            (*((own[point], size) for point in best), *others[:MOST_SEEDS]),
+            (*((source, size) for _, source in cell.best_texts()), *others[:MOST_SEEDS]),
             tuple((budget, steps) for _, budget, steps in targets.values()),
             tuple(digest[:16] for digest in cell.candidates.rejected),
         )
@@ -126,3 +169,25 @@ class Family:
             fronts = {n: other.entries for n, other in self.cells.items()}
             self._hopeful[size] = carries(cell.models, fronts)
         return self._hopeful[size]
+
+    def _foreseen_for(self, cell: Cell) -> list[Carry]:
+        """The checked finds of smaller sizes that are being proved. They are carried meanwhile."""
+        proving = {
+            n: [one.entry for one in other.candidates if one.checked and one.owed and not one.held]
+            for n, other in self.cells.items()
+            if n < cell.models[0].n and other.candidates
+        }
+        known = {one.name for one in self._hopeful_for(cell)}
+        own = [entry for entry, _ in cell.best_texts()] if proving else []
+        return untried(carries(cell.models, proving | {cell.models[0].n: own}), known)
+
+
+@cache
+def _large_enough(family: str, steps: int) -> int:
+    """The size from which a group is taken to hold the best voters: f+1 nodes over the fewest possible."""
+    for n in range(2, MAX_NODES + 1):
+        models = models_of(f"{family}/{n:02}")
+        faults = max(model.f for model in models)
+        if n > faults + 1 and lower_bound(models, None if steps == MOST_STEPS else steps) is not None:
+            return n + faults + 1
+    return MAX_NODES

@@ -167,7 +167,7 @@ class Scheduler:
         self.searches.review(len(usable))
         claims = self.searches.claims()
         self.backlog.derive(self.searches.jobs())
-        if self.backlog.owners or any(claim.used < timing.STRETCH for claim in claims):
+        if self.backlog.owners or any(claim.used < timing.STRETCH_CPU for claim in claims):
             self._pressed_at = now
         calm = now >= self._pressed_at + timing.CALM
         self._place_jobs(usable, bool(claims), calm)

@@ -6,7 +6,7 @@ be done, and news for the ledger. Its clock stands still while nothing could be 
 
 import hashlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -16,6 +16,7 @@ from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import (
     AnyJob,
     CellRecord,
+    LiveJob,
     ProveJob,
     RequestRecord,
     ResizeJob,
@@ -101,7 +102,7 @@ class Searches:
         family.loaded = False
         for cell in family.cells.values():
             cell.learn((), None, self._generation)
-            cell.needs, cell.resizing, cell.carrying = Needs(), None, []
+            cell.needs, cell.carrying = Needs(), []
         family.front_changed()
         return family
 
@@ -192,25 +193,43 @@ class Searches:
             cell.running = bool(cell.workers or (cell.running and cell.needs.searching))
             if cell.unsaved:
                 self._unsaved[cell.scope] = cell
-            if not (cell.waiters or cell.workers or cell.candidates or cell.resizing or cell.carrying):
+            if not (cell.waiters or cell.workers or cell.candidates or cell.carrying or self._unrun(cell)):
                 del self.active[cell.scope]
                 if family.name not in self._recent:
                     self._forget(family.name)
 
     def jobs(self) -> Iterator[tuple[AnyJob, str | None]]:
         """Each with the engineer whose turn it takes, or None if nobody waits for it."""
-        cells = [c for c in self.active.values() if c.candidates or c.resizing or c.needs.live]
+        cells = [c for c in self.active.values() if c.candidates or c.carrying or c.needs.live]
         waiting = {c.scope: {w.record.engineer for w in c.waiters.values()} for c in cells}
         load = Counter(name for names in waiting.values() for name in names)
         for cell in sorted(cells, key=lambda cell: not cell.needs.closing):
             owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
             if (family := self._families[cell.scope[:-3]]).loaded:
                 yield from ((job, owner) for job in family.jobs(cell, self.clock))
+        yield from ((job, None) for cell in self.active.values() for job in self._unrun(cell))
+
+    def _unrun(self, cell: Cell) -> list[LiveJob]:
+        """The runs that the next request would wait for, in a cell that engineers have asked about.
+
+        They have the lowest priority and may starve, so the later tries are left for a request.
+        """
+        at_rest = cell.front and cell.record.aims and not (cell.waiters or cell.candidates or cell.carrying)
+        runs = cell.runs(cell.front[0], self.attempts) if at_rest else ()
+        return [run for run in runs if run.attempt == 1]
 
     def claims(self) -> list[Claim]:
-        """Those of the cells that requests need searched."""
+        """Those of the cells that requests need searched, for themselves or for another size."""
+        followers: defaultdict[str, list[Waiter]] = defaultdict(list)
+        for cell in self.active.values():
+            for waiter, lead in cell.needs.following:
+                followers[lead].append(waiter)
         return [
-            _claim(cell, frozenset(w.record.engineer for w in waiters), min(_used(cell, w) for w in waiters))
+            _claim(
+                cell,
+                frozenset(w.record.engineer for w in (*waiters, *followers[cell.scope])),
+                min(_used(cell, w) for w in waiters),
+            )
             for cell in self.active.values()
             if (waiters := cell.needs.searching)
         ]
@@ -223,8 +242,8 @@ class Searches:
                 asked = [cell for cell in family.cells.values() if cell.record.aims]
                 cells += [cell for cell in asked if not cell.is_optimal and _is_awake(cell, now)]
                 for cell in [*asked, *family.larger_cells()]:
-                    family.start_carrying(cell)
-                    self.active |= {cell.scope: cell} if cell.resizing else {}
+                    family.carry_unasked(cell)
+                    self.active |= {cell.scope: cell} if cell.carrying or self._unrun(cell) else {}
             cells.sort(key=lambda cell: (not cell.workers, cell.barren_seconds))
             self._improving = cells[:MOST_IMPROVED]
         self._improving = [cell for cell in self._improving if self._families.get(cell.scope[:-3])]

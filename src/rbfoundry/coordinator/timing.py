@@ -36,16 +36,20 @@ RENEW_LOAN, LOAN = 1.0, 2.5
 """How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
 
 # Requests
-STRETCH, STRETCH_CPU = 2.0, 0.5
-"""How long a cell is searched before requests get its protocols, and the least CPU time for that."""
-LONG_STRETCH = 3.5
-"""The same for a cell that is still far from its lower bound, on a cluster with workers to spare."""
+STRETCH, STRETCH_CPU = 1.0, 1.5
+"""The least time for which a cell is searched before it gives out its protocols, and the least CPU time."""
+TIGHT_STRETCH = 0.5
+"""The same for a request whose budget the cheapest protocol only just meets."""
+STRETCH_GROWTH = 10.0
+"""A second is added to those for each 10% by which that is above the lower bound, or below the budget."""
+LONG_STRETCH, CROWDED_STRETCH = 3.5, 2.0
+"""The longest stretch on a cluster with workers to spare, and on one without."""
 PATIENCE, PATIENCE_CPU = 24.0, 1.0
 """The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
 YOUNG, YOUNG_CPU = 5.0, 240.0
 """After this much of both, it goes on only if the front has gained in the second half of its CPU time."""
 HEAD_START = 0.5
-"""The live run of the winner so far starts this long before a request's search ends."""
+"""The best protocol so far is proved and run this long before a request's search ends."""
 SAVE = 1.0
 """How often a search's best candidates are proved while nobody needs them yet."""
 SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
@@ -75,10 +79,13 @@ _RELATIONS = {
     "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
-    "a winner is proven before its early live run": SAVE < STRETCH - HEAD_START,
+    "a search starts before its winner is run": HEAD_START <= TIGHT_STRETCH <= STRETCH <= CROWDED_STRETCH,
     "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
     "a held proof still comes in time for a request that has no other": 2 * HELD < PROOF_GRACE,
-    "a request with a protocol waits less than one without": STRETCH < LONG_STRETCH < YOUNG < PATIENCE,
+    "a request with a protocol waits less than one without": CROWDED_STRETCH
+    < LONG_STRETCH
+    < YOUNG
+    < PATIENCE,
 }
 if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
     raise ValueError(f"the coordinator's times no longer ensure that {'; '.join(broken)}")

@@ -1,0 +1,38 @@
+"""How long a cell is searched under default options. Pure arithmetic on costs and effort.
+
+A request that has a protocol waits for a better one in proportion to what it could still gain, which is its
+stretch. One that has none waits while the search is young or gaining.
+"""
+
+from msgspec.structs import replace
+
+from rbfoundry.catalog.records import Aim
+from rbfoundry.coordinator import timing
+
+
+def for_cell(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
+    """The seconds after which no request waits for a better protocol, not even a late first one."""
+    wanted = timing.STRETCH + timing.STRETCH_GROWTH * (cheapest - bound) / max(1, cheapest)
+    longest = timing.LONG_STRETCH if roomy else timing.CROWDED_STRETCH
+    return max(min(wanted, longest), (aim.found_at or 0.0) + timing.STRETCH)
+
+
+def for_budget(cheapest: int, budget: int) -> float:
+    """A budget near the cheapest protocol says what is good enough, while a loose one says nothing."""
+    return timing.TIGHT_STRETCH + timing.STRETCH_GROWTH * (budget - cheapest) / max(1, budget)
+
+
+def left(aim: Aim, stretch: float) -> float:
+    """On a crowded cluster, the time may be up before the search has had a fair share of CPU."""
+    return max(stretch - aim.seconds, timing.PULSE if aim.cpu_seconds < timing.STRETCH_CPU else 0.0)
+
+
+def matured(aim: Aim, optimal: bool, improved: bool) -> Aim:
+    young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
+    gaining = aim.gained_at > aim.cpu_seconds / 2
+    tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
+    return replace(
+        aim,
+        ripe=aim.ripe or optimal or improved,
+        spent=aim.spent or optimal or tired or not (young or gaining),
+    )

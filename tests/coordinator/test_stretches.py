@@ -1,0 +1,129 @@
+"""How long a default request is searched, and what the searches of a family's sizes do for each other."""
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.coordinator import timing
+from rbfoundry.core.model import Model
+from tests.catalog.bench import committee, proved
+from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
+from tests.coordinator.world import TICK, World
+
+LONGER = "at core on INIT from origin: send X to core\n"
+MUCH_LONGER = LONGER + "at core on INIT from origin: send Y to core\n"
+"""Each line wastes six messages, whatever the group's size."""
+
+
+def seconds_until_closed(world, request_id="r"):
+    while world.costs(request_id) is None:
+        assert world.now < timing.PATIENCE
+        world.run(TICK)
+    return world.now
+
+
+@pytest.mark.parametrize(("budget", "seconds"), [(30, 0.5), (33, 1.5), (37, 2.5), (100, timing.LONG_STRETCH)])
+def test_a_tight_budget_waits_less_than_a_loose_one(budget, seconds):
+    world = asked(budget=budget)
+    world.find(FAIR)
+    assert (seconds_until_closed(world), world.costs("r")) == (seconds, [(30, 2)])
+
+
+def test_a_budget_that_a_gain_makes_loose_waits_for_more():
+    world = asked(budget=48)
+    world.find(TWO_STEP)
+    world.run(TICK)
+    world.find(FAIR)
+    assert seconds_until_closed(world) == timing.LONG_STRETCH
+
+
+def test_a_tight_request_leaves_the_full_stretch_to_a_later_loose_one():
+    world = asked(budget=30)
+    world.find(FAIR)
+    seconds_until_closed(world)
+    assert not world.submit("loose", budget=100).closed
+
+
+def test_a_slow_machine_is_given_the_least_cpu_time_however_tight_the_budget():
+    world = asked(workers=1, budget=30)
+    world.find(FAIR)
+    assert seconds_until_closed(world) == timing.STRETCH_CPU
+
+
+def test_a_size_as_near_its_bound_as_a_searched_one_needs_no_stretch():
+    world = asked(workers=16, n=9)
+    world.find(committee(9) + LONGER, Model(9, liars=1))
+    began = seconds_until_closed(world)
+    world.submit("larger", n=12)
+    world.run(0)
+    assert world.now == began
+    assert world.costs("larger")[0][0] - 33 == world.costs("r")[0][0] - 24 > 0
+
+
+def test_a_size_further_from_its_bound_than_the_searched_one_has_its_own_stretch():
+    world = asked(workers=16, n=12)
+    world.find(committee(12, core=5), Model(12, liars=1))
+    seconds_until_closed(world)
+    world.submit("smallest", n=5)
+    world.run(0)
+    world.find(BRACHA, Model(5, liars=1))
+    assert world.costs("smallest") is None
+    assert world.sizes().keys() == {5}
+
+
+def crowded(sizes):
+    world = World(4, EVERYTHING)
+    for n in sizes:
+        world.submit(f"r{n}", f"engineer-{n}", n=n)
+    world.run(0)
+    for n in sizes:
+        world.find(committee(n) + (LONGER if n == min(sizes) else MUCH_LONGER), Model(n, liars=1))
+    return world
+
+
+def test_on_a_crowded_cluster_one_search_serves_the_large_sizes_and_nothing_is_proved_before_its_end():
+    world = crowded([9, 12, 14])
+    spent = world.run(timing.STRETCH - TICK)
+    assert (spent.keys(), world.finished(ProveJob)) == ({9}, [])
+    seconds_until_closed(world, "r9")
+    gaps = [world.costs(f"r{n}")[0][0] - 3 * (n - 1) for n in (9, 12, 14)]
+    assert gaps == [gaps[0]] * 3
+    assert [job.grown for job in world.finished(ProveJob)] == [False, True, True]
+
+
+def test_a_size_that_follows_another_is_searched_itself_once_that_one_has_no_request():
+    world = crowded([9, 12, 14])
+    world.do(c.Cancel("r9", api.Engineer("engineer-9")))
+    assert world.run(TICK).keys() <= {9, 12}
+    assert world.sizes().keys() == {12}
+
+
+def test_a_find_is_carried_while_it_is_being_proved():
+    world = World(16, (ResizeJob,))
+    world.submit("r", n=9, first=True)
+    world.submit("larger", n=12, first=True)
+    world.run(0)
+    world.find(committee(9), Model(9, liars=1))
+    proving = {world.job(name, ProveJob).models[0].n for name in world.holders(ProveJob)}
+    assert proving == {9, 12}
+
+
+def test_a_slow_carried_text_holds_up_no_later_one():
+    world = asked(workers=16, quick=(ResizeJob,), n=12, seconds=99)
+    world.offer(proved(committee(9) + LONGER, Model(9, liars=1)))
+    world.run(0)
+    world.offer(proved(committee(9), Model(9, liars=1)))
+    world.run(0)
+    assert len(world.finished(ResizeJob)) == 2
+
+
+def test_idle_workers_run_a_new_winner_of_a_cell_that_was_asked_about():
+    world = asked()
+    world.find(TWO_STEP)
+    seconds_until_closed(world)
+    world.run(2 * timing.CALM)
+    world.find(FAIR)
+    world.run(timing.SAVE + 2 * timing.CALM)
+    assert [job.source for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
+    assert world.submit("again").closed
