@@ -7,6 +7,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.coordinator import timing
 from rbfoundry.core.model import Model
+from rbfoundry.net.messages import Find
 from tests.catalog.bench import committee, proved
 from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
 from tests.coordinator.world import TICK, World
@@ -127,3 +128,18 @@ def test_idle_workers_run_a_new_winner_of_a_cell_that_was_asked_about():
     world.run(timing.SAVE + 2 * timing.CALM)
     assert [job.source for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
     assert world.submit("again").closed
+
+
+@pytest.mark.parametrize("max_steps", [None, 3])
+@pytest.mark.parametrize(
+    "faults", [("byzantine:2",), ("byzantine:2", "crash:3"), ("byzantine:1,crash:2,uniform",)]
+)
+def test_sizes_too_small_for_the_best_voters_are_searched_apart(faults, max_steps):
+    world, sizes = World(4, ()), (7, 8, 15, 16)
+    for n in sizes:
+        world.submit(f"r{n}", faults=faults, n=n, budget=999, max_steps=max_steps)
+    world.run(0)
+    for n in sizes:
+        world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", 50 * n, 3, checked=True),)
+    world.run(2 * TICK)
+    assert world.sizes().keys() == {7, 8, 15}

@@ -185,9 +185,8 @@ class Family:
 @cache
 def _large_enough(family: str, steps: int) -> int:
     """The size from which a group is taken to hold the best voters: f+1 nodes over the fewest possible."""
-    for n in range(2, MAX_NODES + 1):
-        models = models_of(f"{family}/{n:02}")
-        faults = max(model.f for model in models)
-        if n > faults + 1 and lower_bound(models, None if steps == MOST_STEPS else steps) is not None:
-            return n + faults + 1
-    return MAX_NODES
+    faults = max(model.f for model in models_of(f"{family}/{MAX_NODES}"))
+    limit = None if steps == MOST_STEPS else steps
+    sizes = range(faults + 2, MAX_NODES + 1)
+    possible = (n for n in sizes if lower_bound(models_of(f"{family}/{n}"), limit) is not None)
+    return next(possible, MAX_NODES) + faults + 1
