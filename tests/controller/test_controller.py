@@ -73,7 +73,7 @@ async def test_a_reader_resumes_after_its_position_and_is_told_of_what_was_prune
 
 @pytest.mark.parametrize("crash", [False, True])
 async def test_without_a_position_a_restart_skips_nothing_and_marks_what_may_repeat(tmp_path, crash):
-    async with Rig(tmp_path, "eager", "a", "crash:0") as rig:
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
         rig.readers["a"].cancel()
         rig.readers["a"] = asyncio.create_task(asyncio.sleep(0))
         await rig.send("a", numbered(5))

@@ -261,6 +261,6 @@ async def test_strangers_get_nowhere(tmp_path):
         links = rig.nodes["b"].links
         await until(lambda: links.refused == 3)
         assert rig.payloads("b") == [b"fine"]
-        assert len(links._strangers) <= 128
+        assert len(links._gate.entrants) - len(links.channels.keys() & {"a"}) <= 128
         for writer in writers:
             writer.close()

@@ -103,7 +103,7 @@ class Controller:
             self._save_now()
             self._running = True
             self._synced.set()
-            await self.links.start(listening)
+            self.links.start(listening)
             self.wake()
             self._resources = resources.pop_all()
         return self

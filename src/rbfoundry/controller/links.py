@@ -2,16 +2,13 @@
 
 Of each pair, the member listed first dials. Each peer may use a share of this member's processor time,
 whatever it sends and however often it connects. Past that it is read more slowly, which loses nothing.
-
-A broadcast makes work on every link. So that a busy origin's work never queues in front of the others', only
-a few of its broadcasts are read in each turn of the event loop. An idle loop turns at once, so no capacity is
-lost.
+Connections that have not yet shown a key are bounded by the gate.
 """
 
 import asyncio
 import socket
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -20,9 +17,10 @@ from rbfoundry.controller.config import Config
 from rbfoundry.controller.group import split_address
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
+from rbfoundry.system.gate import Entrant, Gate
 
 _FIRST_RETRY_SECONDS = 0.005
-_MAX_STRANGERS = 128  # connections that have not finished the handshake
+_MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
 _UNREAD_BYTES = 4 << 20  # more than any window: a peer that leaves this much unread is disconnected
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
@@ -38,17 +36,16 @@ class Links(Owner):
         self.blocked: set[str] = set()  # peers that are neither dialled nor let in
         self.refused = 0
         self._machine, self._run = machine, run
-        self._strangers: dict[Channel, None] = {}  # accepted, oldest first
-        self._dialled: dict[Channel, None] = {}  # neither has finished its handshake
+        self._dialled: set[Channel] = set()  # until they have finished the handshake
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._pokes: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._pauses: dict[str, float] = {}  # before each peer is next dialled
         self._paid_until: defaultdict[str, float] = defaultdict(float)
-        self._server: asyncio.Server | None = None
+        self._gate: Gate | None = None
         self._closed = False
 
-    async def start(self, listening: socket.socket) -> None:
-        self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listening.dup())
+    def start(self, listening: socket.socket) -> None:
+        self._gate = Gate(listening.dup(), self._new_channel, None, _MAX_STRANGERS)
         self.on_new_epoch()
 
     def on_new_epoch(self) -> None:
@@ -62,12 +59,12 @@ class Links(Owner):
                 self._dialers[name] = asyncio.create_task(self._dial(name))
 
     def close(self) -> None:
+        if self._gate is not None and not self._closed:
+            self._gate.close()
         self._closed = True
-        if self._server is not None:
-            self._server.close()
         for dialer in self._dialers.values():
             dialer.cancel()
-        for channel in [*self._strangers, *self._dialled, *self.channels.values()]:
+        for channel in [*self._dialled, *self.channels.values()]:
             channel.close()
 
     def drop(self, name: str) -> None:
@@ -84,7 +81,7 @@ class Links(Owner):
 
     def tick(self) -> None:
         silent_since = time.monotonic() - self._machine.limits.silence_seconds
-        for channel in [*self._strangers, *self._dialled, *self.channels.values()]:
+        for channel in [*self._dialled, *self.channels.values()]:
             if channel.heard_at < silent_since or channel.unread_bytes > _UNREAD_BYTES:
                 channel.close()
 
@@ -101,13 +98,11 @@ class Links(Owner):
         self._paid_until[name] = max(self._paid_until[name], now - _BURST_SECONDS) + seconds / share
         return max(self._paid_until[name] - now, 0.0)
 
-    def _accept(self, peer: str = "", digest: bytes = b"") -> Channel:
-        if not peer and len(self._strangers) >= _MAX_STRANGERS:
-            hosts = Counter(channel.host for channel in self._strangers)
-            max(self._strangers, key=lambda channel: hosts[channel.host]).close()  # a crowd pushes out itself
+    def _new_channel(self, peer: str = "", digest: bytes = b"") -> Channel:
         digest = digest or self._machine.epochs.newest.config.digest
         channel = Channel(self, self._machine.name, digest, peer, MAX_FRAME_BYTES)
-        (self._dialled if peer else self._strangers)[channel] = None
+        if peer:
+            self._dialled.add(channel)
         if self._closed:
             channel.close()
         return channel
@@ -146,7 +141,7 @@ class Links(Owner):
         try:
             async with asyncio.timeout(config.limits.silence_seconds):
                 _, channel = await asyncio.get_running_loop().create_connection(
-                    lambda: self._accept(name, config.digest), host, port
+                    lambda: self._new_channel(name, config.digest), host, port
                 )
         except (OSError, UnicodeError):
             return False
@@ -169,7 +164,10 @@ class Links(Owner):
         if config is None or self.key_of(channel) is None or self._charge(name, 0) > _BURST_SECONDS:
             channel.close()
             return
-        self._forget_handshake(channel)
+        if channel in self._dialled:
+            self._dialled.remove(channel)
+        elif channel.transport is not None:
+            Entrant.of(channel.transport).sign_in()
         self.drop(name)
         self.channels[name] = channel
         channel.pause_seconds = self._charge(name, _CONNECTION_SECONDS)
@@ -185,12 +183,8 @@ class Links(Owner):
         if channel.peer not in self.blocked:
             self._run(self._machine.refuse, channel.peer, reason)
 
-    def _forget_handshake(self, channel: Channel) -> None:
-        self._strangers.pop(channel, None)
-        self._dialled.pop(channel, None)
-
     def on_close(self, channel: Channel) -> None:
-        self._forget_handshake(channel)
+        self._dialled.discard(channel)
         if self.channels.get(channel.peer) is channel:
             del self.channels[channel.peer]
             self._pokes[channel.peer].set()

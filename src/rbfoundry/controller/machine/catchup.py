@@ -2,10 +2,14 @@
 
 Inside the model the protocol alone does the work. A member that still lags after a moment, because it was
 away or has lost its disk, takes a value once more peers vouch for it than there can be liars.
+
+If that fails it skips what some correct member has pruned. A peer that still has the values remembers this
+too, and says so: the pruner may lose its disk, and those that skipped after it have no digests to vouch with.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epochs
@@ -67,12 +71,14 @@ class CatchUp:
                 floor, taken = max(floor, before[0]), max(taken, before[1])
             peer.reports[stream_id] = floor, taken
             if stream is not None:
+                if floor > stream.floor and floor > stream.pruned:
+                    self._note_pruned(stream)
                 stream.ahead += taken > stream.stable
                 if taken > stream.taken and taken > stream.witnessed:
                     self.reported[stream] = None
                 else:
                     self.weigh_if_stable(stream)
-            elif self._vouched(stream_id, name.epoch, 1):
+            elif self._vouched(name.epoch, partial(Peer.taken, stream=stream_id)):
                 self.reported[self._streams.open(stream_id)] = None
 
     def weigh_if_stable(self, stream: Stream) -> None:
@@ -80,11 +86,18 @@ class CatchUp:
         if stream.ahead + 1 >= self._epochs.smallest_quorum:
             self.reported[stream] = None
 
-    def _vouched(self, stream_id: bytes, epoch_number: int, which: int) -> int:
-        """The highest floor (`which` is 0) or count (1) that some correct peer has reported."""
+    def _note_pruned(self, stream: Stream) -> None:
+        def claim(peer: Peer) -> int:
+            return max(peer.floor(stream.id), peer.pruned.get(stream.id, 0))
+
+        if (pruned := self._vouched(stream.name.epoch, claim)) > stream.pruned:
+            stream.pruned, self._streams.changed[stream] = pruned, None
+
+    def _vouched(self, epoch_number: int, claim: Callable[[Peer], int]) -> int:
+        """The highest claim that some correct peer has made."""
         highest = 0
         for epoch in self._epochs.judges(epoch_number):
-            said = sorted(peer.reports.get(stream_id, (0, 0))[which] for peer in epoch.members())
+            said = sorted(map(claim, epoch.members()))
             if len(said) > epoch.config.liars:
                 highest = max(highest, said[-1 - epoch.config.liars])
         return highest
@@ -146,14 +159,12 @@ class CatchUp:
 
     def _skip(self, stream: Stream, lag: _Lag) -> bool:
         """No further than to where some peer has values again. Each peer can stop it there once."""
-        floor, stopper = self._vouched(stream.id, stream.name.epoch, 0), None
+        self._note_pruned(stream)
+        floor, stopper = min(stream.pruned, stream.witnessed), None
         if floor <= stream.taken or not self._order.delivering:
             return False
         for peer in self._epochs.newest.peers:
-            if (
-                peer not in lag.stoppers
-                and stream.taken < (own := peer.reports.get(stream.id, (0, 0))[0]) < floor
-            ):
+            if peer not in lag.stoppers and stream.taken < (own := peer.floor(stream.id)) < floor:
                 floor, stopper = own, peer
         proven = [
             slot
@@ -176,7 +187,7 @@ class CatchUp:
             return
         judges = self._epochs.judges(stream.name.epoch)
         peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
-        pruned = [peer for peer in peers if peer.reports.get(stream.id, (0, 0))[0] > start]
+        pruned = [peer for peer in peers if peer.floor(stream.id) > start]
         if len(pruned) == len(peers) and self._skip(stream, lag):
             return
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
@@ -207,10 +218,11 @@ class CatchUp:
 
     def on_witness(self, peer: Peer, witness: Witness) -> None:
         for stream, slot, raw in self._answers(peer, witness):
-            instance = stream.instance(slot)
+            instance, peer.pruned[stream.id] = stream.instance(slot), witness.pruned
             others = (each for each in instance.candidates.values() if each.raw != raw)
             if not any(peer.name in each.witnesses for each in others):
                 candidate = instance.candidate(raw)
+                candidate.unobtainable &= peer.name in candidate.witnesses  # a new source must be tried
                 candidate.witnesses[peer.name] = peer.epoch
                 self.consider(stream, slot, instance, candidate)
 
@@ -258,5 +270,5 @@ class CatchUp:
             else:
                 values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
                 page = next(pages(values, len))
-                yield Witness(stream.id, start, page)
+                yield Witness(stream.id, start, page, stream.pruned)
             start += len(page)

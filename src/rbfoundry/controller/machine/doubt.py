@@ -129,7 +129,7 @@ class Doubt:
     def on_recovered(self) -> None:
         config, peers = self._epoch.config, self._epoch.peers
         # A life hands nothing over before n - f - 1 peers have met it. A correct one must be among them.
-        met = config.quorum - 1 > config.liars or not peers
+        met = config.quorum - 1 > config.liars
         last = all(peer.past is not None and peer.past.life == self._closing.life for peer in peers)
         self.closed_cleanly = bool(self._closing.life) and self._epochs.unchanged and met and last
         self._recovered = True

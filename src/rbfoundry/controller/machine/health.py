@@ -9,6 +9,7 @@ from rbfoundry.controller.machine.streams import Stream, Streams
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
 UNSHARED = "this member has delivered a broadcast that n - f members still lack"
+WITHHELD = "this member holds a broadcast that it cannot deliver, as it hears from too few that have it"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
 CHANGING = "a change of epoch is under way: the old keys still serve"
 MISSED = "broadcasts were missed, because they were older than the history kept"
@@ -37,6 +38,7 @@ class Watch:
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
         self._behind: set[str] = set()  # members that still lacked what was stable a check earlier
         self._unshared = 0  # checks in a row
+        self._withheld: dict[tuple[Stream, int], float] = {}  # the slots that wait to be stable, since when
         self._outside_since: float | None = None
         self._raised: set[str] = set()
 
@@ -65,16 +67,26 @@ class Watch:
         """A stream that waits for another, which a lying origin can make last for ever, is nobody's fault."""
         earlier = self._earlier.items()
         if peer is None:
-            epoch = self._epochs.newest
             lacking = (each for each, (_, stable) in earlier if each.base == each.taken < stable)
-            ahead = (
-                sum(peer.taken(each.id) > each.taken for peer in epoch.peers if peer.outbox)
-                for each in lacking
-            )
-            # A stable value may be with a peer that is away. Where n <= 2f, all who had it can be gone.
-            away = epoch.config.quorum > epoch.config.f and not all(peer.outbox for peer in epoch.peers)
-            return any(count > epoch.config.liars or away for count in ahead)
+            return any(map(self._is_with_peers, lacking))
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
+
+    def _is_with_peers(self, stream: Stream) -> bool:
+        """A stable value may be with a peer that is away. But where n <= 2f, all who had it can be gone."""
+        epoch, judges = self._epochs.newest, self._epochs.judges(stream.name.epoch)
+        holders = sum(peer.taken(stream.id) > stream.taken for peer in epoch.peers if peer.outbox)
+        lasts = all(each.config.quorum > each.config.f for each in judges)
+        return holders > epoch.config.liars or (lasts and not all(peer.outbox for peer in epoch.peers))
+
+    def _is_withheld(self, stream: Stream, slot: int) -> bool:
+        """Its peers see that this member has taken the value, and cannot know that its program lacks it."""
+        if not stream.stable <= slot == stream.delivered < stream.taken:
+            return False
+        epoch = self._epochs.newest
+        holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
+        # What few have taken in an epoch that has ended may never be delivered by anyone.
+        enough = 1 if stream.epoch in self._epochs.open else epoch.config.liars + 1
+        return holders >= enough and any(peer.outbox is None and not peer.convicted for peer in epoch.peers)
 
     def faults_left(self, members: dict[str, str]) -> int:
         """A link that is down between two members makes one of them count as faulty."""
@@ -101,6 +113,10 @@ class Watch:
             OUTSIDE: faults_left < 0,
             OVERDUE: since is not None and now > since + self._timing.overdue,
             UNSHARED: self._unshared * self._timing.stall >= self._timing.overdue,
+            WITHHELD: any(
+                now >= began + self._timing.overdue and self._is_withheld(stream, slot)
+                for (stream, slot), began in self._withheld.items()
+            ),
             STUCK: self._origin.stuck,
             MISSED: self.missed,
             CHANGING: len(self._epochs.open) > 1,
@@ -121,6 +137,8 @@ class Watch:
         )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
+        turns = ((stream, stream.delivered) for stream in self._streams)
+        self._withheld = {turn: self._withheld.get(turn, now) for turn in turns if self._is_withheld(*turn)}
         warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED, CHANGING}
         if OUTSIDE not in warnings:
             self._outside_since = None

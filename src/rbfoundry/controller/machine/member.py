@@ -128,7 +128,7 @@ class Machine:
         self.disconnect(name)
         peer = self.peers[name]
         peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
-        peer.reports, peer.status, peer.listed, peer.owed = {}, None, False, {}
+        peer.reports, peer.pruned, peer.status, peer.listed, peer.owed = {}, {}, None, False, {}
         peer.say(wire.Hello(self.life, self.recovery.wants_answer(peer)))
         for stream in self.streams:
             if stream.voted > stream.base:
@@ -295,6 +295,7 @@ class Machine:
         self.catch_up.tick(now)
         self.recovery.tick(now)
         self._pace.tick(now)
+        Outbox.share_uplink([peer.outbox for peer in self.peers.values() if peer.outbox], now)
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()

@@ -79,7 +79,8 @@ class Order:
             self.advance(follower)
 
     def shed(self, stream: Stream) -> None:
-        """The stream's epoch is dropped, so nothing will come of the votes in it."""
+        """The stream's epoch is dropped, so nothing will come of its votes, or of its quorums' reports."""
+        stream.stable = min(stream.stable, stream.taken)
         for slot in [slot for slot in stream.instances if slot >= stream.taken]:
             self._drop(stream, slot, None)
 

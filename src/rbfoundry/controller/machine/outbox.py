@@ -6,10 +6,13 @@ shows a queue. What does not fit waits here, and the flows take turns. A flow th
 even when the window is full, so an alarm never waits for a turn.
 
 A pong must repeat its ping's random token, so a peer cannot open the window for bytes that it has not read.
+It can hide a queue by pretending that its path is long. But where that queue holds up the other connections,
+their pings show it, so a distant peer's window also follows the median of all.
 """
 
 from collections import deque
 from collections.abc import Hashable, Iterator
+from statistics import median_low
 
 from msgspec import Raw
 
@@ -21,6 +24,7 @@ _LARGEST_WINDOW = 1 << 20
 _SHORT_QUEUE, _LONG_QUEUE = 0.02, 0.04  # seconds of delay, below which the window grows and above it shrinks
 _LONGEST_PATH = 0.15  # any round trip beyond this counts as queueing, whatever a peer pretends
 _MEMORY_SECONDS = 0.05  # a window that is not used for this long, and a round trip, is forgotten
+_PROBE_SECONDS = 0.05  # between the pings of an idle link, while a distant peer has a backlog
 _QUEUED_PIECES = 256  # of one flow
 _JOBS = 2048
 
@@ -39,7 +43,9 @@ class Outbox:
         self._read = self._pinged = self._sent = 0
         self._pings: deque[tuple[bytes, int, float]] = deque()  # token, the count that it follows, when
         self._path_seconds = _LONGEST_PATH
+        self._queue_seconds = self._shared_queue_seconds = 0.0  # in the last round trip; in the uplink
         self._measured = world.monotonic(), 0  # when the window's use was last looked at, and the count then
+        self._next_at = 0.0  # when the next turn may be taken
         self._in_flight: dict[bytes, tuple[int, int]] = {}  # by flow: bytes, and the count that ends them
         self.queues: dict[bytes, deque[Raw | Hashable]] = {}  # by flow, in turn: pieces and names of jobs
         self._jobs: dict[Hashable, Job] = {}
@@ -88,10 +94,31 @@ class Outbox:
         read, self._read = count - self._read, count
         round_trip = self._world.monotonic() - pinged_at
         self._path_seconds = min(self._path_seconds, round_trip)
-        if round_trip < self._path_seconds + _SHORT_QUEUE:
-            self.window = min(self.window + read, _LARGEST_WINDOW)
-        elif round_trip > self._path_seconds + _LONG_QUEUE:
+        self._queue_seconds = round_trip - self._path_seconds
+        queue_seconds = max(self._queue_seconds, self._shared_queue_seconds)
+        if queue_seconds < _SHORT_QUEUE:
+            gain = read // 2 if self._path_seconds > _SHORT_QUEUE else read  # bad news takes longer there
+            self.window = min(self.window + gain, _LARGEST_WINDOW)
+        elif queue_seconds > _LONG_QUEUE:
             self.window = max(self.window - read // 2, self._smallest_window)
+
+    @staticmethod
+    def share_uplink(outboxes: list["Outbox"], now: float) -> None:
+        """Call it at each tick, with every connection's outbox."""
+        distant = [each for each in outboxes if each.queues and each._path_seconds > _SHORT_QUEUE]
+        shared = median_low(each._probe(now) for each in outboxes) if distant else 0.0
+        for each in outboxes:
+            each._shared_queue_seconds = shared if each in distant else 0.0
+            if each._shared_queue_seconds > _LONG_QUEUE:
+                each._next_at = max(each._next_at, now + 2 * _SHORT_QUEUE)
+
+    def _probe(self, now: float) -> float:
+        """Returns the delay that a queue causes on this link, as far as it is known."""
+        if self._pings:
+            return max(self._queue_seconds, now - self._pings[0][2] - self._path_seconds)
+        if now > self._pinged_at + _PROBE_SECONDS:
+            self._ping()
+        return self._queue_seconds
 
     def frames(self, now: float) -> list[bytes]:
         if now > self._measured[0] + _MEMORY_SECONDS + self._path_seconds:
@@ -101,9 +128,14 @@ class Outbox:
                 max(min(self.window, used), self._smallest_window),
                 (now, self._sent),
             )
-        while self.queues and self._sent - self._read < self.window:
+        # On a long path a window is spread over the round trip, since all at once it would be a queue itself.
+        spread = self._path_seconds > _SHORT_QUEUE and self.window > self._smallest_window
+        while self.queues and self._sent - self._read < self.window and not (spread and now < self._next_at):
+            before = self._sent
             self._take_a_turn()
-        if self._sent - self._pinged >= self.window // 2:
+            seconds = spread * self._path_seconds * (self._sent - before) / self.window
+            self._next_at = max(self._next_at, now - _SHORT_QUEUE) + seconds
+        if self._sent - self._pinged >= self.window // (8 if spread else 2):
             self._ping()
         pieces, self.pieces = self.pieces, []
         if len(pieces) <= PAGE and len(whole := encode(pieces)) <= MAX_FRAME_BYTES:
@@ -137,8 +169,8 @@ class Outbox:
 
     def _ping(self) -> None:
         token = self._world.random_bytes(8)
-        self._pings.append((token, self._sent, self._world.monotonic()))
-        self._pinged = self._sent
+        self._pinged, self._pinged_at = self._sent, self._world.monotonic()
+        self._pings.append((token, self._sent, self._pinged_at))
         self.say(Ping(token))
 
 

@@ -22,7 +22,7 @@ PART_BYTES = 16 << 10  # in one row of the store
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 << 10, 8 << 10
 _TRANSFERS = 4  # at a time from one source for one stream, besides one for its lowest open slot
 _SLOTS_AHEAD = 16  # of the first that lacks a payload
-_SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin
+_SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin, and for what one stream is sure of
 _USUAL_BYTES_A_SECOND = 64 << 10
 _SLOWEST_BYTES_A_SECOND = 1024  # a source that trickles more slowly than this has stalled
 
@@ -73,11 +73,12 @@ class Payloads:
         self._wanted: dict[Stream, dict[Candidate, _Fetch]] = {}
         self._requests: dict[int, _Fetch] = {}
         self._last_request = 0
-        self._bytes: Counter[tuple[bytes, str]] = Counter()  # by flow and source: held, or on their way
+        # Held, or on their way: by flow and source, and by stream and source.
+        self._bytes: Counter[tuple[bytes | Stream, str]] = Counter()
         for stream in streams:
             for instance in stream.instances.values():
                 held = sum(each.value.size for each in instance.candidates.values())
-                self._bytes[stream.flow, stream.name.origin] += held
+                self._charge(stream, stream.name.origin, held)
 
     @property
     def busy(self) -> bool:
@@ -95,14 +96,14 @@ class Payloads:
             for key, part in part_rows(stream.id, slot, candidate.value, payload).items():
                 self._store.put(key, part)
             candidate.held, candidate.source = True, source
-            self._bytes[stream.flow, source] += candidate.value.size
+            self._charge(stream, source, candidate.value.size)
             self._streams.acted[stream, slot] = None
 
     def release(self, stream: Stream, slot: int, candidate: Candidate, keep: bool) -> None:
         """Its instance is dropped. The history keeps the payload of the value that was taken."""
         self._forget(stream, candidate)
         if candidate.held:
-            self._bytes[stream.flow, candidate.source or stream.name.origin] -= candidate.value.size
+            self._charge(stream, candidate.source or stream.name.origin, -candidate.value.size)
             for key in () if keep else part_keys(stream.id, slot, candidate.value):
                 self._store.put(key, None)
 
@@ -200,9 +201,17 @@ class Payloads:
         return sorted(sources, key=lambda peer: -1 if _is_first_choice(peer, fetch) else peer.stalls)
 
     def _room(self, stream: Stream, source: Peer) -> int:
-        """For how many transfers. Each source has a quota, since a liar's junk can only come from a liar."""
+        """For how many transfers. Each source has a quota, since a liar's junk can only come from a liar.
+
+        What a correct origin leaves undecided in a stream may stay for ever, so each is sure of a part.
+        """
         quota = self._limits.payload_bytes // (1 if source.name == stream.name.origin else _SMALLER_QUOTA)
-        return _TRANSFERS if self._bytes[stream.flow, source.name] <= quota else 0
+        in_flow, in_stream = self._bytes[stream.flow, source.name], self._bytes[stream, source.name]
+        return _TRANSFERS if in_flow <= quota or in_stream * _SMALLER_QUOTA <= quota else 0
+
+    def _charge(self, stream: Stream, source: str, size: int) -> None:
+        self._bytes[stream.flow, source] += size
+        self._bytes[stream, source] += size
 
     def _start(self, fetch: _Fetch, source: Peer, now: float) -> None:
         stream, candidate, stall = fetch.stream, fetch.candidate, self._limits.timing.stall
@@ -210,13 +219,13 @@ class Payloads:
         fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
         fetch.given_until, fetch.resumed = math.inf, bool(fetch.data)
         self._requests[fetch.request] = fetch
-        self._bytes[stream.flow, source.name] += candidate.value.size
+        self._charge(stream, source.name, candidate.value.size)
         source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body, len(fetch.data)))
 
     def _stop(self, fetch: _Fetch) -> None:
         if fetch.source is not None:
             fetch.tried.add(fetch.source.name)
-            self._bytes[fetch.stream.flow, fetch.source.name] -= fetch.candidate.value.size
+            self._charge(fetch.stream, fetch.source.name, -fetch.candidate.value.size)
             fetch.source, fetch.data, fetch.deadline = None, bytearray(), 0.0
             del self._requests[fetch.request]
         self.stirred[fetch.stream] = None

@@ -15,6 +15,7 @@ class Peer:
         # What it has said on its latest connection.
         self.life = b""
         self.reports: dict[bytes, tuple[int, int]] = {}  # stream -> floor, taken
+        self.pruned: dict[bytes, int] = {}  # by stream: what it knows some correct member to have pruned
         self.status: Status | None = None
         self.listed = False  # its reports have covered every stream
 
@@ -40,6 +41,9 @@ class Peer:
     def say(self, section: Section) -> None:
         if self.outbox is not None:
             self.outbox.say(section)
+
+    def floor(self, stream: bytes) -> int:
+        return self.reports.get(stream, (0, 0))[0]
 
     def taken(self, stream: bytes) -> int:
         return self.reports.get(stream, (0, 0))[1]

@@ -83,6 +83,7 @@ class Stream:
         self.id, self.name, self.flow = stream_id, StreamName.read(stream_id), flow_of(stream_id)
         self.own = self.name.origin == member
         self.floor = 0  # no longer in the history
+        self.pruned = 0  # no longer in the history of some correct peer
         self.base = 0  # delivered and stable, so that the instance is gone
         self.delivered = 0
         self.taken = 0  # decided in order and written down
@@ -139,6 +140,7 @@ class StreamRow(Struct, array_like=True, frozen=True):
     stable: int
     latest: int
     size: int
+    pruned: int = 0
 
 
 class _SavedCandidate(Struct, array_like=True, gc=False):
@@ -167,7 +169,7 @@ class Streams:
             stream.floor, stream.delivered = row.floor, row.delivered
             stream.base, stream.stable = row.base, row.stable
             stream.taken = stream.saved = row.taken
-            stream.latest, stream.size = row.latest, row.size
+            stream.latest, stream.size, stream.pruned = row.latest, row.size, row.pruned
             for slot in range(row.base, row.taken):
                 instance = stream.instance(slot)
                 instance.decided = instance.candidate(self.value(stream, slot))
@@ -209,7 +211,7 @@ class Streams:
     def write(self) -> None:
         for stream in self.changed:
             counts = stream.floor, stream.base, stream.delivered, stream.taken, stream.stable
-            row = StreamRow(*counts, stream.latest, stream.size)
+            row = StreamRow(*counts, stream.latest, stream.size, stream.pruned)
             self._store.put(tables.STREAM + stream.id, encode(row))
         for stream, slot in self.acted:
             if (instance := stream.instances.get(slot)) is not None:

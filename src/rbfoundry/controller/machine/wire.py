@@ -147,6 +147,7 @@ class Witness(Struct, array_like=True, tag=5):
     stream: StreamId
     start: Count
     items: Annotated[list[RawValue], _Page]
+    pruned: Count = 0  # the sender knows that some correct member has pruned the slots below this
 
 
 class Want(Struct, array_like=True, tag=6):
