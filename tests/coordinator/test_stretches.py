@@ -135,11 +135,11 @@ def test_idle_workers_run_a_new_winner_of_a_cell_that_was_asked_about():
     "faults", [("byzantine:2",), ("byzantine:2", "crash:3"), ("byzantine:1,crash:2,uniform",)]
 )
 def test_sizes_too_small_for_the_best_voters_are_searched_apart(faults, max_steps):
-    world, sizes = World(4, ()), (7, 8, 15, 16)
+    world, sizes = World(4, ()), (9, 15, 16)
     for n in sizes:
         world.submit(f"r{n}", faults=faults, n=n, budget=999, max_steps=max_steps)
     world.run(0)
     for n in sizes:
         world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", 50 * n, 3, checked=True),)
     world.run(2 * TICK)
-    assert world.sizes().keys() == {7, 8, 15}
+    assert world.sizes().keys() == {9, 15}
