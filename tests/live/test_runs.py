@@ -19,6 +19,7 @@ from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
 from rbfoundry.live import LocalHost, hints, prune_runs, run_live, run_live_async
 from rbfoundry.live.remote import RemoteHost, serve_host
+from rbfoundry.system import timeouts
 from testbed.known import source
 from tests.live.planted import plant
 
@@ -326,9 +327,7 @@ async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):
     key, model = bytes(32), Model.parse(7, "byzantine:1,crash:1")
     locals_ = [LocalHost(tmp_path / f"host-{number}") for number in range(3)]
     sockets = [socket.create_server(("127.0.0.1", 0)) for _ in locals_]
-    servers = [
-        await serve_host(host, listening, key) for host, listening in zip(locals_, sockets, strict=True)
-    ]
+    servers = [serve_host(host, listening, key) for host, listening in zip(locals_, sockets, strict=True)]
     addresses = [f"127.0.0.1:{listening.getsockname()[1]}" for listening in sockets]
     hosts, intruder = [RemoteHost(address, key) for address in addresses], RemoteHost(addresses[0], b"x" * 32)
     runs = (
@@ -343,3 +342,21 @@ async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):
     assert [(result.outcome, result.hosts) for result in results] == [("confirmed", 3)] * 2
     assert refused.outcome == "unfinished"
     assert "cannot be reached" in refused.reason
+
+
+async def test_a_crowd_without_the_key_pushes_out_itself_and_not_a_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(timeouts, "SIGN_IN", 3600)
+    local, listening = LocalHost(tmp_path / "host"), socket.create_server(("127.0.0.1", 0))
+    server, (name, port) = serve_host(local, listening, bytes(32)), listening.getsockname()
+    server.anonymous.most = 4
+    host = RemoteHost(f"{name}:{port}", bytes(32))
+    await host.call(b"")
+    channel = host._channel
+    crowd = [await asyncio.open_connection(name, port) for _ in range(12)]
+    assert [await reader.read() for reader, _ in crowd[:8]] == [b""] * 8
+    result = await run_live_async(source("bracha"), Model(4, 1), folder=tmp_path / "run", hosts=[host])
+    assert result.outcome == "confirmed"
+    assert host._channel is channel
+    for closing in (host, server, *(writer for _, writer in crowd)):
+        closing.close()
+    await local.close()

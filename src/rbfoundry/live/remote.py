@@ -11,6 +11,7 @@ from rbfoundry.controller.files import read_bytes
 from rbfoundry.controller.group import split_address
 from rbfoundry.core.errors import InputError
 from rbfoundry.live.host import Host
+from rbfoundry.system.gate import Entrant, Gate
 
 _DIGEST = b"live host"
 _MAX_FRAME_BYTES = 64 << 20
@@ -96,12 +97,9 @@ class _Server(Owner):
         self._host = host
         self._answering: set[asyncio.Task[None]] = set()
 
-    def accept(self) -> Channel:
-        channel = Channel(self, "host", _DIGEST, max_frame=_MAX_FRAME_BYTES)
-        asyncio.get_running_loop().call_later(
-            _CONNECT_SECONDS, lambda: None if channel.is_open else channel.close()
-        )
-        return channel
+    def on_open(self, channel: Channel, greeting: memoryview) -> None:
+        if channel.transport is not None:
+            Entrant.of(channel.transport).sign_in()
 
     def on_frame(self, channel: Channel, frame: memoryview) -> None:
         if frame:
@@ -113,5 +111,6 @@ class _Server(Owner):
         channel.send(frame[:_ID_BYTES] + await self._host.call(frame[_ID_BYTES:]))
 
 
-async def serve_host(host: Host, listening: socket.socket, key: bytes) -> asyncio.Server:
-    return await asyncio.get_running_loop().create_server(_Server(host, key).accept, sock=listening)
+def serve_host(host: Host, listening: socket.socket, key: bytes) -> Gate:
+    server = _Server(host, key)
+    return Gate(listening, lambda: Channel(server, "host", _DIGEST, max_frame=_MAX_FRAME_BYTES), None)

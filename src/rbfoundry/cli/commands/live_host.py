@@ -42,13 +42,11 @@ def command(
     name = address.rpartition(":")[0]
 
     async def serve() -> None:
-        stop, host = (
-            asyncio.Event(),
-            LocalHost(data, advertise or name, name, range(min(ports), max(ports) + 1) if ports else [0]),
-        )
+        stop = asyncio.Event()
+        host = LocalHost(data, advertise or name, name, range(min(ports), max(ports) + 1) if ports else [0])
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        server = await serve_host(host, listening, key)
+        server = serve_host(host, listening, key)
         click.echo(f"Listening on {name}:{listening.getsockname()[1]}.")
         await stop.wait()
         server.close()
