@@ -19,7 +19,9 @@ def is_installed() -> bool:
         return False
 
 
-if is_installed():
+if __name__ != "__main__":  # A replica's vetting process loads its parent's script.
+    pass
+elif is_installed():
     from rbfoundry.__main__ import main
 
     main()

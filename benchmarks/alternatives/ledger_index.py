@@ -30,7 +30,6 @@ def ten_bit_filter(options: rocksdict.Options) -> None:
 
 
 def large_memtable(options: rocksdict.Options) -> None:
-    options.set_write_buffer_size(storage.MEMTABLE_BYTES * storage.MEMTABLES_A_FILE)
     options.set_min_write_buffer_number_to_merge(1)
     options.set_max_write_buffer_number(3)
     options.set_memtable_prefix_bloom_ratio(0.005)
@@ -49,7 +48,7 @@ class InTable:
 
     def file(self, keys: list[bytes], changes: dict[bytes, bytes]) -> bool:
         changes |= dict.fromkeys(keys, ENTRY)
-        return not any(self._table.get_many(keys))
+        return not any(map(self._table.get, keys))
 
 
 class SortedRuns:

@@ -161,7 +161,7 @@ def fill(
                 raise RuntimeError("new verdicts were not all saved")
             seconds.append(time.monotonic() - before)
     table.flush(wait=True)
-    while table.compacting:
+    while table._db.property_int_value("rocksdb.num-running-compactions"):
         time.sleep(0.1)
     print(f"preloaded {table.size_bytes / 1e9:.1f} GB in {time.monotonic() - started:.0f} s")
     print(

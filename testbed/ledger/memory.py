@@ -18,9 +18,6 @@ class MemoryTable:
     def get(self, key: bytes) -> bytes | None:
         return self.pairs.get(key)
 
-    def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        return [self.pairs.get(key) for key in keys]
-
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:

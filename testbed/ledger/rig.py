@@ -31,14 +31,14 @@ class WriteOnce:
         pairs = msgspec.msgpack.decode(command, type=dict[bytes, bytes])
         if context.role == Role.LEARNER:
             raise Rejected("a learner may not write")
-        new = [key for key, old in zip(pairs, store.get_many(list(pairs)), strict=True) if old is None]
+        new = [key for key in pairs if store.get(key) is None]
         for key in new:
             store.put(key, pairs[key])
         return msgspec.msgpack.encode(len(new))
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         keys = msgspec.msgpack.decode(query, type=list[bytes])
-        values = store.get_many(keys)
+        values = list(map(store.get, keys))
         answer = msgspec.msgpack.encode(values)
         return Wait(keys, answer) if None in values else answer
 

@@ -305,7 +305,7 @@ async def test_a_backup_taken_as_the_leader_changes_holds_all_that_was_saved(rig
     result = await command("backup", rig.data / "backup", *rig.options)
     assert result.exit_code == 0, result.output
     table = RocksTable(rig.data / "backup" / "state-0")
-    assert table.get_many(list(saved)) == list(saved.values())
+    assert list(map(table.get, saved)) == list(saved.values())
     table.close()
 
 

@@ -18,7 +18,7 @@ from rbfoundry.ledger.state import Command, State, Transaction
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import segments
 from rbfoundry.ledger.storage.segments import SegmentLog
-from rbfoundry.ledger.storage.table import MEMTABLE_BYTES, RocksTable
+from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.memory import MemoryLog, MemoryTable
 from testbed.ledger.promises import Tickets
@@ -119,7 +119,7 @@ def test_the_table_and_a_transaction_match_their_twin(stored, pending, scans):
         for prefix, start, reverse in scans:
             found = list(transaction.scan(prefix, start=start, reverse=reverse))
             assert found == list(twin.scan(prefix, start=start, reverse=reverse))
-        assert transaction.get_many([*stored, *pending]) == twin.get_many([*stored, *pending])
+        assert all(transaction.get(key) == twin.get(key) for key in (*stored, *pending))
         table.close()
 
 
@@ -218,7 +218,7 @@ def test_a_folder_serves_one_process(tmp_path):
 
 
 def test_a_flush_ends_while_writes_go_on_and_has_then_saved_what_came_before(tmp_path):
-    table, filler = RocksTable(tmp_path / "table"), os.urandom(MEMTABLE_BYTES // 2)
+    table, filler = RocksTable(tmp_path / "table"), os.urandom(2 << 20)
     for number in range(8):
         table.write({b"before%d" % number: filler})
     table.flush(wait=False)

@@ -1,10 +1,12 @@
 """Commands get the same findings wherever they are vetted, and none holds up the replica or another."""
 
 import asyncio
+import multiprocessing
 import os
 import signal
 import threading
 import time
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -15,9 +17,18 @@ import uvloop
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.state import Command, Outcome
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.replica import vetting
+from rbfoundry.replica import intake as replica_intake
 from rbfoundry.replica.intake import BULK_AT_ONCE, Intake
 from testbed.ledger.rig import WriteOnce
+
+
+def leading(save) -> SimpleNamespace:
+    return SimpleNamespace(
+        machine=SimpleNamespace(index=0, leadership=True),
+        has_room=lambda needed: True,
+        locate=AsyncMock(return_value=wire.Redirect(0)),
+        save=save,
+    )
 
 
 class Measuring:
@@ -27,33 +38,51 @@ class Measuring:
         return b"%d %d" % (len(command), os.getpid())
 
 
-@pytest.mark.parametrize("turns", range(5))
-def test_processes_take_over_when_bulk_is_heavy_and_may_die(monkeypatch, turns):
-    """The loop notices a loss in several steps. The next commands come after each number of its `turns`."""
-    monkeypatch.setattr(vetting, "usable_cores", lambda: 3)
+def is_running(pid: int) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
 
-    async def vetted_by(vetter, sizes) -> set[int]:
-        outcomes = await asyncio.gather(*(vetter.vet(bytes(size), bulk=True) for size in sizes))
+
+@pytest.mark.parametrize(("fault", "turns"), [*((signal.SIGKILL, n) for n in range(5)), (signal.SIGSTOP, 0)])
+def test_processes_take_over_when_bulk_is_heavy_and_may_die_or_hang(monkeypatch, fault, turns):
+    """A loss is noticed in several steps. The next commands come after each number of the loop's `turns`."""
+    monkeypatch.setattr(replica_intake, "usable_cores", lambda: 2)
+    leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
+
+    async def submit(intake, payload: bytes) -> Outcome:
+        return await intake.submit(leader, wire.Submit(b"", 0, 0, payload, True), "worker")
+
+    async def vetted_by(intake, sizes) -> set[int]:
+        outcomes = await asyncio.gather(*(submit(intake, bytes(size)) for size in sizes))
         findings = [tuple(map(int, outcome.answer.split())) for outcome in outcomes]
         assert [size for size, _ in findings] == list(sizes)
         return {pid for _, pid in findings}
 
     async def main():
-        vetter, heavy = vetting.Vetter(Measuring()), range(100_000, 100_020)
-        assert await vetted_by(vetter, [10_000, 20_000]) == {os.getpid()}
-        first = await vetted_by(vetter, heavy) - {os.getpid()}
-        assert len(first) == 2
-        assert (await vetter.vet(b"bad" * 10_000, bulk=True)).rejection == "it is bad"
+        intake, heavy = Intake(Measuring()), range(100_000, 100_020)
+        assert await vetted_by(intake, [10_000, 20_000]) == {os.getpid()}
+        first = await vetted_by(intake, heavy) - {os.getpid()}
+        assert first
+        assert (await submit(intake, b"bad" * 10_000)).rejection == "it is bad"
+        first |= {process.pid for process in multiprocessing.active_children()}
         for pid in first:
-            os.kill(pid, signal.SIGKILL)
-        while turns and any(psutil.Process(pid).status() != psutil.STATUS_ZOMBIE for pid in first):
+            with suppress(ProcessLookupError):  # The pool ends the others once it has lost one.
+                os.kill(pid, fault)
+        while turns and any(map(is_running, first)):
             time.sleep(0.01)  # The loop must not run meanwhile.
         for _ in range(turns - 1):
             await asyncio.sleep(0)
-        second = await vetted_by(vetter, heavy) - {os.getpid()}
+        with monkeypatch.context() as impatient:
+            if fault == signal.SIGSTOP:
+                impatient.setattr(replica_intake, "VET_SECONDS", 0.5)
+            await vetted_by(intake, heavy)
+        second = await vetted_by(intake, heavy) - {os.getpid()}
         assert second and second.isdisjoint(first)
-        vetter.close()
-        assert not any(map(psutil.pid_exists, first | second))
+        intake.close()
+        async with asyncio.timeout(60):
+            while any(map(psutil.pid_exists, first | second)):
+                await asyncio.sleep(0.01)
 
     uvloop.run(main())
 
@@ -64,7 +93,7 @@ def test_the_event_loop_goes_on_while_a_command_is_vetted():
 
     async def main():
         asyncio.get_running_loop().call_soon(loop_ran.set)
-        assert await vetting.Vetter(slow).vet(bytes(897), bulk=False) == Outcome(b"1")
+        assert await Intake(slow).vet(bytes(897), bulk=False) == Outcome(b"1")
 
     uvloop.run(main())
 
@@ -87,13 +116,7 @@ def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_p
             await asyncio.sleep(0)
             return call
 
-        leader = SimpleNamespace(
-            machine=SimpleNamespace(index=0, leadership=True),
-            has_room=lambda needed: True,
-            locate=AsyncMock(return_value=wire.Redirect(0, 1)),
-            wait_for_followers=AsyncMock(),
-            save=save,
-        )
+        leader = leading(save)
         calls = [await submit(number, bulk=True) for number in range(BULK_AT_ONCE + 3)]
         calls.pop(BULK_AT_ONCE + 1).cancel()
         calls.append(await submit(999, bulk=False))

@@ -17,9 +17,8 @@ import uvloop
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
-from rbfoundry.net.frames import MAX_FRAME_BYTES
 from rbfoundry.net.layout import Address, listen
-from rbfoundry.net.transport import Channel, Refused, Server, Unreachable
+from rbfoundry.net.transport import MAX_FRAME_BYTES, Channel, Refused, Server, Unreachable
 
 PATIENCE = 60
 

@@ -3,7 +3,7 @@
 Owns the contract only. The log never looks inside a command, a query or an answer.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 MAX_COMMAND_BYTES = 8 << 20
@@ -45,9 +45,6 @@ class Reader(Protocol):
 
     def get(self, key: bytes) -> bytes | None: ...
 
-    def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        """Like `get` for each key, and faster."""
-
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
@@ -58,8 +55,6 @@ class Store(Reader, Protocol):
     """The map as one command sees it. Reads see the command's writes, which take effect all or none."""
 
     def put(self, key: bytes, value: bytes) -> None: ...
-
-    def put_many(self, pairs: Mapping[bytes, bytes]) -> None: ...
 
     def delete(self, key: bytes) -> None: ...
 
@@ -76,7 +71,7 @@ class Application(Protocol):
 
 @runtime_checkable
 class Vetting(Protocol):
-    """An application with costly tests that need no state. Its class must take no arguments."""
+    """An application with costly tests that need no state. It is pickled for other processes."""
 
     def vet(self, command: bytes) -> bytes:
         """Runs once, at the leader, on a thread or in another process, before the command enters the log.

@@ -61,8 +61,6 @@ class Lag(enum.IntEnum):
     LITTLE = enum.auto()
     SOME = enum.auto()
     """As a leader it could answer nobody for a while, so it does not stand."""
-    MUCH = enum.auto()
-    """It tells the leader, which holds bulk back if three say so."""
     HOPELESS = enum.auto()
     """Copying the leader's state would be quicker."""
 
@@ -126,10 +124,6 @@ class Machine:
     def quorum_room(self) -> Room:
         """What can be saved without taking more than that from a disk that the quorum cannot do without."""
         return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
-
-    @property
-    def behind(self) -> bool:
-        return self.lag >= Lag.MUCH
 
     # Inputs
 
@@ -398,7 +392,7 @@ class Machine:
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         self._acknowledged = self.held
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.room, self.behind)
+        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.room)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages

@@ -86,8 +86,6 @@ class Ack(_Message, frozen=True):
     """The sender's disk holds the leader's log up to here."""
     resend_from: int | None
     room: Room = Room.BULK
-    behind: bool = False
-    """The sender has much saved log still to apply."""
 
 
 Message = Probe | Report | Elect | Vote | Append | Ack

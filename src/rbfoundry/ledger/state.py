@@ -7,7 +7,7 @@ import heapq
 import itertools
 import logging
 import struct
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any, Protocol
 
 import msgspec
@@ -109,10 +109,6 @@ class Transaction:
     def get(self, key: bytes) -> bytes | None:
         return self.changes[key] if key in self.changes else self._table.get(key)
 
-    def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        stored = self._table.get_many(keys)
-        return stored if self.changes.keys().isdisjoint(keys) else list(map(self.changes.get, keys, stored))
-
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
@@ -126,9 +122,6 @@ class Transaction:
 
     def put(self, key: bytes, value: bytes) -> None:
         self.changes[key] = value
-
-    def put_many(self, pairs: Mapping[bytes, bytes]) -> None:
-        self.changes.update(pairs)
 
     def delete(self, key: bytes) -> None:
         self.changes[key] = None

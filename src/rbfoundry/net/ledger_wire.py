@@ -43,8 +43,6 @@ class Locate(_Wire, frozen=True):
 
 class Redirect(_Wire, frozen=True):
     leader: int | None
-    view: int
-    era: int = 0
 
 
 class Inspect(_Wire, frozen=True):

@@ -1,34 +1,40 @@
 """Typed calls and one-way messages between processes, over mutual TLS.
 
-Owns calls, lazy connections and timeouts. Knows nothing of what is sent: payloads are MessagePack, decoded
-by msgspec into a type that the receiver names, so nothing from the network is executed.
+Owns frames, calls, lazy connections and timeouts. Knows nothing of what is sent: payloads are MessagePack,
+decoded by msgspec into a type that the receiver names, so nothing from the network is executed.
 """
 
 import asyncio
-import contextlib
+import enum
 import inspect
 import itertools
 import logging
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+import struct
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
 
 from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role, role_of
-from rbfoundry.net.frames import MAX_UNSENT_BYTES, Connection, Kind, framed
-from rbfoundry.net.frames import Refused as Refused
 from rbfoundry.net.layout import Address
 from rbfoundry.system import timeouts
 from rbfoundry.system.gate import Entrant, Gate, notice_silent_peer
 
+MAX_FRAME_BYTES = 32 << 20
+MAX_UNSENT_BYTES = 32 << 20
+MAX_CORKED_BYTES = 16 << 10
 MAX_CALLS_A_CONNECTION = 4096
 MAX_HANDSHAKES = 2048
 """More than a cluster's workers, which all connect at once after a failover and may be slow about it."""
 
+_HEADER = struct.Struct("!IBQ")  # payload bytes, kind, call number
+_decoder = cache(msgspec.msgpack.Decoder)
 _log = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
@@ -47,144 +53,181 @@ class Unreachable(Exception):
     """No answer: no connection, a lost one, or a timeout. The call may or may not have run."""
 
 
+class Refused(Exception):
+    """The call was turned down, and sending it again will not help. A handler raises it to say why."""
+
+
+class _Kind(enum.IntEnum):
+    MESSAGE = 1
+    CALL = 2
+    REPLY = 3
+    REFUSAL = 4
+
+
+class _Frame(NamedTuple):
+    kind: int
+    number: int
+    payload: bytes
+
+
+def _framed(kind: _Kind, number: int, content: object) -> bytes:
+    payload = msgspec.msgpack.encode(content)
+    if len(payload) > MAX_FRAME_BYTES:
+        raise Refused(f"a message of {len(payload)} bytes is over the limit of {MAX_FRAME_BYTES}")
+    return _HEADER.pack(len(payload), kind, number) + payload
+
+
+async def _read_frame(reader: asyncio.StreamReader, *kinds: _Kind) -> _Frame:
+    size, kind, number = _HEADER.unpack(await reader.readexactly(_HEADER.size))
+    if size > MAX_FRAME_BYTES or kind not in kinds:
+        raise Refused(f"a frame of kind {kind} and {size} bytes is of the wrong kind or too large")
+    return _Frame(kind, number, await reader.readexactly(size))
+
+
+def _decoded(frame: _Frame, kind: Any) -> Any:
+    try:
+        return _decoder(kind).decode(frame.payload)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Refused(f"a message is malformed: {error}") from error
+
+
+class _Outbox:
+    """Frames on their way out of one connection. They wait here until it has a `writer`.
+
+    The first frame of a turn of the loop leaves at once, and small ones after it share a write. With 32 calls
+    at a time, that makes each five times cheaper.
+    """
+
+    def __init__(self, writer: asyncio.StreamWriter | None = None) -> None:
+        self.writer, self._waiting, self._is_corked = writer, bytearray(), False
+
+    @property
+    def is_full(self) -> bool:
+        unsent = self.writer.transport.get_write_buffer_size() if self.writer else len(self._waiting)
+        return unsent > MAX_UNSENT_BYTES
+
+    def put(self, frame: bytes) -> None:
+        self._waiting += frame
+        if not self._is_corked:
+            asyncio.get_running_loop().call_soon(self.flush)
+        if not self._is_corked or len(self._waiting) > MAX_CORKED_BYTES:
+            self.flush(corked=True)
+
+    def flush(self, corked: bool = False) -> None:
+        self._is_corked = corked
+        if self._waiting and self.writer and not self.writer.is_closing():
+            frames, self._waiting = self._waiting, bytearray()
+            self.writer.write(frames)
+
+    def abort(self, reason: object = None) -> None:
+        self.flush()
+        if self.writer and reason:
+            _log.warning("closing the connection with %s: %s", self.writer.get_extra_info("peername"), reason)
+        if self.writer:
+            self.writer.transport.abort()
+
+
+@dataclass(eq=False)
 class Peer:
     """The authenticated other end of one incoming connection."""
 
-    def __init__(self, role: Role, address: Address) -> None:
-        self.role = role
-        self.address = address
-        self.connected = True
-
-
-Handler = Callable[[Any, Peer], object]
-"""Takes a decoded request and returns the reply, or an awaitable of it. A one-way message's is dropped."""
+    role: Role
 
 
 class Server:
-    """Serves one request type, usually a union of tagged structs, to peers that hold a certificate."""
+    """Serves one request type, usually a union of tagged structs, to peers that hold a certificate.
+
+    `handler` returns the reply to a request, or an awaitable of it. That of a one-way message is dropped.
+    """
 
     def __init__(
         self,
         credentials: Credentials,
         request_type: Any,
-        handler: Handler,
-        on_disconnect: Callable[[Peer], None] | None = None,
+        handler: Callable[[Any, Peer], object],
+        on_disconnect: Callable[[Peer], None] = lambda peer: None,
     ) -> None:
-        self.credentials = credentials
-        self.decode = msgspec.msgpack.Decoder(request_type).decode
-        self.handler = handler
-        self.on_disconnect = on_disconnect
-        self.connections: set[_Incoming] = set()
-        self.tasks: set[asyncio.Task[None]] = set()
+        self._credentials, self._handler, self._on_disconnect = credentials, handler, on_disconnect
+        self._request_type = request_type
+        self._tasks: set[asyncio.Task[None]] = set()
         self._gate: Gate | None = None
 
     async def start(self, listener: socket.socket) -> None:
         """Take over a socket made by `listen`."""
-        self._gate = Gate(listener, lambda: _Incoming(self), self.credentials.server_context, MAX_HANDSHAKES)
+        self._gate = Gate(listener, self._protocol, self._credentials.server_context, MAX_HANDSHAKES)
 
     def close(self) -> None:
         """Stop listening, end every connection and cancel the handlers that are running."""
-        for connection in list(self.connections):
-            connection.abort()
         if self._gate is not None:
             self._gate.close()
             self._gate = None
-        for task in self.tasks:
+        for task in self._tasks:
             task.cancel()
 
-    @property
-    def serving(self) -> bool:
-        return self._gate is not None
+    def _protocol(self) -> asyncio.Protocol:
+        def opened(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            Entrant.of(writer.transport).sign_in()  # TLS has verified its certificate.
+            self._spawn(self._serve(Peer(role_of(writer.get_extra_info("peercert"))), reader, writer))
 
+        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), opened)
 
-class _Incoming(Connection):
-    def __init__(self, server: Server) -> None:
-        super().__init__()
-        self._server = server
-        self._running = 0
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._tasks.discard)
+        return task
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        host, port = (transport.get_extra_info("peername") or ("unknown", 0))[:2]
-        self._peer = Peer(role_of(transport.get_extra_info("peercert")), Address(host, port))
-        self._server.connections.add(self)
-        Entrant.of(transport).sign_in()  # TLS has verified its certificate.
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        if self not in self._server.connections:
-            return
-        self._server.connections.remove(self)
-        self._peer.connected = False
-        if self._server.on_disconnect is not None:
-            self._server.on_disconnect(self._peer)
-
-    def pause_writing(self) -> None:
-        self.transport.pause_reading()  # A peer that takes no replies gets to send no more calls.
-
-    def resume_writing(self) -> None:
-        self.transport.resume_reading()
-
-    def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
-        if kind not in (Kind.MESSAGE, Kind.CALL):
-            self.drop(f"a frame of unknown kind {kind}")
-            return
-        if self._running >= MAX_CALLS_A_CONNECTION:
-            self.drop(f"over {MAX_CALLS_A_CONNECTION} calls at once")
-            return
+    async def _serve(self, peer: Peer, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        running: set[asyncio.Task[None]] = set()
+        outbox = _Outbox(writer)
         try:
-            request = self._server.decode(payload)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            self._refuse(kind, number, Refused(f"malformed request: {error}"))
-            return
-        try:
-            reply = self._server.handler(request, self._peer)
-            if inspect.isawaitable(reply):
-                self._running += 1
-                task = asyncio.ensure_future(self._finish(kind, number, reply))
-                self._server.tasks.add(task)
-                task.add_done_callback(self._server.tasks.discard)
-            elif kind == Kind.CALL:
-                self.write(framed(Kind.REPLY, number, reply))
-        except Exception as error:
-            self._refuse(kind, number, error)
-
-    async def _finish(self, kind: int, number: int, pending: Awaitable[object]) -> None:
-        try:
-            reply = await pending
-            if kind == Kind.CALL:
-                self.write(framed(Kind.REPLY, number, reply))
-        except Exception as error:
-            self._refuse(kind, number, error)
+            while len(running) <= MAX_CALLS_A_CONNECTION:
+                await writer.drain()  # A peer that takes no replies gets to send no more calls.
+                frame = await _read_frame(reader, _Kind.MESSAGE, _Kind.CALL)
+                if inspect.isawaitable(result := self._handle(frame, peer)):
+                    running.add(task := self._spawn(_reply_later(outbox, frame, result)))
+                    task.add_done_callback(running.discard)
+                else:
+                    _reply(outbox, frame, result)
+            raise Refused(f"over {MAX_CALLS_A_CONNECTION} calls at once")
+        except Refused as error:
+            outbox.abort(error)
+        except (EOFError, OSError):
+            pass
         finally:
-            self._running -= 1
+            outbox.abort()
+            # Not before the handlers of its last frames have started.
+            asyncio.get_running_loop().call_soon(self._on_disconnect, peer)
 
-    def _refuse(self, kind: int, number: int, error: Exception) -> None:
-        expected = isinstance(error, Refused | InputError)
-        if not expected:
-            _log.error("a handler failed", exc_info=error)
-        if kind == Kind.CALL:
-            reason = str(error) if expected else f"internal error: {error!r}"
-            self.write(framed(Kind.REFUSAL, number, reason[:4000]))
-        elif expected:
-            self.drop(str(error))
+    def _handle(self, frame: _Frame, peer: Peer) -> object:
+        try:
+            return self._handler(_decoded(frame, self._request_type), peer)
+        except Exception as error:
+            return error
 
 
-class _Outgoing(Connection):
-    def __init__(self) -> None:
-        super().__init__()
-        self.calls: dict[int, asyncio.Future[tuple[int, bytearray] | None]] = {}
+async def _reply_later(outbox: _Outbox, frame: _Frame, pending: Awaitable[object]) -> None:
+    try:
+        result = await pending
+    except Exception as error:
+        result = error
+    _reply(outbox, frame, result)
 
-    def frame_received(self, kind: int, number: int, payload: bytearray) -> None:
-        if kind not in (Kind.REPLY, Kind.REFUSAL):
-            self.drop(f"a frame of unknown kind {kind}")
-        elif (call := self.calls.get(number)) is not None and not call.done():
-            call.set_result((kind, payload))
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.writable.set()
-        for call in self.calls.values():
-            if not call.done():
-                call.set_result(None)
+def _reply(outbox: _Outbox, frame: _Frame, result: object) -> None:
+    """`result` is what the handler returned or raised."""
+    if isinstance(result, Exception) and not isinstance(result, Refused | InputError):
+        _log.error("a handler failed", exc_info=result)
+        result = Refused(f"internal error: {result!r}") if frame.kind == _Kind.CALL else None
+    if frame.kind == _Kind.MESSAGE:
+        if isinstance(result, Exception):  # Its sender has no other way to hear of it.
+            outbox.abort(result)
+    elif isinstance(result, Exception):
+        outbox.put(_framed(_Kind.REFUSAL, frame.number, str(result)[:4000]))
+    else:
+        try:
+            outbox.put(_framed(_Kind.REPLY, frame.number, result))
+        except Exception as error:  # It is too large, or cannot be encoded.
+            _reply(outbox, frame, error)
 
 
 class Channel:
@@ -201,114 +244,92 @@ class Channel:
         server_role: Role,
         silent_seconds: int = timeouts.SILENT_PEER,
     ) -> None:
-        self._silent_seconds = silent_seconds
         self.address = address
-        self._context = credentials.client_context
-        self._server_role = server_role
-        self._connection: _Outgoing | None = None
-        self._connecting: asyncio.Task[str | None] | None = None
-        self._connect_seconds = timeouts.CONNECT
-        self._distrust = ""
-        self._backlog: list[bytearray] = []
-        self._backlog_bytes = 0
+        self._context, self._server_role = credentials.client_context, server_role
+        self._connect_seconds, self._silent_seconds = timeouts.CONNECT, silent_seconds
+        self._connection: asyncio.Task[None] | None = None
+        self._outbox = _Outbox()
+        self._calls: dict[int, asyncio.Future[_Frame | str]] = {}
+        """Each gets its reply, or why there will be none."""
         self._numbers = itertools.count(1)
+        self._distrust = ""
 
     async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float) -> Reply:
         """Send a request once and return its reply. Raises Unreachable or Refused."""
         number = next(self._numbers)
-        frame = framed(Kind.CALL, number, request)
+        frame = _framed(_Kind.CALL, number, request)
+        self._calls[number] = answered = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout):
-                answer = await self._exchange(number, frame)
+                while not answered.done() and not self._write(frame):
+                    await asyncio.sleep(0.01)
+                answer = await answered
         except TimeoutError:
-            raise Unreachable(f"{self.address}: no answer in {timeout:g} s") from None
-        if answer is None:
-            raise Unreachable(f"{self.address}: the connection was lost")
-        kind, payload = answer
-        try:
-            if kind == Kind.REFUSAL:
-                raise Refused(msgspec.msgpack.decode(payload, type=str))
-            return msgspec.msgpack.decode(payload, type=reply_type)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise Refused(f"{self.address}: malformed reply: {error}") from error
+            answer = f"no answer in {timeout:g} s"
+        finally:
+            del self._calls[number]
+        if isinstance(answer, str):
+            raise Unreachable(f"{self.address}: {answer}")
+        if answer.kind == _Kind.REFUSAL:
+            raise Refused(_decoded(answer, str))
+        return cast(Reply, _decoded(answer, reply_type))
 
     def send(self, message: object) -> None:
         """Send without waiting. The message is lost if the server is down or far behind."""
-        frame = framed(Kind.MESSAGE, 0, message)
-        if (connection := self._open_connection()) is not None:
-            if connection.writable.is_set():
-                connection.write(frame)
-            return
-        if self._backlog_bytes < MAX_UNSENT_BYTES:
-            self._backlog.append(frame)
-            self._backlog_bytes += len(frame)
-        self._start_connecting()
+        self._write(_framed(_Kind.MESSAGE, 0, message))
 
-    def close(self) -> None:
+    def close(self, problem: str = "the connection was lost") -> None:
         """End the connection and fail its calls. Using the channel again opens a new one."""
-        if self._connecting is not None:
-            self._connecting.cancel()
-            self._connecting = None
         if self._connection is not None:
-            self._connection.abort()
-            self._connection = None
-        self._backlog, self._backlog_bytes = [], 0
+            self._connection.cancel()
+        self._outbox.abort()
+        self._connection, self._outbox = None, _Outbox()
+        for call in self._calls.values():
+            if not call.done():
+                call.set_result(problem)
 
-    async def _exchange(self, number: int, frame: bytearray) -> tuple[int, bytearray] | None:
-        if self._open_connection() is None:
-            connecting = self._start_connecting()
-            await asyncio.wait([connecting])
-            if not connecting.cancelled() and (problem := connecting.result()):
-                raise Unreachable(f"{self.address}: {problem}")
-        while (connection := self._open_connection()) is not None and not connection.writable.is_set():
-            await connection.writable.wait()
-        if connection is None:
-            return None
-        connection.calls[number] = asyncio.get_running_loop().create_future()
+    def _write(self, frame: bytes) -> bool:
+        """Returns whether there was room for it."""
+        self._connection = self._connection or asyncio.create_task(self._run())
+        if has_room := not self._outbox.is_full:
+            self._outbox.put(frame)
+        return has_room
+
+    async def _run(self) -> None:
+        """One connection, from the attempt to open it until its loss."""
+        outbox, problem = self._outbox, "the connection was lost"
         try:
-            connection.write(frame)
-            return await connection.calls[number]
+            reader, outbox.writer = await self._connect()
+            outbox.flush()
+            while frame := await _read_frame(reader, _Kind.REPLY, _Kind.REFUSAL):
+                if (call := self._calls.get(frame.number)) and not call.done():
+                    call.set_result(frame)
+        except Unreachable as error:
+            problem = str(error)
+        except (EOFError, OSError, Refused):
+            pass
         finally:
-            del connection.calls[number]
+            if outbox is self._outbox:  # Otherwise it was closed, and may have a successor already.
+                self.close(problem)
 
-    def _open_connection(self) -> _Outgoing | None:
-        if self._connection is not None and self._connection.transport.is_closing():
-            self._connection = None
-        return self._connection
-
-    def _start_connecting(self) -> asyncio.Task[str | None]:
-        if self._connecting is None or self._connecting.done():
-            self._connecting = asyncio.ensure_future(self._connect())
-        return self._connecting
-
-    async def _connect(self) -> str | None:
-        """Returns what went wrong, if anything."""
-        problem = None
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         try:
-            async with asyncio.timeout(self._connect_seconds):
-                transport, connection = await asyncio.get_running_loop().create_connection(
-                    _Outgoing, *self.address, ssl=self._context
-                )
+            async with asyncio.timeout(seconds := self._connect_seconds):
+                reader, writer = await asyncio.open_connection(*self.address, ssl=self._context)
         except TimeoutError:
-            problem = f"no connection in {self._connect_seconds:g} s"
-            self._connect_seconds = min(self._connect_seconds + 1, timeouts.LONGEST_CONNECT)
+            self._connect_seconds = min(seconds + 1, timeouts.LONGEST_CONNECT)
+            raise Unreachable(f"no connection in {seconds:g} s") from None
         except ssl.SSLCertVerificationError as error:
-            problem = why_untrusted(error)
-            if problem != self._distrust:  # Callers retry in silence, and no retry will mend this.
+            if (problem := why_untrusted(error)) != self._distrust:  # Callers retry in silence, and in vain.
                 _log.error("%s is not trusted: %s", self.address, problem)
             self._distrust = problem
+            raise Unreachable(problem) from None
         except (OSError, UnicodeError) as error:
-            problem = str(error) or "the connection was closed during the TLS handshake"
-        else:
-            role = role_of(transport.get_extra_info("peercert"))
-            if role is self._server_role:
-                self._connection, self._connect_seconds = connection, timeouts.CONNECT
-                with contextlib.suppress(OSError):  # The server may be gone already.
-                    notice_silent_peer(transport.get_extra_info("socket"), self._silent_seconds)
-                for frame in self._backlog:
-                    connection.write(frame)
-            else:
-                transport.abort()
-                problem = f"expected a {self._server_role}, found a {role}"
-        self._backlog, self._backlog_bytes = [], 0
-        return problem
+            raise Unreachable(str(error) or "the connection was closed during the TLS handshake") from None
+        self._connect_seconds = timeouts.CONNECT
+        if (role := role_of(writer.get_extra_info("peercert"))) is not self._server_role:
+            writer.transport.abort()
+            raise Unreachable(f"expected a {self._server_role}, found a {role}")
+        if not writer.is_closing():
+            notice_silent_peer(writer.get_extra_info("socket"), self._silent_seconds)
+        return reader, writer

@@ -1,29 +1,42 @@
-"""The way of a command from the network to the leader's log. Owns who goes first, and how much may wait.
+"""The way of a command from the network to the leader's log. Owns who goes first, and where it is vetted.
 
 Bulk takes its turn, a few commands at a time. Every other command passes it, because somebody waits for that
-one.
+one. Vetting runs on a thread, so that heartbeats go on. Bulk that comes faster than that goes to processes.
 """
 
 import asyncio
+import logging
+import multiprocessing
+import os
+import time
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 
 from rbfoundry.ledger.application import Application, Vetting
 from rbfoundry.ledger.space import Room
-from rbfoundry.ledger.state import Command
-from rbfoundry.ledger.timing import HOLD_SECONDS
+from rbfoundry.ledger.state import Command, Outcome, vet
+from rbfoundry.ledger.timing import HOLD_SECONDS, VET_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.replica.life import Life
-from rbfoundry.replica.vetting import Vetter
+from rbfoundry.system.processes import end_with_parent, usable_cores
 
 BULK_AT_ONCE = 24
 """How many commands of bulk may be vetted or logged and not yet applied, and so ahead of an urgent one."""
 MAX_WAITING_BYTES = 256 << 20
 """Of bulk, and as much again of other commands."""
+SMALL_BYTES = 512
+"""Vetting a command this small takes less time than handing it to a thread would."""
+BUSY_BYTES = 256 << 10
+"""With more bulk than this waiting, a thread is too slow."""
+MAX_PROCESSES = 6
+
+_log = logging.getLogger(__name__)
 
 
 class Intake:
     def __init__(self, application: Application) -> None:
-        self._vetter = Vetter(application) if isinstance(application, Vetting) else None
+        self._vetting = application if isinstance(application, Vetting) else None
+        self._pool: ProcessPoolExecutor | None = None
         self._bulk_turn = asyncio.Semaphore(BULK_AT_ONCE)
         self._waiting_bytes = {True: 0, False: 0}
 
@@ -40,7 +53,6 @@ class Intake:
             if not bulk:
                 return await self._save(life, request, role)
             async with self._bulk_turn:
-                await life.wait_for_followers()
                 if life.machine.leadership is None or not life.has_room(Room.BULK):
                     return await life.locate()
                 return await self._save(life, request, role)
@@ -48,16 +60,32 @@ class Intake:
             self._waiting_bytes[bulk] -= size
 
     def close(self) -> None:
-        if self._vetter is not None:
-            self._vetter.close()
+        if self._pool is not None:
+            self._pool.shutdown(wait=False)
+            self._pool = None
 
     async def _save(self, life: Life, request: wire.Submit, role: Role) -> wire.Answer:
-        payload: bytes | None = request.payload
-        findings = b""
-        if self._vetter is not None:
-            vetted = await self._vetter.vet(request.payload, bulk=request.bulk)
-            if vetted.rejection is not None:
-                return vetted
-            payload, findings = None if request.bulk else payload, vetted.answer
+        if (vetted := await self.vet(request.payload, bulk=request.bulk)).rejection is not None:
+            return vetted
+        payload = None if request.bulk and self._vetting else request.payload
         sender = request.client, request.number, request.oldest_open
-        return await life.save(Command(*sender, 0.0, role, payload, findings))
+        return await life.save(Command(*sender, time.time(), role, payload, vetted.answer))
+
+    async def vet(self, command: bytes, *, bulk: bool) -> Outcome:
+        if self._vetting is None or len(command) <= SMALL_BYTES:
+            return vet(self._vetting, command)
+        if bulk and ((pool := self._pool) or self._waiting_bytes[True] > BUSY_BYTES):
+            count, afresh = min(usable_cores(), MAX_PROCESSES), multiprocessing.get_context("spawn")
+            try:
+                pool = self._pool = pool or ProcessPoolExecutor(
+                    count, afresh, end_with_parent, (os.getpid(),)
+                )
+                async with asyncio.timeout(VET_SECONDS):  # A pool cannot fail cleanly with a cancelled job.
+                    return await asyncio.shield(asyncio.wrap_future(pool.submit(vet, self._vetting, command)))
+            except (BrokenExecutor, OSError) as error:
+                if pool is self._pool:
+                    _log.warning("a vetting process failed, and all will be replaced: %r", error)
+                    for process in multiprocessing.active_children():
+                        process.kill()
+                    self.close()
+        return await asyncio.to_thread(vet, self._vetting, command)

@@ -14,8 +14,6 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from typing import Any
 
-from msgspec.structs import replace
-
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
@@ -46,7 +44,7 @@ from rbfoundry.system.syncer import Syncer
 CHECKPOINT_TICKS = 40
 SCRUB_SECONDS = 24 * 3600
 MAX_BACKLOG = 20_000
-LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
+LAG_BYTES = {Lag.SOME: 1 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
 
@@ -71,7 +69,7 @@ class Life:
         self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
         self.machine.basis = basis(volume.table)
         self._service = Service(self.machine, state)
-        self._lender = Lender(volume)
+        self.lender = Lender(volume)
         self._measure_space()
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
@@ -99,12 +97,8 @@ class Life:
     def has_room(self, needed: Room) -> bool:
         return self.machine.quorum_room >= needed and self._service.backlog < MAX_BACKLOG
 
-    async def wait_for_followers(self) -> None:
-        while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
-            await asyncio.sleep(TICK_SECONDS / 2)
-
     async def save(self, command: Command) -> wire.Answer:
-        return await self._serve(partial(self._service.submit, replace(command, time=time.time())))
+        return await self._serve(partial(self._service.submit, command))
 
     async def query(self, query: wire.Query, role: Role) -> wire.Answer:
         await self.locate()
@@ -148,11 +142,8 @@ class Life:
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
-                return self._lender.lend(identity, applied)
+                return self.lender.lend(identity, applied)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
-
-    async def read_loan(self, fetch: wire.Fetch) -> bytes:
-        return await self._lender.read(fetch)
 
     def status(self) -> ReplicaStatus:
         machine, meta = self.machine, self._volume.meta
@@ -182,7 +173,7 @@ class Life:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        self._lender.close()
+        self.lender.close()
         self._volume.close()
 
     # Effects
@@ -310,11 +301,10 @@ class Life:
     def _lag(self) -> Lag:
         log = self._volume.log
         backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
-        if backlog < LAG_BYTES[Lag.MUCH]:
+        if backlog < LAG_BYTES[Lag.HOPELESS]:
             return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
         size = self._volume.table.size_bytes
-        has_room = self._free_bytes > 2 * (size + backlog)
-        return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
+        return Lag.HOPELESS if backlog > size // 4 and self._free_bytes > 2 * (size + backlog) else Lag.SOME
 
     def _measure_space(self) -> None:
         disk = shutil.disk_usage(self._volume.folder)
@@ -328,7 +318,7 @@ class Life:
         needed = applied = self._service.state.applied.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
-        self._volume.checkpoint(applied, self._lender.oldest_needed(needed))
+        self._volume.checkpoint(applied, self.lender.oldest_needed(needed))
 
     async def _fetch_snapshot(self, source: int) -> None:
         # A connection of its own keeps heartbeats from queueing behind the files.
@@ -379,9 +369,7 @@ class Life:
         task.add_done_callback(finished)
 
     def _redirect(self) -> wire.Redirect:
-        identity = self._volume.meta.identity
-        leader = None if self._ended or self._leader is None else self.machine.leader
-        return wire.Redirect(leader, self.machine.view, identity.era if identity else 0)
+        return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
         if self.machine.standing is Standing.RECOVERED:

@@ -160,11 +160,11 @@ class _Replica:
             case wire.Submit() | wire.Query() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Submit():
-                return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None, 0)
+                return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None)
             case wire.Query():
-                return life.query(request, peer.role) if life else wire.Redirect(None, 0)
+                return life.query(request, peer.role) if life else wire.Redirect(None)
             case wire.Locate():
-                return life.locate(request.suspect) if life else wire.Redirect(None, 0)
+                return life.locate(request.suspect) if life else wire.Redirect(None)
             case wire.Inspect():
                 return self._status()
             case wire.Attest():
@@ -173,7 +173,7 @@ class _Replica:
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
-                return self._allow(peer, Role.REPLICA, Role.OPERATOR).read_loan(request)
+                return self._allow(peer, Role.REPLICA, Role.OPERATOR).lender.read(request)
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
         self._senders[peer] = request.header.sender

@@ -7,7 +7,6 @@ import asyncio
 import os
 import shutil
 import time
-from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,8 +17,7 @@ from rbfoundry.net.ledger_wire import Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused
 from rbfoundry.system.durable import sync_path
 
-CHUNK_BYTES = 1 << 20
-CHUNKS_IN_FLIGHT = 4
+CHUNK_BYTES = 4 << 20
 MAX_LOANS = 8
 
 
@@ -80,22 +78,13 @@ def _chunk(path: Path, offset: int) -> bytes:
 
 async def download(channel: Channel, loan: Loan, folder: Path) -> None:
     """Copy a loan's files into `folder` and sync them. Raises Unreachable or Refused."""
-    asked: deque[asyncio.Task[bytes]] = deque()
-    try:
-        for name, size in loan.files.items():
-            offsets = deque(range(0, size, CHUNK_BYTES))
-            with (folder / name).open("wb") as file:
-                while offsets or asked:
-                    while offsets and len(asked) < CHUNKS_IN_FLIGHT:
-                        fetch = Fetch(loan.name, name, offsets.popleft())
-                        asked.append(asyncio.create_task(channel.call(fetch, bytes, TRANSFER_SECONDS)))
-                    await asyncio.to_thread(file.write, await asked.popleft())
-                if file.tell() != size:
-                    raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
-                file.flush()
-                await asyncio.to_thread(os.fsync, file.fileno())
-        await asyncio.to_thread(sync_path, folder)
-    finally:
-        for task in asked:
-            task.cancel()
-        await asyncio.gather(*asked, return_exceptions=True)
+    for name, size in loan.files.items():
+        with (folder / name).open("wb") as file:
+            for offset in range(0, size, CHUNK_BYTES):
+                chunk: bytes = await channel.call(Fetch(loan.name, name, offset), bytes, TRANSFER_SECONDS)
+                await asyncio.to_thread(file.write, chunk)
+            if file.tell() != size:
+                raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
+            file.flush()
+            await asyncio.to_thread(os.fsync, file.fileno())
+    await asyncio.to_thread(sync_path, folder)

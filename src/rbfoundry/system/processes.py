@@ -63,11 +63,10 @@ def fork(child: Child, *, outlives_parent: bool = False) -> int:
     status = FAILED
     try:
         if not outlives_parent:
-            _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if outlives_parent or os.getppid() == parent:
-            _become(child)
-            child.run()
-            status = 0
+            end_with_parent(parent)
+        _become(child)
+        child.run()
+        status = 0
     except BaseException as error:
         if isinstance(error, InputError):
             logging.getLogger(__name__).error(str(error))
@@ -111,6 +110,12 @@ def _become(child: Child) -> None:
     for descriptor in set(map(int, os.listdir("/dev/fd"))) - kept:
         os.dup2(null, descriptor, inheritable=False)
     setproctitle(f"rbfoundry {child.name}")
+
+
+def end_with_parent(parent: int) -> None:
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(FAILED)
 
 
 def adopt_orphans() -> None:

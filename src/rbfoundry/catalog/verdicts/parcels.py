@@ -46,7 +46,8 @@ def wrap(
 ) -> list[Parcel]:
     """`problems` holds what `admission.problem_with` said of each verdict."""
     parcels = []
-    for cut in _cuts(len(verdicts), -(-len(verdicts) // PARCEL_VERDICTS)):
+    for start in range(0, len(verdicts), PARCEL_VERDICTS):
+        cut = slice(start, start + PARCEL_VERDICTS)
         own = verdicts[cut]
         refused = {
             at: f"{own[at].key[:64]}: {problem}" for at, problem in enumerate(problems[cut]) if problem
@@ -60,11 +61,6 @@ def wrap(
         keys = [bytes.fromhex(one.key) if is_hex(one.key, 64) else b"" for one in own]
         parcels.append(Parcel(keys, numbers, list(labels), refused, content))
     return parcels
-
-
-def _cuts(length: int, count: int) -> list[slice]:
-    """`count` nearly equal slices."""
-    return [slice(length * part // count, length * (part + 1) // count) for part in range(count)]
 
 
 def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:

@@ -16,7 +16,6 @@ import os
 import struct
 import zlib
 from array import array
-from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -24,8 +23,6 @@ from rbfoundry.ledger.disk import DiskUnusable, Entry, Position
 from rbfoundry.system.durable import sync_path
 
 SEGMENT_BYTES = 8 << 20
-RECENT_BYTES = 4 << 20
-"""The newest entries stay in memory, since a leader reads each five times."""
 _CHECKSUM = struct.Struct("!I")
 _FIELDS = struct.Struct("!IQQ")  # body bytes, view, op
 _HEADER_BYTES = _CHECKSUM.size + _FIELDS.size
@@ -129,8 +126,6 @@ class SegmentLog:
         self._segments: list[_Segment] = []
         self._generation = 0
         self._new_file = False
-        self._recent: OrderedDict[int, Entry] = OrderedDict()
-        self._recent_bytes = 0
         self.base = self.last = applied
         try:
             self._load(applied, floor)
@@ -180,8 +175,6 @@ class SegmentLog:
         start = segment.ends[low - 1]
         high = min(last, segment.last.op) - segment.base.op
         high = bisect.bisect_left(segment.ends, start + max_bytes, low, high)
-        if first in self._recent:
-            return [self._recent[op] for op in range(first, first + high - low + 1)]
         content = os.pread(segment.descriptor, segment.ends[high] - start, start)
         entries = [
             Entry(position.view, bytes(body))
@@ -202,10 +195,6 @@ class SegmentLog:
         segment.write(b"".join(_record(Position(e.view, op), e.body) for op, e in numbered), segment.ends[-1])
         for entry in entries:
             segment.note(entry.view, len(entry.body))
-            self._recent[segment.last.op] = entry
-            self._recent_bytes += _HEADER_BYTES + len(entry.body)
-        while self._recent_bytes > RECENT_BYTES:
-            self._recent_bytes -= _HEADER_BYTES + len(self._recent.popitem(last=False)[1].body)
         self.last = segment.last
 
     def truncate(self, op: int) -> None:
@@ -217,7 +206,7 @@ class SegmentLog:
         os.fsync(segment.descriptor)
         self.last = segment.last
         self.synced = min(self.synced, op)
-        self._rewritten()
+        self._generation += 1
 
     def fit(self, applied: Position) -> None:
         """Make the log continue a durable state. If it does not hold that entry, it starts afresh there."""
@@ -227,7 +216,7 @@ class SegmentLog:
             sync_path(self._folder)
             self.base = self.last = applied
             self.synced = applied.op
-            self._rewritten()
+            self._generation += 1
 
     def trim(self, op: int, keep_bytes: int) -> None:
         """Drop old files that end by `op`, while the log is larger than `keep_bytes`."""
@@ -263,11 +252,6 @@ class SegmentLog:
     def close(self) -> None:
         while self._segments:
             os.close(self._segments.pop().descriptor)
-
-    def _rewritten(self) -> None:
-        self._generation += 1
-        self._recent.clear()
-        self._recent_bytes = 0
 
     def _slot(self, op: int) -> int:
         return max(bisect.bisect_left(self._segments, op, key=lambda segment: segment.base.op) - 1, 0)

@@ -9,7 +9,7 @@ new manifest, which names only files whose syncs succeeded.
 import contextlib
 import errno
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -19,11 +19,10 @@ import rocksdict
 from rbfoundry.ledger.disk import DiskUnusable
 
 CACHE_BYTES = 512 << 20
-MEMTABLE_BYTES = 4 << 20
-"""Small, since filing a random key in a large one is mostly waiting for memory."""
-MEMTABLES_A_FILE = 32
 SYNC_BYTES = 1 << 20
 """A new file is synced this much at a time, since every log on the disk waits behind each of its syncs."""
+_BEYOND = b"\xff" * 64
+"""No key goes on from a prefix with more than this: the catalog's are UTF-8, and the log's are shorter."""
 _STEP_BYTES = 400
 """Stepping to the next key takes about as long as reading this much."""
 
@@ -41,17 +40,9 @@ def _options() -> rocksdict.Options:
     options, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
     options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
-    options.set_write_buffer_size(MEMTABLE_BYTES)
-    options.set_min_write_buffer_number_to_merge(MEMTABLES_A_FILE)
-    options.set_max_write_buffer_number(3 * MEMTABLES_A_FILE)
-    options.set_memtable_prefix_bloom_ratio(0.01)
-    options.set_memtable_whole_key_filtering(True)
     options.set_compression_type(rocksdict.DBCompressionType.lz4())
     options.set_bottommost_compression_type(rocksdict.DBCompressionType.zstd())
     options.set_bottommost_compression_options(-14, 1, 0, 0, True)  # zstd's fastest level
-    options.set_target_file_size_base(128 << 20)
-    options.set_max_bytes_for_level_base(512 << 20)
-    options.set_max_background_jobs(3)
     options.set_max_file_opening_threads(1)
     options.set_bytes_per_sync(SYNC_BYTES)
     options.set_keep_log_file_num(1)
@@ -98,28 +89,16 @@ class RocksTable:
         except Exception as error:
             raise _translated(error) from None
 
-    def get_many(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        try:
-            return self._db.get(list(keys))  # type: ignore[no-any-return]
-        except Exception as error:
-            raise _translated(error) from None
-
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        beyond = _beyond(prefix)
+        last = prefix + _BEYOND
         with _translating():
             cursor = self._db.iter()
-            if not reverse:
-                cursor.seek(max(prefix, start or b""))
-            elif start is not None and (beyond is None or start < beyond):
-                cursor.seek_for_prev(start)
-            elif beyond is None:
-                cursor.seek_to_last()
+            if reverse:
+                cursor.seek_for_prev(last if start is None else min(start, last))
             else:
-                cursor.seek_for_prev(beyond)
-                if cursor.valid() and cursor.key() == beyond:
-                    cursor.prev()
+                cursor.seek(max(prefix, start or b""))
             step = cursor.prev if reverse else cursor.next
             while cursor.valid() and (key := cursor.key()).startswith(prefix):
                 yield key, cursor.value()
@@ -165,10 +144,6 @@ class RocksTable:
         return False
 
     @property
-    def compacting(self) -> bool:
-        return bool(self._db.property_int_value("rocksdb.num-running-compactions"))
-
-    @property
     def size_bytes(self) -> int:
         return int(self._db.property_int_value("rocksdb.live-sst-files-size") or 0)
 
@@ -182,9 +157,3 @@ class RocksTable:
         self._flusher.shutdown()
         with contextlib.suppress(Exception):  # A table that failed cannot flush, and is closed all the same.
             self._db.close()
-
-
-def _beyond(prefix: bytes) -> bytes | None:
-    """The first key after all that start with `prefix`."""
-    stem = prefix.rstrip(b"\xff")
-    return stem[:-1] + bytes([stem[-1] + 1]) if stem else None
