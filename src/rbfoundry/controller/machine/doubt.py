@@ -7,6 +7,9 @@ member is *blind*, and whatever its disk lacks is `replayed` until it is shown t
 - It comes at or after a value that greets a life which began since. That life's name was random.
 - Its slot is beyond all that any peer had told the earlier lives about. Every peer must say so, from memory.
 
+A liar may send an old id again in another stream, as if it were new. So neither way counts while the member
+still lacks a part of the same flow that its peers had when they answered.
+
 A member that joins a group is blind to the epochs before its own, so that old commands never look fresh.
 """
 
@@ -18,7 +21,7 @@ from msgspec import Struct
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.store import Commits, Store, read_note, write_note
-from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import LIFE_BYTES, TAG, Value
 from rbfoundry.core.errors import InputError
 
@@ -62,6 +65,7 @@ class Doubt:
         self.closed_cleanly = False  # as every peer has confirmed
         self.positioned = False  # the program has given its position
         self._recovered = self._blinded = self._disk_is_old = False
+        self._lacking: dict[bytes, dict[Stream, int]] = {}  # by flow: what the peers had, and this disk not
         self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
         self._trust = read_note(store, "trust", Trust, Trust([], self._epoch.number if first_start else None))
         self._trust.lives = [*self._trust.lives[-_REMEMBERED_LIVES:], life]
@@ -72,6 +76,27 @@ class Doubt:
 
     def kind(self, stream: Stream, slot: int, value: Value) -> Kind:
         """Called for each value in its turn."""
+        kind = self._kind_by_itself(stream, slot, value)
+        if kind is not Kind.REPLAYED and stream.flow in self._lacking and self._lacks_beside(stream):
+            return Kind.REPLAYED if self._trust.from_epoch is None else Kind.UNSURE
+        return kind
+
+    def note_lacking(self, streams: Streams) -> None:
+        if self._epochs.newest.config.liars:
+            for stream in streams:
+                if stream.witnessed > stream.delivered and not stream.own:
+                    self._lacking.setdefault(stream.flow, {})[stream] = stream.witnessed
+
+    def _lacks_beside(self, stream: Stream) -> bool:
+        """What is not stable in an epoch that has been dropped may never come."""
+        lacking = self._lacking[stream.flow]
+        for done in [each for each, count in lacking.items() if each.delivered >= count]:
+            del lacking[done]
+        if not lacking:
+            del self._lacking[stream.flow]
+        return any(each is not stream and (each.epoch or each.stable > each.delivered) for each in lacking)
+
+    def _kind_by_itself(self, stream: Stream, slot: int, value: Value) -> Kind:
         if not value.repeat and stream.flow in self.greeted and stream.id in self.greeted and not stream.own:
             return Kind.NEW
         if value.greets or (stream.id in self._trusted and not value.repeat):

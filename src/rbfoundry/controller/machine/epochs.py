@@ -123,12 +123,14 @@ class Epochs:
 
     def seal_if_due(self, now: float) -> bool:
         newest = self.newest
-        if len(self.open) > 1:
-            oldest, said = self.open[0], [peer.status for peer in newest.members() if peer.status]
-            if sum(status.oldest_open > oldest.number for status in said) > newest.config.liars:
-                oldest.sealed_at = now  # as a correct member has
-                self._save()
-                return True
+        said, liars = (
+            [peer.status.oldest_open for peer in newest.members() if peer.status],
+            newest.config.liars,
+        )
+        # Those that a correct member has sealed.
+        if passed := [each for each in self.open[:-1] if sum(one > each.number for one in said) > liars]:
+            self._seal(passed, now)
+            return True
         if not self.may_seal:
             return False
         if self._quorum_at is None:
@@ -140,10 +142,13 @@ class Epochs:
         expected = now < max(self._quorum_at, self._old_keys_at) + limits.timing.recovery
         if expected and len(newest.members()) < len(newest.peers) and waited < limits.overlap_seconds:
             return False
-        for epoch in self.open[:-1]:
+        self._seal(self.open[:-1], now)
+        return True
+
+    def _seal(self, epochs: list[Epoch], now: float) -> None:
+        for epoch in epochs:
             epoch.sealed_at = now
         self._save()
-        return True
 
     def drop(self, epoch: Epoch) -> None:
         self.running.remove(epoch)

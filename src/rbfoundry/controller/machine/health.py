@@ -55,7 +55,15 @@ class Watch:
             return "refused" if peer.refused else "unreachable"
         if not peer.listed or peer.status is None or peer.status.recovering:
             return "recovering"
-        return "behind" if self._lacks(peer) else "up"
+        return "behind" if self._lacks(peer) or self._is_missed(peer, peer.status.oldest) else "up"
+
+    def _is_missed(self, peer: Peer, oldest: int) -> bool:
+        """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
+        left = [epoch for epoch in self._epochs.running if epoch.number < oldest and peer in epoch.peers]
+        return bool(left) and any(
+            each.epoch in left and max(each.stable, peer.taken(each.id)) < each.delivered
+            for each in self._streams
+        )
 
     def _lacks(self, peer: Peer | None) -> bool:
         name = peer.name if peer else self._epochs.newest.config.name

@@ -195,6 +195,9 @@ class Machine:
             case wire.Recall():
                 self.recovery.on_recall(peer, section)
             case wire.Past():
+                if self.recovery.wants_answer(peer):
+                    self.catch_up.weigh_reports(self._world.monotonic())
+                    self.doubt.note_lacking(self.streams)
                 self.recovery.on_past(peer, section)
                 if self.doubt.inspect(section.mark):
                     self.alarm(f"this node's disk is older than what it told {peer.name} in an earlier life")

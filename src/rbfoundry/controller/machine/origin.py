@@ -22,13 +22,14 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
-from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.voting import Voting, sealed
 from rbfoundry.controller.machine.wire import (
     GENERATIONS,
     LANES,
     LAST_TIME,
     MAX_AFTER,
     TAG,
+    Again,
     StreamName,
     Value,
     encode,
@@ -63,7 +64,8 @@ class _Lane:
     greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
     greet: bool = True  # some may be missing there
     follow: bool = True  # the next value must say what comes before it
-    disputed: tuple[int, float] = (-1, 0.0)  # the slot at which the stream is stuck, and since when
+    waiting: tuple[Instance, bool] | None = None  # the lowest open instance, and whether it is disputed
+    waiting_since: float = 0.0
 
 
 class Origin:
@@ -164,18 +166,25 @@ class Origin:
     def tick(self, now: float) -> None:
         for lane in self._lanes:
             stream = lane.stream
-            if (
-                stream is None
-                or not (instance := stream.instances.get(stream.taken))
-                or not instance.disputed
-            ):
+            if stream is None or stream.epoch is None or not stream.epoch.config.liars:
                 continue
-            if lane.disputed[0] != stream.taken:
-                lane.disputed = stream.taken, now
-            elif now > lane.disputed[1] + self._limits.timing.stall:
-                self.stuck = stream.name.generation + 1 == GENERATIONS
-                if not self.stuck:
-                    self._enter(lane, stream.name._replace(generation=stream.name.generation + 1))
+            lowest = stream.instances.get(stream.base)
+            if lowest is None or (lowest.decided and stream.witnessed > stream.base):
+                continue
+            if lane.waiting != (waiting := (lowest, lowest.disputed)):
+                lane.waiting, lane.waiting_since = waiting, now
+            elif now > lane.waiting_since + self._limits.timing.stall:
+                lane.waiting_since = now
+                self._on_stall(lane, stream, lowest)
+
+    def _on_stall(self, lane: _Lane, stream: Stream, lowest: Instance) -> None:
+        if lowest.disputed:
+            self.stuck = stream.name.generation + 1 == GENERATIONS
+            if not self.stuck:
+                self._enter(lane, stream.name._replace(generation=stream.name.generation + 1))
+        elif lowest.broadcast:
+            for peer in self._epochs.newest.peers:  # they answer with any other value that they voted for
+                peer.say(Again(stream.id, stream.base, stream.base + 1))
 
     def propose(self) -> None:
         if self.ready and not (self._lanes[0].pending or self._lanes[1].pending):
@@ -215,7 +224,7 @@ class Origin:
         there = (instance.decided or instance.broadcast for instance in stream.instances.values())
         placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
         lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
-        lane.next_slot, lane.greeted, lane.greet, lane.follow, lane.disputed = 0, {}, True, True, (-1, 0.0)
+        lane.next_slot, lane.greeted, lane.greet, lane.follow = 0, {}, True, True
 
     def _place_one(self, lane: _Lane, stream: Stream) -> bool:
         """Returns whether there was room."""
@@ -238,7 +247,7 @@ class Origin:
         if pending.sent:
             value = replace(value, highest=self._time)
         pending.sent = True
-        candidate = stream.instance(slot).candidate(encode(value))
+        candidate = stream.instance(slot).candidate(sealed(stream, slot, value))
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
         self._voting.propose(stream, slot, candidate)
         return True

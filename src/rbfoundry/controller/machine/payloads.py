@@ -23,6 +23,7 @@ _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 << 10, 8 << 10
 _TRANSFERS = 4  # at a time from one source for one stream, besides one for its lowest open slot
 _SLOTS_AHEAD = 16  # of the first that lacks a payload
 _SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin, and for what one stream is sure of
+_ORIGIN_STALLS = 8  # how many stalls' time an origin gets, once another member has voted for the payload
 _USUAL_BYTES_A_SECOND = 64 << 10
 _SLOWEST_BYTES_A_SECOND = 1024  # a source that trickles more slowly than this has stalled
 
@@ -57,6 +58,10 @@ class _Fetch:
     data: bytearray = field(default_factory=bytearray)
     deadline: float = 0.0  # for the source's next chunk, or with no source for the next round
     given_until: float = 0.0  # for the whole transfer
+    began_at: float = 0.0
+    origin_rate: float = (
+        0.0  # bytes a second of an origin that has overrun: others must beat it in this round
+    )
     overruns: int = 0  # of that time
     resumed: bool = False  # `data` began with another source's bytes
     may_resume: bool = True
@@ -116,7 +121,7 @@ class Payloads:
         if not chunk.data:
             self._stop(fetch)
         elif len(fetch.data) < value.size:
-            earned = fetch.deadline + len(chunk.data) / _SLOWEST_BYTES_A_SECOND
+            earned = fetch.deadline + len(chunk.data) / max(_SLOWEST_BYTES_A_SECOND, fetch.origin_rate)
             fetch.deadline = min(earned, self._world.monotonic() + self._limits.timing.stall)
         elif len(fetch.data) == value.size and hashlib.sha256(fetch.data).digest() == value.body:
             self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data), peer.name)
@@ -155,15 +160,21 @@ class Payloads:
             if now > min(fetch.deadline, fetch.given_until):
                 source.stalls += 1
                 fetch.overruns += now > fetch.given_until
+                if now > fetch.given_until and _is_first_choice(source, fetch) and not fetch.resumed:
+                    fetch.origin_rate = len(fetch.data) / (now - fetch.began_at)
                 source.say(Want(0, fetch.stream.id, fetch.slot, value.body, value.size))  # ends its job
                 # The next source goes on from here, unless a mix of sources has gone wrong before.
                 data = fetch.data if fetch.may_resume else bytearray()
                 self._stop(fetch)
                 fetch.data = data
-            elif fetch.given_until == math.inf and not _is_first_choice(source, fetch):
+            elif not _is_first_choice(source, fetch):
                 # It may be a liar that trickles. If all are slow, they get longer each time.
                 usual = self._limits.timing.stall + value.size / _USUAL_BYTES_A_SECOND
-                fetch.given_until = now + usual * 2**fetch.overruns
+                fetch.given_until = min(fetch.given_until, now + usual * 2**fetch.overruns)
+            elif any(voter != source.name for voter, _, _ in fetch.candidate.receipts):
+                # So may the origin, after it has served another member, which may have delivered since.
+                longer = _ORIGIN_STALLS * self._limits.timing.stall
+                fetch.given_until = min(fetch.given_until, now + longer * 2**fetch.overruns)
         self.stirred |= dict.fromkeys(self._wanted)
 
     def start_transfers(self, now: float) -> None:
@@ -197,7 +208,7 @@ class Payloads:
         sources = [peer for peer in named if peer and peer.outbox and peer.name not in fetch.tried]
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
-            candidate.unobtainable = True
+            candidate.unobtainable, fetch.origin_rate = True, 0.0
         return sorted(sources, key=lambda peer: -1 if _is_first_choice(peer, fetch) else peer.stalls)
 
     def _room(self, stream: Stream, source: Peer) -> int:
@@ -217,7 +228,7 @@ class Payloads:
         stream, candidate, stall = fetch.stream, fetch.candidate, self._limits.timing.stall
         self._last_request += 1
         fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
-        fetch.given_until, fetch.resumed = math.inf, bool(fetch.data)
+        fetch.began_at, fetch.given_until, fetch.resumed = now, math.inf, bool(fetch.data)
         self._requests[fetch.request] = fetch
         self._charge(stream, source.name, candidate.value.size)
         source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body, len(fetch.data)))

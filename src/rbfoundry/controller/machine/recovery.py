@@ -45,6 +45,7 @@ class Recovery:
     def on_recall(self, peer: Peer, recall: Recall) -> None:
         if self.wants_answer(peer):
             self._voting.on_recall(peer, recall)
+        self._voting.find_disputes(recall)
 
     def on_past(self, peer: Peer, past: Past) -> None:
         peer.listed = True

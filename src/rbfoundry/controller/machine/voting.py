@@ -15,6 +15,7 @@ import struct
 from collections.abc import Iterable, Sequence
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epoch
@@ -28,19 +29,21 @@ from rbfoundry.controller.machine.wire import (
     MAX_FRAME_BYTES,
     PAGE,
     PIECE_BYTES,
+    SEAL_BYTES,
     Again,
     Malformed,
     Recall,
     StreamName,
+    Value,
     Vote,
     Votes,
     encode,
     pages,
+    read_value,
 )
 from rbfoundry.core.protocol import MAX_TYPES
 from rbfoundry.core.step import LocalRule
 
-_SEAL_BYTES = 8
 _IS_LOCK, _IS_BROADCAST = 1, 2  # flags in a receipt
 _STATES = [
     struct.Struct(f"!B{types}I") for types in range(MAX_TYPES + 1)
@@ -315,6 +318,9 @@ class Voting:
     def _owed_votes(self, peer: Peer, stream: Stream) -> Job:
         while (owed := peer.owed.pop(stream.id, None)) and peer.name in stream.ranks:
             slot, stop, rank = max(owed[0], stream.base), min(owed[1], stream.voted), stream.ranks[peer.name]
+            if not rank:  # the origin may be stuck behind a value of a life that it has lost
+                voted = [(slot, 0, each.raw, b"") for each in stream.candidates(slot) if each.cast]
+                yield from (Recall(stream.id, page) for page in pages(voted, vote_bytes))
             votes: list[Vote] = []
             while slot < stop and len(votes) < PAGE // 4:
                 for candidate in stream.candidates(slot):
@@ -356,7 +362,7 @@ class Voting:
         if (stream := self._stream(peer, recall.stream)) is None:
             return
         for slot, kind, raw, receipt in recall.items:
-            state, seal = receipt[:-_SEAL_BYTES], receipt[-_SEAL_BYTES:]
+            state, seal = receipt[:-SEAL_BYTES], receipt[-SEAL_BYTES:]
             if slot < stream.base or not hmac.compare_digest(seal, _seal(stream, slot, kind, raw, state)):
                 continue
             instance = stream.instance(slot)
@@ -376,11 +382,19 @@ class Voting:
                 if stream.own:
                     self._own_recalled.append((stream, slot))
 
+    def find_disputes(self, recall: Recall) -> None:
+        """A peer that has lost a disk too may be locked on a lost life's value, with no receipt for it."""
+        stream = self._streams.by_id.get(recall.stream)
+        for slot, _, raw, _ in recall.items:
+            if stream and stream.own and stream.epoch and (instance := stream.instances.get(slot)):
+                other = instance.broadcast is not None and raw != instance.broadcast.raw
+                instance.disputed |= other and raw == sealed(stream, slot, replace(read_value(raw), seal=b""))
+
     def _adopt(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
     ) -> None:
         """Go back to the state in which an earlier life cast this vote."""
-        flags, *received = _STATES[stream.program.types].unpack(receipt[:-_SEAL_BYTES])
+        flags, *received = _STATES[stream.program.types].unpack(receipt[:-SEAL_BYTES])
         for each, ranks in enumerate(received):
             instance.received[each, candidate] = instance.received.get((each, candidate), 0) | ranks
         if flags & _IS_LOCK:
@@ -402,6 +416,11 @@ def _epoch(stream: Stream) -> Epoch:
     return stream.epoch
 
 
+def sealed(stream: Stream, slot: int, value: Value) -> bytes:
+    """Encodes a value of this member's, so that a later life can tell that it was put in this slot."""
+    return encode(replace(value, seal=_seal(stream, slot, 0, encode(value), b"")))
+
+
 def _seal(stream: Stream, slot: int, kind: int, raw: bytes, state: bytes) -> bytes:
-    sealed = encode((stream.id, slot, kind, raw, state))
-    return hashlib.blake2b(sealed, key=_epoch(stream).key, digest_size=_SEAL_BYTES).digest()
+    vote = encode((stream.id, slot, kind, raw, state))
+    return hashlib.blake2b(vote, key=_epoch(stream).key, digest_size=SEAL_BYTES).digest()

@@ -25,7 +25,7 @@ PIECE_BYTES = 2048  # sections are cut to about this size, so that none holds up
 MAX_AFTER = 4
 GENERATIONS = 8  # streams of one origin, lane and epoch, in a group with liars
 ORDINARY, URGENT = LANES = 0, 1
-LIFE_BYTES = 8
+LIFE_BYTES = SEAL_BYTES = 8
 TAG = struct.Struct(f"!Q{LIFE_BYTES}sQ")  # the time of acceptance, the origin's life, a number in that life
 LAST_TIME = (1 << 63) - 1
 _HASH_BYTES = 20  # in an id, and of a value
@@ -89,6 +89,7 @@ class Value(Struct, array_like=True, frozen=True, gc=False, forbid_unknown_field
         tuple[tuple[StreamId, Count], ...], Meta(max_length=MAX_AFTER)
     ] = ()  # deliver these first
     highest: Annotated[int, Meta(ge=0, le=LAST_TIME)] = 0  # in a repeat: the origin's highest time before it
+    seal: Annotated[bytes, Meta(max_length=SEAL_BYTES)] = b""  # lets the origin know it for its own in a slot
 
     @classmethod
     def of(cls, tag: bytes, time: int, payload: bytes) -> "Value":
@@ -110,7 +111,7 @@ class Votes(Struct, array_like=True, tag=0, gc=False):
 
 
 class Again(Struct, array_like=True, tag=1):
-    """The sender had no room for the receiver's votes in these slots, and has room now."""
+    """The sender had no room for the receiver's votes in these slots, or is their origin and is stuck."""
 
     stream: StreamId
     start: Count
@@ -189,7 +190,7 @@ class Sent(Struct, array_like=True, tag=11):
 
 
 class Recall(Struct, array_like=True, tag=12):
-    """The receiver's own votes, as the sender got them."""
+    """The receiver's own votes, as the sender got them. With no receipt: a value that it voted for."""
 
     stream: StreamId
     items: Annotated[list[Vote], _Page]
