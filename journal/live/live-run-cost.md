@@ -57,6 +57,21 @@ run until every timeout has passed, and the logs are audited again.
 
 The result is in [figures.md](../../docs/figures.md): a quarter of a second and 1.2 CPU seconds, four times the kernel's floor.
 
+## On a busy machine
+
+With the cores shared, the same run took 1.6 to 2.1 CPU seconds. A quarter of that passes before the first frame: each node takes about 1,900
+page faults, nearly all because Python writes a reference count on a page that it shares with its parent. The rest is still flat. These were tried
+in turn with the unchanged code, 10 to 14 runs each at n=16, under a load of two to three processes a core:
+
+| Change | CPU time | Outcome |
+|---|---|---|
+| `SCHED_BATCH`, so that a frame does not make its receiver preempt its sender | -4 to -5% | Kept. The earlier trial was on a quiet machine, where it does nothing |
+| A link's window starts wide, which saves some 350 frames that hold only a pong | -5% more | Kept |
+| All nodes on four cores; on one | -1% more; -14% more, at twice the wall time | Dropped |
+| Yielding before each flush; holding it for 4 ms | 0; +7% | Dropped |
+| Copying the heap in one call after the fork, as small or as huge pages | +15%; +11% | Dropped |
+| Filling the allocator's holes before the fork | 0 | Dropped |
+
 ## What went wrong
 
 - Two planted bugs were not caught at first. The liars attacked in the same breath as the change of epoch, which replaces

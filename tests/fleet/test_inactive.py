@@ -8,7 +8,7 @@ import openpyxl
 import pytest
 import xlsxwriter
 from click.testing import CliRunner
-from openpyxl.styles import Font
+from openpyxl.styles import Color, Font, PatternFill
 
 from rbfoundry.cli.main import cli
 
@@ -89,6 +89,62 @@ def test_hidden_and_struck_rows(tmp_path):
     book.active["F6"].font = Font(strike=True)  # an empty cell
     book.save(tmp_path / "fleet.xlsx")
     waits_for_the_option(tmp_path / "fleet.xlsx")
+
+
+def styled(tmp_path, rows, **style):
+    book = openpyxl.Workbook()
+    for row in (HEADER, *ROWS):
+        book.active.append(row)
+    for cell in (cell for number in rows for cell in book.active[number]):
+        for name, value in style.items():
+            setattr(cell, name, value)
+    book.save(tmp_path / "fleet.xlsx")
+    return tmp_path / "fleet.xlsx"
+
+
+GREYS = [Color("FF999999"), Color(theme=0, tint=-0.35), Color(theme=1, tint=0.5), Color(indexed=22)]
+
+
+@pytest.mark.parametrize("grey", GREYS)
+def test_greyed_out_rows(tmp_path, grey):
+    waits_for_the_option(styled(tmp_path, (3, 8), font=Font(color=grey)))
+    waits_for_the_option(styled(tmp_path, (3, 8), fill=PatternFill("solid", fgColor=grey)))
+
+
+@pytest.mark.parametrize(
+    ("rows", "style"),
+    [
+        (range(1, 9), {"font": Font(color="808080")}),
+        ((2, 4, 6, 8), {"fill": PatternFill("solid", fgColor="F2F2F2")}),
+        ((1,), {"fill": PatternFill("solid", fgColor="C0C0C0")}),
+        ((3,), {"font": Font(color="0000FF"), "fill": PatternFill("solid", fgColor="FFFF00")}),
+    ],
+)
+def test_decoration_is_not_greying_out(tmp_path, rows, style):
+    assert groups(styled(tmp_path, rows, **style))[0]["n"] == 7
+
+
+@pytest.mark.parametrize(
+    ("names", "sizes"),
+    [
+        ("AABABBBBCCCC", [None, None, 4]),
+        ("AAAACBBBBDDDDCCC", [None, None, None, 4]),
+        ("AAAABBBBCCCCAB", [5, 5, 4]),
+        ("ABCABCABCABC", [4, 4, 4]),
+        (["Harbour"] * 4 + ["Harbor"] * 2 + ["Quarry"] * 4, [None, None, 4]),
+        (["Feeder A"] * 4 + ["Feeder B"] * 4 + ["North"] * 4 + ["South"] * 4, [4] * 4),
+    ],
+)
+def test_rows_that_stand_with_another_groups(tmp_path, names, sizes):
+    rows = [[name, f"C{number}", "1 crash", 90] for number, name in enumerate(names)]
+    assert [group["n"] for group in groups(csv_file(tmp_path, [HEADER, *rows]))] == sizes
+
+
+def test_adjacent_substations_that_could_each_be_the_whole_group(tmp_path):
+    rows = [["G1", f"C{number}", "1 liar", 90, f"Site {number // 4}"] for number in range(8)]
+    path = csv_file(tmp_path, [[*HEADER, "Substation"], *rows])
+    assert groups(path)[0]["n"] is None
+    assert groups(path, "--column", "region=none")[0]["n"] == 8
 
 
 def test_a_row_of_no_height_and_partly_struck_text(tmp_path):

@@ -1,7 +1,6 @@
 """Inventories as people save them read the same as clean ones, or get a message that names the row."""
 
 import json
-from difflib import SequenceMatcher
 from pathlib import Path
 
 import openpyxl
@@ -14,7 +13,6 @@ from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.doubts import _Spelling
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 
 DATA = Path(__file__).parent / "data"
@@ -396,9 +394,3 @@ def test_groups_that_say_the_same_are_each_read_for_their_own_size_and_row(read)
     groups = read(f"Group,Size,Failure kind,Count,Budget\n{rows}").groups
     assert [group.fault for group in groups] == ["crash:2", None, None, "crash:2"]
     assert [group.problem[:5] for group in groups[1:3]] == ["row 3", "row 4"]
-
-
-@given(st.text("ab港", min_size=1, max_size=12), st.lists(st.text("ab港 ", max_size=12), max_size=30))
-def test_counting_letters_first_passes_over_no_name_that_is_alike(name, others):
-    alike = [other for other in others if SequenceMatcher(None, name, other).ratio() >= 0.8]
-    assert _Spelling().alike(name, others) == alike

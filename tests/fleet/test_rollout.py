@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, Proof, load_bundle
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 from rbfoundry.fleet.rollout import Rollout
 from rbfoundry.fleet.solve import Result
 from testbed.known import source
@@ -51,7 +52,8 @@ def roll(tmp_path):
         return Bundle(one.source, models[0].n, (Proof(models[0].fault, one.key, one.messages, one.steps),))
 
     def roll(lines, name="ring", live="confirmed", doubted=False, key=KEY, renew=()):
-        results = [result(group, name, live) for group in read_inventory(inventory(tmp_path, lines)).groups]
+        groups = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
+        results = [result(group, name, live) for group in groups]
         changes = Rollout(tmp_path / "out", key, prove, lambda _: doubted).write(results, renew)
         return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in changes}
 
@@ -128,7 +130,7 @@ def test_a_group_that_cannot_move_keeps_its_folders(roll, lines, options, why):
 def test_addresses_as_people_write_them(tmp_path):
     cells = ["10.0.0.1/24", "Relay-2.example:7001", "[fd00::3]:7002", "fd00::4"]
     lines = [f"North,N{number},1 crash,30,{cell}" for number, cell in enumerate(cells)]
-    (group,) = read_inventory(inventory(tmp_path, lines)).groups
+    (group,) = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
     expected = ["10.0.0.1:7600", "relay-2.example:7001", "[fd00::3]:7002", "[fd00::4]:7600"]
     assert [member.address for member in group.roster] == expected
 
@@ -174,3 +176,16 @@ def test_a_controller_joins_a_running_group_from_the_new_epochs_folders(tmp_path
             assert any(event.get("epoch") == 2 for event in map(json.loads, node.stdout))
         # What is broadcast before the old epoch is sealed reaches the new member as `replayed`.
         assert all_to_all(nodes, "after", ("delivery", "replayed")) == 25
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_systemd_accepts_every_unit(tmp_path, roll):
+    roll(NORTH)
+    examples = (Path(__file__).parents[2] / "examples/systemd").glob("*.service")
+    for unit in (*examples, *tmp_path.glob("out/north/*/n1/*.service")):
+        text = unit.read_text().replace("/opt/rbfoundry/bin", str(Path(sys.executable).parent))
+        (tmp_path / unit.name).write_text(text)
+    units = list(tmp_path.glob("*.service"))
+    run = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert (len(units), run.returncode) == (5, 0), run.stderr
+    assert "rbfoundry" not in run.stderr

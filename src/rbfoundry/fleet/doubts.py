@@ -4,8 +4,10 @@ Either slip gives a plausible size that is wrong, and a protocol that is proven 
 """
 
 import re
-from difflib import SequenceMatcher
-from itertools import groupby, pairwise
+from collections import Counter
+from difflib import get_close_matches
+from itertools import groupby, pairwise, zip_longest
+from operator import itemgetter
 
 from rbfoundry.fleet.columns import REGION
 from rbfoundry.fleet.entries import Entry, Listing
@@ -13,6 +15,7 @@ from rbfoundry.fleet.sheets import fold
 
 _ALIKE = 0.8  # the share of two names that must match
 _COMPARED = 80  # letters of a name
+_WHOLE_GROUP = 4  # controllers in one place that could survive a liar by themselves
 _MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
 
 
@@ -21,6 +24,7 @@ def cast_doubts(listings: list[Listing], notes: list[str]) -> None:
     _lookalikes(counted)
     _several_in_one_cell(counted)
     _misspellings(counted)
+    _misfiled(counted)
     _on_several_sheets(counted)
     _reused_names(listings, notes)
 
@@ -49,35 +53,47 @@ def _misspellings(listings: dict[str, Listing]) -> None:
     by_numbers: dict[tuple[str, ...], list[str]] = {}
     for name in listings.keys() - lone.keys() if lone else ():
         by_numbers.setdefault(tuple(re.findall(r"\d+", name)), []).append(name)
-    spelling = _Spelling()
     for name, slip in list(lone.items())[:_MOST_SLIPS]:
         meant = {fold(cell) for cell in slip.entries[0].row.cells if not cell.isdigit()} - lone.keys()
         others = by_numbers.get(tuple(re.findall(r"\d+", name)), [])
         meant.update([other for other in others if other in name and len(other) > 3])
-        meant.update(spelling.alike(name, others))
+        meant.update(get_close_matches(name[:_COMPARED], others, _MOST_SLIPS, _ALIKE))
         for other in meant & listings.keys():
             listings[other].doubts.append(f"{_cited(slip)} has one controller, and may mean this group")
 
 
-class _Spelling(dict[str, int]):
-    """Each name's letters as bits. Names that share too few letters are spared the slow comparison."""
+def _misfiled(listings: dict[str, Listing]) -> None:
+    """Where a file keeps each group's rows together, rows that stand among another group's are suspect."""
+    rows = [(entry, name) for name, listing in listings.items() for entry in listing.entries]
+    rows.sort(key=lambda row: (row[0].layout.sheet.name or "", row[0].row.number))
+    blocks = [(name, [entry for entry, _ in block]) for name, block in groupby(rows, itemgetter(1))]
+    is_split = Counter(name for name, _ in blocks) - Counter(listings.keys())
+    if is_split.total() > 2 + len(listings) // 4:
+        return  # It is in some other order.
+    # Controllers that were added later stand at the end, each by itself.
+    while blocks and len(blocks[-1][1]) == 1 and is_split[blocks[-1][0]]:
+        blocks.pop()
+    names = ["", *(name for name, _ in blocks), ""]
+    for before, (name, block), after in zip(names, blocks, names[2:], strict=False):
+        is_stray = len(block) == 1 and is_split[name]
+        for other in sorted({before, after} - {""}):
+            if is_stray or _is_a_slip_for(name, other):
+                doubt = (
+                    f'{block[0].place} is filed under "{listings[name].name}", but stands with the rows of '
+                    f'"{listings[other].name}"; correct or move it, or give the sizes in a column'
+                )
+                listings[name].doubts.append(doubt)
+                listings[other].doubts.append(doubt)
 
-    def __init__(self) -> None:
-        self._bits: dict[tuple[str, int], int] = {}
 
-    def __missing__(self, name: str) -> int:
-        letters = [(letter, name.count(letter, 0, at)) for at, letter in enumerate(name[:_COMPARED])]
-        self[name] = sum(self._bits.setdefault(letter, 1 << len(self._bits)) for letter in letters)
-        return self[name]
-
-    def alike(self, name: str, others: list[str]) -> list[str]:
-        own, length = self[name], self[name].bit_count()
-        return [
-            other
-            for other in others
-            if 2 * (own & (its := self[other])).bit_count() / (length + its.bit_count()) >= _ALIKE
-            and SequenceMatcher(None, name[:_COMPARED], other[:_COMPARED]).ratio() >= _ALIKE
-        ]
+def _is_a_slip_for(name: str, other: str) -> bool:
+    """Such as "Harbor" for "Harbour", but not "Feeder A" for "Feeder B"."""
+    words = [re.findall(r"\d+|[^\W\d_]+", one[:_COMPARED]) for one in (name, other)]
+    differing = [pair for pair in zip_longest(*words, fillvalue="") if pair[0] != pair[1]]
+    return len(differing) == 1 and all(
+        one.isalpha() and len(one) > 4 and get_close_matches(one, [its], cutoff=_ALIKE)
+        for one, its in differing
+    )
 
 
 def _several_in_one_cell(listings: dict[str, Listing]) -> None:
@@ -110,7 +126,8 @@ def _reused_names(listings: list[Listing], notes: list[str]) -> None:
         column = rows[0].layout.chosen["region"]
         advice = f'pass --column region="{column}" if these are two groups, or --column region=none if one'
         # A group often spans substations, and seldom regions.
-        if _are_separate_groups(blocks, must_stand_apart=not re.match(REGION, fold(column))):
+        may_span = not re.match(REGION, fold(column)) and min(map(len, blocks)) < _WHOLE_GROUP
+        if _are_separate_groups(blocks, must_stand_apart=may_span):
             places = " and ".join(f'"{block[0]["region"]}" in {block[0].place}' for block in blocks[:2])
             listing.doubts.append(f"this name is used under {places}; {advice}")
         elif min(map(len, blocks)) > 1:

@@ -1,4 +1,4 @@
-"""Finds rows whose controllers may not be in service: retired, spare, hidden or struck out.
+"""Finds rows whose controllers may not be in service: retired, spare, hidden, struck or greyed out.
 
 Counting one gives a protocol for a larger group than exists, and leaving one out for a smaller. So the group
 waits until the engineer says which is meant. `skip` covers only rows that are plainly out of service. A
@@ -43,7 +43,8 @@ def set_aside(
     """The groups that are left. `meanings` translates house words, folded, for a status."""
     kept = []
     for listing in listings:
-        doubtful = {id(entry): why for entry in listing.entries if (why := _why(entry, meanings))}
+        doubtful = {id(entry): _Doubt("is greyed out") for entry in _greyed_out(listing)}
+        doubtful |= {id(entry): why for entry in listing.entries if (why := _why(entry, meanings))}
         told = [
             f"{entry.place} {doubtful[id(entry)].text}" for entry in listing.entries if id(entry) in doubtful
         ]
@@ -62,6 +63,20 @@ def set_aside(
     return kept
 
 
+def _greyed_out(listing: Listing) -> list[Entry]:
+    """Grey is only a style if all of a group's controllers have it, or if every other row is shaded."""
+    entries = [entry for entry in listing.entries if entry["controller"] and not entry.is_heading]
+    marks = [
+        entry.layout.sheet.marks.get(entry.row.number, {}).get(entry.layout.candidates["controller"][0])
+        for entry in entries
+    ]
+    bands = {(entry.row.number + (mark == "shaded")) % 2 for entry, mark in zip(entries, marks, strict=True)}
+    telling = {mark for mark in ("grey", "shaded") if set(marks) != {mark}}
+    if len(bands) == 1:
+        telling.discard("shaded")
+    return [entry for entry, mark in zip(entries, marks, strict=True) if mark in telling]
+
+
 def _advice(unknown: list[_Doubt]) -> str:
     if not unknown:
         return "pass --inactive skip to leave such rows out, or --inactive count to count them"
@@ -74,10 +89,10 @@ def _advice(unknown: list[_Doubt]) -> str:
 
 def _why(entry: Entry, meanings: Mapping[str, str]) -> _Doubt | None:
     row, layout = entry.row, entry.layout
-    marks = layout.sheet.marks.get(row.number, ())
+    marks = layout.sheet.marks.get(row.number, {})
     if HIDDEN in marks:
         return _Doubt("is hidden")
-    if any(row.cell(column) for column in marks):
+    if any(row.cell(column) for column, mark in marks.items() if mark == "struck"):
         return _Doubt("is struck out")
     unknown = None
     for column, cell in enumerate(row.cells):

@@ -39,6 +39,7 @@ class ReadOptions:
     meanings: Mapping[str, str] = field(default_factory=dict)
     both: Both | None = None
     inactive: Inactive | None = None
+    rosters: bool = False  # for a rollout: every controller must then have an address
 
     @property
     def folded_meanings(self) -> dict[str, str]:
@@ -47,10 +48,7 @@ class ReadOptions:
 
 @dataclass(frozen=True)
 class Group:
-    """One group as read. With several `faults`, one protocol must survive each of them.
-
-    A `roster_problem` stops only its rollout.
-    """
+    """One group as read. With several `faults`, one protocol must survive each of them."""
 
     name: str
     place: str
@@ -60,7 +58,6 @@ class Group:
     problem: str | None
     max_steps: int | None = None
     roster: tuple[Member, ...] = ()
-    roster_problem: str | None = None
 
     @property
     def fault(self) -> str | None:
@@ -129,7 +126,7 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
 
 class _GroupReader:
     def __init__(self, options: ReadOptions, notes: list[str]) -> None:
-        self._both = options.both
+        self._both, self._rosters = options.both, options.rosters
         self._meanings = options.folded_meanings
         self._notes = notes
         self._settled_faults: dict[object, tuple[str, ...]] = {}
@@ -158,12 +155,9 @@ class _GroupReader:
                     Question(n, faults, 0).require_askable()
             except InputError as error:
                 problems.append(f"{entries[0].place}: {error}")
+        roster = settled(lambda: read_roster(entries, n)) if self._rosters and n and not problems else ()
         problem = "; ".join(problems) or None
-        group = Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps)
-        try:
-            return replace(group, roster=read_roster(entries, n)) if n else group
-        except Unsettled as error:
-            return replace(group, roster_problem=str(error))
+        return Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps, roster or ())
 
     def _size(self, listing: Listing, entries: list[Entry]) -> int:
         if listing.doubts:

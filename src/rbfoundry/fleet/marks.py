@@ -1,18 +1,22 @@
-"""Finds the rows of a workbook that are hidden or struck out, which the reader of its values cannot see."""
+"""Finds a workbook's hidden, struck and grey rows, which the reader of its values cannot see."""
 
 import re
 from collections.abc import Iterator
 from posixpath import join, normpath
+from typing import Literal
 from xml.etree.ElementTree import Element, fromstring, iterparse
 from zipfile import ZipFile
 
 HIDDEN = -1
-Marks = dict[int, set[int]]
-"""For a row's number: HIDDEN, and the columns whose text is struck out."""
+Mark = Literal["hidden", "struck", "grey", "shaded"]
+Marks = dict[int, dict[int, Mark]]
+"""By row number and column. A row that is hidden has that mark in the column HIDDEN."""
 
 _RELATION = "{*}Relationship"
 # Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
 _MAY_BE_MARKED = re.compile(rb"""hidden|strike|\sht\s*=\s*["'][^1-9]|\x00""")
+_PALETTE = {"22": "C0C0C0", "23": "808080", "55": "969696"}  # the greys among the indexed colours
+_THEME = {"0": "FFFFFF", "1": "000000", "2": "E7E6E6"}  # the usual background, text and second background
 
 
 def read_marks(book: ZipFile) -> dict[str, Marks]:
@@ -20,13 +24,8 @@ def read_marks(book: ZipFile) -> dict[str, Marks]:
     relations = fromstring(book.read("xl/_rels/workbook.xml.rels")).findall(_RELATION)
     paths = {one.attrib["Id"]: normpath(join("/xl", one.attrib["Target"]))[1:] for one in relations}
     by_kind = {one.attrib["Type"].rpartition("/")[2]: paths[one.attrib["Id"]] for one in relations}
-    styles, texts = set[str](), set[str]()
-    if "styles" in by_kind:
-        root = fromstring(book.read(by_kind["styles"]))
-        fonts = {str(i) for i, font in enumerate(root.iterfind("{*}fonts/{*}font")) if _is_struck(font)}
-        styles = {
-            str(i) for i, xf in enumerate(root.iterfind("{*}cellXfs/{*}xf")) if xf.get("fontId") in fonts
-        }
+    styles = _styles(fromstring(book.read(by_kind["styles"]))) if "styles" in by_kind else {}
+    texts = set[str]()
     if "sharedStrings" in by_kind and _MAY_BE_MARKED.search(book.read(by_kind["sharedStrings"])):
         strings = _elements(book, by_kind["sharedStrings"], "si")
         texts = {str(index) for index, text in enumerate(strings) if _is_struck(text)}
@@ -38,7 +37,31 @@ def read_marks(book: ZipFile) -> dict[str, Marks]:
     }
 
 
-def _marks(book: ZipFile, path: str, styles: set[str], texts: set[str]) -> Marks:
+def _styles(root: Element) -> dict[str | None, Mark]:
+    """The cell styles that mark a cell, by their numbers."""
+    fonts, fills = root.findall("{*}fonts/{*}font"), root.findall("{*}fills/{*}fill")
+    styles: dict[str | None, Mark] = {}
+    for number, style in enumerate(root.iterfind("{*}cellXfs/{*}xf")):
+        font, fill = (int(style.get(name, 0)) for name in ("fontId", "fillId"))
+        if any(map(_is_struck, fonts[font : font + 1])):
+            styles[str(number)] = "struck"
+        elif any(_is_grey(one.find("{*}color")) for one in fonts[font : font + 1]):
+            styles[str(number)] = "grey"
+        elif any(_is_grey(one.find("{*}patternFill/{*}fgColor")) for one in fills[fill : fill + 1]):
+            styles[str(number)] = "shaded"
+    return styles
+
+
+def _is_grey(colour: Element | None) -> bool:
+    if colour is None:
+        return False
+    code = colour.get("rgb") or _THEME.get(colour.get("theme", "")) or _PALETTE.get(colour.get("indexed", ""))
+    parts, tint = bytes.fromhex(code or "00")[-3:], float(colour.get("tint", 0))
+    lightness = max(parts) + tint * (255 - max(parts) if tint > 0 else max(parts))
+    return max(parts) - min(parts) <= 16 and 85 <= lightness <= 245
+
+
+def _marks(book: ZipFile, path: str, styles: dict[str | None, Mark], texts: set[str]) -> Marks:
     marks: Marks = {}
     if not (styles or texts or _MAY_BE_MARKED.search(book.read(path))):
         return marks
@@ -46,16 +69,15 @@ def _marks(book: ZipFile, path: str, styles: set[str], texts: set[str]) -> Marks
     for row in _elements(book, path, "row"):
         number, column = int(row.get("r", number + 1)), -1
         if row.get("hidden") in ("1", "true") or float(row.get("ht", 1)) == 0:
-            marks[number] = {HIDDEN}
+            marks[number] = {HIDDEN: "hidden"}
         for cell in row:
             column = _column(cell.attrib["r"]) if "r" in cell.attrib else column + 1
             kind = cell.get("t")
-            if (
-                cell.get("s") in styles
-                or (kind == "s" and texts and cell.findtext("{*}v") in texts)
-                or (kind == "inlineStr" and _is_struck(cell))
-            ):
-                marks.setdefault(number, set()).add(column)
+            is_shared = kind == "s" and texts and cell.findtext("{*}v") in texts
+            if is_shared or (kind == "inlineStr" and _is_struck(cell)):
+                marks.setdefault(number, {})[column] = "struck"
+            elif mark := styles.get(cell.get("s")):
+                marks.setdefault(number, {})[column] = mark
     return marks
 
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
@@ -74,8 +75,8 @@ class Rollout:
             group, name = result.group, file_name(result.group.name)
             last = self._latest(name)
             try:
-                if problem := group.problem or group.roster_problem:
-                    raise InputError(problem)
+                if group.problem:
+                    raise InputError(group.problem)
                 if names[name] > 1:
                     raise InputError(f"another group would also have the folder {name}; rename one")
                 if shared := [member.address for member in group.roster if addresses[member.address] > 1]:
@@ -139,15 +140,20 @@ class Rollout:
         roster, keys = make_group(name, members, group.faults, epoch=epoch, foundry=self._foundry)
         bundle = self._prove(winner, roster.models)
         folder = self._folder / name / f"epoch-{epoch}"
-        with new_folder(folder) as draft:
+        with new_folder(folder) as draft:  # It syncs all at the end, which is quicker than file by file.
+            save_bundle(draft / BUNDLE, bundle, self._key)
+            write_json(draft / GROUP_FILE, roster)
+            shared = {file: file.read_bytes() for file in draft.iterdir()}
             for own in keys:
                 home = draft / own.member
                 home.mkdir(0o700)
-                save_bundle(home / BUNDLE, bundle, self._key)
-                write_json(home / GROUP_FILE, roster)
-                write_json(home / KEYS, own, secret=True)
+                for path, data in shared.items():
+                    (home / path.name).write_bytes(data)
+                    path.unlink(missing_ok=True)
+                (home / KEYS).touch(0o600)
+                (home / KEYS).write_bytes(msgspec.json.encode(own))
+                (home / "start").touch(0o755)
                 for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{name}.service")):
                     text = _templates.get_template(f"{template}.j2").render(group=name, member=own.member)
                     (home / file).write_text(text)
-                (home / "start").chmod(0o755)
         return folder

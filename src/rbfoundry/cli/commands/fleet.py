@@ -3,9 +3,9 @@
 import sys
 import tempfile
 from collections import Counter
-from dataclasses import replace
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec.structs import asdict
@@ -22,8 +22,6 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import live_result
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.cells import Both
-from rbfoundry.fleet.inactive import Inactive
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.report import Cell, protocol_id, write_report
 from rbfoundry.fleet.rollout import Change, Rollout
@@ -80,7 +78,7 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
 @click.option(
     "--inactive",
     type=click.Choice(["skip", "count"]),
-    help="What to do with rows that are hidden, struck out, or have a status such as retired.",
+    help="What to do with rows that are hidden, struck or greyed out, or have a status such as retired.",
 )
 @click.option(
     "--rollout",
@@ -113,11 +111,6 @@ def command(
     file: Path,
     dry_run: bool,
     out: Path | None,
-    columns: dict[str, str],
-    sheets: tuple[str, ...],
-    meanings: dict[str, str],
-    both: Both | None,
-    inactive: Inactive | None,
     rollout: Path | None,
     key_file: Path | None,
     renew: tuple[str, ...],
@@ -127,13 +120,14 @@ def command(
     data: Path | None,
     workers: int | None,
     as_json: bool,
+    **choices: Any,
 ) -> None:
     """Answer every group of a CSV or xlsx inventory.
 
     FILE has one row for each controller or for each group. Writes a table, an HTML report and the protocols.
     Exits with 0 if every group got a protocol (and its folders), and with 20 if some did not.
     """
-    inventory = read_inventory(file, ReadOptions(columns, sheets, meanings, both, inactive))
+    inventory = read_inventory(file, ReadOptions(rosters=bool(rollout), **choices))
     reading = {"columns": inventory.columns, "sheets": inventory.sheets, "notes": inventory.notes}
     if not as_json:
         _print_reading(inventory)
@@ -141,9 +135,6 @@ def command(
         raise InputError("--key and --renew belong to a rollout: expected --rollout DIR as well")
     if unknown := set(map(file_name, renew)) - {file_name(group.name) for group in inventory.groups}:
         raise InputError(f"--renew {min(unknown)}: the inventory has no such group")
-    if rollout:  # Its problems then stop a group like any other, and show in a dry run.
-        groups = [replace(one, problem=one.problem or one.roster_problem) for one in inventory.groups]
-        inventory = replace(inventory, groups=groups)
     if dry_run and as_json:
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
