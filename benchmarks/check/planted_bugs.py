@@ -23,7 +23,7 @@ import click
 from testbed.check.plants import PLANTS, Plant
 
 ROOT = Path(__file__).resolve().parents[2]
-_CHECK_TESTS = ("reductions", "store", "limits", "known_answers", "placements", "witness", "literal")
+_CHECK_TESTS = ("reductions", "sweep", "store", "limits", "known_answers", "placements", "witness", "literal")
 TESTS = [*(f"tests/check/test_{name}.py" for name in _CHECK_TESTS), "tests/language/test_canonical.py"]
 SECONDS = 600
 

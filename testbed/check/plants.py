@@ -25,6 +25,7 @@ SPACE, SPREAD, BOUNDS, DECIDE, ORDER, EXPAND, LITERAL, STORE, SEARCH = (
     f"check/native/{name}.c"
     for name in ("space", "spread", "bounds", "decide", "order", "expand", "literal", "store", "search")
 )
+CIRCUIT, SWEEP = "check/native/circuit.c", "check/native/sweep.c"
 PLACEMENTS, RELEVANCE = "check/placements.py", "check/relevance.py"
 PROTOCOL, NORMAL, CANONICAL = "core/protocol.py", "language/normal.py", "language/canonical.py"
 
@@ -261,4 +262,50 @@ PLANTS = [
     ),
     Plant("merging-keeps-the-last-targets", RELEVANCE, "targets.get(rank, 0) | rule.to", "rule.to"),
     Plant("merging-joins-rings", RELEVANCE, "to=rule.to if rule.next else 0", "to=0"),
+    Plant(
+        "sweep-only-promises",
+        SWEEP,
+        "never | (answer == NEVER ? asked : 0)",
+        "answer == NEVER ? ~0ull : never",
+    ),
+    Plant(
+        "sweep-lock-excuses-nothing",
+        SWEEP,
+        "batch->fate[NEVER][wire] & ~batch->contested[wire]",
+        "batch->fate[NEVER][wire]",
+    ),
+    Plant(
+        "sweep-relay-obeys-the-lock", CIRCUIT, "if (rule->action == SEND) circuit->sends", "circuit->sends"
+    ),
+    Plant("sweep-relay-takes-the-lock", SWEEP, "lock & circuit->sends", "lock"),
+    Plant(
+        "sweep-help-is-obliged",
+        SWEEP,
+        "0, choices->helped, batch->contested",
+        "0, ALL_NODES, batch->contested",
+    ),
+    Plant("sweep-always-some-help", SWEEP, "*help = gate->help;", "*help = gate->help + (gate->helps > 1);"),
+    Plant(
+        "sweep-crashers-give-no-help",
+        CIRCUIT,
+        "else if (!(gate->hears & circuit->of_type[type] & circuit->gate[sender].own))",
+        "else",
+    ),
+    Plant("sweep-skips-validity", SWEEP, "if (!(choices->correct & ORIGIN)) *alive", "*alive"),
+    Plant(
+        "sweep-is-not-uniform",
+        SWEEP,
+        "batch->most.delivers, choices->counted",
+        "batch->most.delivers, choices->correct",
+    ),
+    Plant(
+        "sweep-stops-after-one-pass", SWEEP, "EACH (receiver, news ? circuit->live : 0)", "EACH (receiver, 0)"
+    ),
+    Plant(
+        "sweep-too-large-is-clean",
+        SWEEP,
+        "|| !circuit.wires) return false",
+        "|| !circuit.wires) return circuit.wires > 0",
+    ),
+    Plant("sweep-too-long-is-clean", SWEEP, "> MAX_WAITING) return false", "> MAX_WAITING) return true"),
 ]

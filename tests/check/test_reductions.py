@@ -8,7 +8,7 @@ import pytest
 import rbfoundry
 from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude
-from rbfoundry.check.orders import ORDERS, Order, everywhere
+from rbfoundry.check.orders import ORDERS, SWEEPING, Order, everywhere
 from rbfoundry.check.relevance import relevant
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
@@ -61,7 +61,7 @@ def test_fine_point(case):
     for form in (protocol, canonical(protocol).protocol):
         verdict = check(form, model)
         assert (verdict.outcome, verdict.messages, verdict.steps) == expected, verdict.detail
-    for order in ORDERS:
+    for order in (*ORDERS, SWEEPING):
         assert check(protocol, model, order=order).outcome == case["verdict"], order
     for stage in list(Reduction)[1:-1]:
         verdict = check(protocol, model, reduce=stage, max_states=20_000)

@@ -19,10 +19,15 @@ class Order(IntFlag):
     HELP = lib.HELP_FIRST
     INFLUENCE = lib.INFLUENCE_FIRST
     DOWNSTREAM = lib.DOWNSTREAM_FIRST
+    SWEEP = lib.SWEEP_FIRST
 
 
 ORDERS = (Order.PLAIN, Order.RIVALRY, Order.INFLUENCE, Order.INFLUENCE | Order.HELP, Order.DOWNSTREAM)
-FEW_STATES = 4000  # a branch that is estimated at fewer keeps the plain order
+SWEEPING = Order.SWEEP | Order.INFLUENCE | Order.HELP
+"""Each state is swept, and only one that stays open is asked a question."""
+SWEEP_BEAM = 2  # the placements of one branch take about as long as each other
+QUICK_SWEEP = 12_000  # states; no other order could save much on that, once it has been sampled
+FEW_STATES = 2000  # a branch that is estimated at fewer keeps the plain order
 FIRST_BEAM = 16  # states followed at each depth; such an estimate is often wrong by a factor of 3
 STATES_PER_BEAM = 200  # a beam goes about 30 deep, so wider ones cost about 15% of the search
 MAX_BEAM_RULES = 16_000  # a beam times the rules, so that a sample stays near a tenth of a second
@@ -47,7 +52,11 @@ def _best_order(space: Any, branch: int, widest: int) -> Order:
     plain = _estimate(space, branch, Order.PLAIN, beam)
     if plain < FEW_STATES:
         return Order.PLAIN
+    if _sweeps_within(space, branch, min(plain // 2, QUICK_SWEEP)):
+        return SWEEPING
     sizes = {order: _estimate(space, branch, order, beam) if order else plain for order in ORDERS}
+    if min(sizes.values()) > 2 * QUICK_SWEEP and _sweeps_within(space, branch, min(sizes.values()) // 2):
+        return SWEEPING
     while True:
         least = min(sizes.values())
         hopeful = [order for order, size in sizes.items() if size <= HOPELESS * least]
@@ -58,9 +67,14 @@ def _best_order(space: Any, branch: int, widest: int) -> Order:
         sizes = {order: _estimate(space, branch, order, beam) for order in hopeful}
 
 
-def _estimate(space: Any, branch: int, order: Order, beam: int) -> int:
+def _sweeps_within(space: Any, branch: int, states: int) -> bool:
+    """Whether sweeping takes less time than this many states would."""
+    return _estimate(space, branch, SWEEPING, SWEEP_BEAM, states) < states
+
+
+def _estimate(space: Any, branch: int, order: Order, beam: int, enough: int = 1 << 32) -> int:
     lib.space_set_order(space, branch, order)
-    states: int = lib.space_estimate(space, branch, beam)
+    states: int = lib.space_estimate(space, branch, beam, enough)
     if states < 0:
         raise MemoryError("no memory for a sample of the states")
     return states

@@ -4,8 +4,10 @@ A state is `width` opaque bytes that include the placement of the faulty nodes. 
 depend only on the protocol, the model and the reductions, so every process that builds the space agrees.
 """
 
+from typing import Any
+
 from rbfoundry.check._native import ffi, lib
-from rbfoundry.check.orders import Orders, best_orders
+from rbfoundry.check.orders import Order, Orders, best_orders
 from rbfoundry.check.placements import TooLargeError, placements
 from rbfoundry.check.relevance import merged, relevant, upstream_first
 from rbfoundry.core.accounts import Reduction, weight
@@ -47,13 +49,7 @@ class Space:
             code += (at, action, kind, to, min(ring, MAX_NODES), len(tests))
             for tested, count, senders in tests:
                 code += (tested, min(count, MAX_NODES + 1), senders)
-        native = lib.space_new(
-            *(model.n, types, model.liars, model.crashes, model.uniform, _STAGES[reduce]),
-            *(code, len(self.rules), self._placements, len(self._placements), _WEIGHTS),
-        )
-        if not native:
-            raise MemoryError("no memory for a state space")
-        self.native = ffi.gc(native, lib.free)
+        self.native = native = lay_out(model, types, reduce, code, len(self.rules), self._placements)
         self.width: int = lib.space_width(native)
         if reduce is Reduction.NONE and self.width > MAX_LITERAL_WIDTH:
             raise TooLargeError(
@@ -69,6 +65,22 @@ class Space:
             self.orders = orders or best_orders(native, len(self.rules))
             for branch, order in zip(range(lib.BRANCHES), self.orders, strict=True):
                 lib.space_set_order(native, branch, order)
+
+    @property
+    def sweeps(self) -> bool:
+        """Whether expanding one state can take as long as a few thousand would otherwise, about 20 ms."""
+        return any(order & Order.SWEEP for order in self.orders)
+
+
+def lay_out(model: Model, types: int, reduce: Reduction, code: Any, rules: int, faults: Any) -> Any:
+    """The kernel's space, from the code and the placements that native/api.h describes."""
+    native = lib.space_new(
+        *(model.n, types, model.liars, model.crashes, model.uniform, _STAGES[reduce]),
+        *(code, rules, faults, len(faults), _WEIGHTS),
+    )
+    if not native:
+        raise MemoryError("no memory for a state space")
+    return ffi.gc(native, lib.free)
 
 
 def _require_in_bounds(protocol: Protocol, model: Model) -> None:

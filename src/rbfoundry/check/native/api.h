@@ -15,7 +15,7 @@ enum Stage { LITERAL, DECISIONS, PLACEMENTS, ORDER, SYMMETRY, BOUNDS, FULL };
 enum Goal { INTEGRITY, CONSISTENCY, FINAL };
 /* The states fall into three branches, and each asks its questions in an order of its own. */
 enum Branch { HONEST_ORIGIN, LYING_ORIGIN, TWO_VALUES, BRANCHES };
-enum Order { RIVALRY_FIRST = 1, HELP_FIRST = 2, INFLUENCE_FIRST = 4, DOWNSTREAM_FIRST = 8 };
+enum Order { RIVALRY_FIRST = 1, HELP_FIRST = 2, INFLUENCE_FIRST = 4, DOWNSTREAM_FIRST = 8, SWEEP_FIRST = 16 };
 enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY };
 
 typedef struct {
@@ -65,6 +65,7 @@ typedef struct {
     Buffer made;
     Router *router;
     int status;
+    uint64_t swept; /* the time spent on sweeps, as a number of states that would take as long */
 } Sink;
 
 /* The most faulty messages with value 0 that each node takes, of one type from these senders. */
@@ -95,7 +96,7 @@ Space *space_new(int n, int types, int liars, int crashes, bool uniform, int sta
                  int rules, const Placement *placements, uint32_t placement_count, const uint64_t *weights);
 size_t space_width(const Space *space);
 void space_set_order(Space *space, int branch, int order);
-int64_t space_estimate(const Space *space, int branch, uint32_t beam);
+int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough);
 bool space_attack(const Space *space, const uint8_t *state, Attack *attack);
 
 int store_insert(Store *store, const uint8_t *batch, size_t count);

@@ -15,6 +15,8 @@ FILES = (
     "bounds.c",
     "decide.c",
     "order.c",
+    "circuit.c",
+    "sweep.c",
     "expand.c",
     "estimate.c",
     "literal.c",

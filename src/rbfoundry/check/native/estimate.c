@@ -1,8 +1,6 @@
 /* Estimates how many states a branch has under its present order, by following a sample of them down. It uses
    integers and fixed dice, so every machine gets the same number. No verdict depends on it. */
 
-#define MAX_ESTIMATE (1ull << 32)
-
 /* A state of the sample stands for `weight` states at its depth. One with many open questions may lead to far
    more states than the others, so it has the greater `appeal`, and is the likelier to be followed. */
 typedef struct {
@@ -45,9 +43,10 @@ static uint64_t appeal_of(const Outlook *look) {
     return 1 + open * open;
 }
 
-/* Adds the successors of about `beam` of one sample's states to the next. Returns false on meeting a
- * violation. */
-static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t dice, Sample *next) {
+/* Adds the successors of about `beam` of one sample's states to the next, and takes the cost of their sweeps
+   from `allowance`. Returns false on meeting a violation. */
+static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t dice, Sample *next,
+                   int64_t *allowance) {
     uint8_t state[MAX_WIDTH];
     Choices choices;
     Outlook look = {.space = space, .state = state, .choices = &choices};
@@ -56,7 +55,7 @@ static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint
         total += share->weight * share->appeal;
     uint64_t step = sample->count <= beam ? 1 : total / beam + 1;
     uint64_t passed = dice % step;
-    for (uint64_t index = 0; index < sample->count; index++) {
+    for (uint64_t index = 0; index<sample->count && * allowance> 0; index++) {
         Share share = sample->share[index];
         passed += share.weight * share.appeal;
         uint64_t picks = passed / step;
@@ -64,38 +63,42 @@ static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint
         if (!picks || !open_state(space, sample->sink.made.bytes + index * space->width, state, &choices))
             continue;
         if (!find_bounds(&look, true)) continue;
-        if (!decide(&look, &next->sink) && settle_run(&look)) return false;
-        add_shares(space, next, (Share){(picks * step + share.appeal / 2) / share.appeal, appeal_of(&look)});
+        uint64_t weight = (picks * step + share.appeal / 2) / share.appeal;
+        next->sink.swept = 0;
+        if (!follow_up(&look, &next->sink) && settle_run(&look)) return false;
+        *allowance -= (int64_t)(weight * next->sink.swept);
+        add_shares(space, next, (Share){weight, appeal_of(&look)});
     }
     return true;
 }
 
-/* Returns 0 on meeting a violation, and -1 without memory. */
-int64_t space_estimate(const Space *space, int branch, uint32_t beam) {
-    INVARIANT(space->stage == FULL && beam > 0 && beam <= MAX_BEAM);
+/* Returns 0 on meeting a violation, and -1 without memory. It stops once it has counted `enough`. */
+int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough) {
+    INVARIANT(space->stage == FULL && beam > 0 && beam <= MAX_BEAM && enough <= 1ull << 32);
     Sample samples[2];
     EACH (side, BOTH) {
         samples[side].sink = (Sink){.status = DONE};
         samples[side].count = 0;
     }
     sample_roots(space, branch, beam, &samples[0]);
-    uint64_t states = 0;
+    int64_t allowance = (int64_t)enough;
     uint64_t dice = beam;
     /* Each answer sets a bit, which bounds the depth. */
     for (size_t depth = 0; depth <= 8 * space->width; depth++) {
         int side = depth % 2;
         if (!samples[side].count || samples[side].sink.status != DONE) break;
         for (uint64_t index = 0; index < samples[side].count; index++)
-            states += samples[side].share[index].weight;
-        if (states > MAX_ESTIMATE) break;
+            allowance -= (int64_t)samples[side].share[index].weight;
+        if (allowance <= 0) break;
         samples[!side].sink.made.used = 0;
         samples[!side].count = 0;
         dice = dice * 6364136223846793005 + 1442695040888963407;
-        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side])) continue;
-        states = 0;
+        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side], &allowance)) continue;
+        allowance = (int64_t)enough;
         break;
     }
     EACH (side, BOTH)
         free(samples[side].sink.made.bytes);
-    return samples[0].sink.status == DONE && samples[1].sink.status == DONE ? (int64_t)states : -1;
+    return samples[0].sink.status == DONE && samples[1].sink.status == DONE ? (int64_t)enough - allowance
+                                                                            : -1;
 }

@@ -16,6 +16,12 @@ static bool settle_run(const Outlook *look) {
     return run_in_order(space, choices, run, NULL);
 }
 
+/* Closes the state by a sweep, or emits the answers to one question. Returns false if none is open. */
+static bool follow_up(const Outlook *look, Sink *sink) {
+    bool sweeps = sink && look->space->order[branch_of(look->choices)] & SWEEP_FIRST;
+    return (sweeps && swept_clean(look->space, look->choices, &sink->swept)) || decide(look, sink);
+}
+
 /* Emits a state's successors, or returns the goal that it reaches and leaves the run that does so in
  * `choices`. */
 static int expand_decisions(const Space *space, uint8_t *state, bool initial, Choices *choices, Sink *sink) {
@@ -29,6 +35,6 @@ static int expand_decisions(const Space *space, uint8_t *state, bool initial, Ch
         memset(choices->lock[1], 0xff, sizeof choices->lock[1]);
         return INTEGRITY;
     }
-    if (!open || decide(&look, sink) || !settle_run(&look)) return NOTHING;
+    if (!open || follow_up(&look, sink) || !settle_run(&look)) return NOTHING;
     return choices->consistency ? CONSISTENCY : FINAL;
 }

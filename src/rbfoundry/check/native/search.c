@@ -116,7 +116,8 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
 
 #define SMALL_SEARCH 100000 /* states */
 
-/* Searches depth first for `quota` more states. `stack` holds the positions of the frontier. */
+/* Searches depth first for `quota` more states, or as long in sweeps. `stack` holds the positions of the
+ * frontier. */
 int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating) {
     Sink sink = {.status = DONE};
     int status = DONE;
@@ -134,11 +135,11 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violatin
                 status = NO_MEMORY;
         }
         if (status != DONE || !stack->used) break;
-        if (store->books.expanded.states >= goal) status = MORE;
+        if (store->books.expanded.states + sink.swept >= goal) status = MORE;
         /* A small search goes straight down to a counterexample. A large one waits on memory, so it takes
            batches. */
-        for (int taken = store->count < SMALL_SEARCH ? 1 : BATCH; taken && stack->used && status == DONE;
-             taken--) {
+        for (int taken = store->count < SMALL_SEARCH || sink.swept ? 1 : BATCH;
+             taken && stack->used && status == DONE; taken--) {
             stack->used -= sizeof position;
             memcpy(&position, stack->bytes + stack->used, sizeof position);
             *violating = position;

@@ -1,0 +1,185 @@
+/* A protocol under one placement as a circuit, which is evaluated for many sets of answers at once. Each set
+   of answers has one bit, its lane, in every vector. */
+
+#define LANES 256
+#define MAX_WIRES 64
+#define MAX_TERMS 64
+#define MAX_COUNTERS 16
+#define MAX_HELPS 96
+#define DELIVERS MAX_WIRES /* in place of a wire */
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define WIDE __attribute__((target_clones("arch=x86-64-v3", "default")))
+#else
+#define WIDE
+#endif
+
+typedef uint64_t Lanes __attribute__((vector_size(LANES / 8)));
+typedef uint64_t Wires; /* a wire is one effect that sends, at one node that does not lie */
+typedef uint64_t Extra; /* four bits for each of a node's counters: the faulty messages that it gets */
+
+#define EACH_WIRE(wire, set)                                                                                 \
+    for (Wires left_ = (set), wire; left_ && (wire = __builtin_ctzll(left_), true); left_ &= left_ - 1)
+
+typedef struct {
+    const Rule *rule;
+    int wire, counter[MAX_TESTS];
+} Term;
+
+/* One node. Tests of the same messages share a counter, which has the largest of their counts. */
+typedef struct {
+    int terms, counters, helps;
+    Term term[MAX_TERMS];
+    Test counter[MAX_COUNTERS];
+    Wires own, hears;
+    Extra lies, help[MAX_HELPS]; /* all that the liars can give; and every way to help it, if they fit */
+} Gate;
+
+typedef struct {
+    int wires;
+    Nodes live; /* the nodes that do not lie */
+    Gate gate[MAX_NODES];
+    Wires of_type[MAX_TYPES], sends, helped, same_lock[MAX_WIRES], covered_by[MAX_WIRES];
+} Circuit;
+
+typedef Lanes Counts[MAX_COUNTERS][MAX_NODES + 2]; /* for each k, the lanes in which at least k have come */
+
+static inline Wires one_wire(int wire) {
+    return (Wires)1 << wire;
+}
+
+static bool add_term(Gate *gate, const Rule *rule, int wire) {
+    if (gate->terms == MAX_TERMS) return false;
+    Term *term = &gate->term[gate->terms++];
+    *term = (Term){rule, wire};
+    for (int index = 0; index < rule->tests; index++) {
+        const Test *test = &rule->test[index];
+        Test *counter = gate->counter;
+        while (counter < gate->counter + gate->counters &&
+               (counter->type != test->type || counter->senders != test->senders))
+            counter++;
+        if (counter == gate->counter + MAX_COUNTERS) return false;
+        if (counter == gate->counter + gate->counters) gate->counter[gate->counters++] = *test;
+        if (counter->count < test->count) counter->count = test->count;
+        term->counter[index] = (int)(counter - gate->counter);
+    }
+    return true;
+}
+
+static void list_helps(const Space *space, const Choices *choices, const Circuit *circuit, Gate *gate) {
+    gate->lies = gate->help[0] = 0;
+    gate->helps = 1;
+    for (int type = 0; type < space->types; type++)
+        EACH (sender, space->everyone & ~choices->correct) {
+            Extra message = 0;
+            for (int index = 0; index < gate->counters; index++)
+                if (gate->counter[index].type == type && has(gate->counter[index].senders, sender))
+                    message |= (Extra)1 << 4 * index;
+            if (!has(circuit->live, sender))
+                gate->lies += message;
+            else if (!(gate->hears & circuit->of_type[type] & circuit->gate[sender].own))
+                continue;
+            for (int old = gate->helps - 1; old >= 0 && gate->helps && message; old--) {
+                int place = 0;
+                while (place < gate->helps && gate->help[place] != gate->help[old] + message)
+                    place++;
+                if (place == MAX_HELPS)
+                    gate->helps = 0;
+                else if (place == gate->helps)
+                    gate->help[gate->helps++] = gate->help[old] + message;
+            }
+        }
+}
+
+/* Returns false if it does not fit. Leaves in `decided` the wires that are promised, and never to fire. */
+static bool build_circuit(const Space *space, const Choices *choices, Circuit *circuit, Wires decided[2]) {
+    if (size_of(space->everyone & ~choices->correct) > 15) return false;
+    int effect_of[MAX_WIRES];
+    circuit->wires = 0;
+    circuit->sends = circuit->helped = 0;
+    circuit->live = space->everyone & ~choices->faulty.liars;
+    memset(circuit->of_type, 0, sizeof circuit->of_type);
+    for (Gate *gate = circuit->gate; gate < circuit->gate + space->n; gate++)
+        gate->own = gate->hears = gate->terms = gate->counters = 0;
+    for (const Rule *rule = space->rule; rule < space->rule + space->rules; rule++)
+        EACH (node, rule->at & circuit->live) {
+            Gate *gate = &circuit->gate[node];
+            int wire = rule->action == DELIVER ? DELIVERS : circuit->wires;
+            EACH_WIRE (known, gate->own)
+                if (effect_of[known] == rule->effect) wire = (int)known;
+            if (!add_term(gate, rule, wire)) return false;
+            if (rule->action == DELIVER || wire < circuit->wires) continue;
+            if (circuit->wires++ == MAX_WIRES) return false;
+            effect_of[wire] = rule->effect;
+            gate->own |= one_wire(wire);
+            circuit->of_type[rule->type] |= one_wire(wire);
+            if (rule->action == SEND) circuit->sends |= one_wire(wire);
+            EACH (receiver, rule->targets[node])
+                circuit->gate[receiver].hears |= one_wire(wire);
+            EACH (fate, BOTH)
+                decided[fate] |= (Wires)has(choices->fate[fate][rule->effect], node) << wire;
+        }
+    EACH (node, circuit->live) {
+        Gate *gate = &circuit->gate[node];
+        list_helps(space, choices, circuit, gate);
+        if (has(choices->helped, node)) circuit->helped |= gate->own;
+        EACH_WIRE (wire, gate->own) {
+            const Rule *effect = &space->rule[effect_of[wire]];
+            circuit->same_lock[wire] = gate->own & circuit->of_type[effect->type];
+            circuit->covered_by[wire] = 0;
+            EACH_WIRE (other, gate->own)
+                if (adds_nothing(effect, &space->rule[effect_of[other]]))
+                    circuit->covered_by[wire] |= one_wire((int)other);
+            /* A state lets a wider send keep a promise. The sweep does not, so it asks about those again. */
+            if (circuit->covered_by[wire] != one_wire((int)wire)) decided[PROMISED] &= ~one_wire((int)wire);
+        }
+    }
+    return true;
+}
+
+#define ANY_OF(lanes, wires)                                                                                 \
+    ({                                                                                                       \
+        Lanes any_ = {0};                                                                                    \
+        EACH_WIRE (wire_, wires)                                                                             \
+            any_ |= (lanes)[wire_];                                                                          \
+        any_;                                                                                                \
+    })
+
+static inline bool any_lane(const Lanes *lanes) {
+    return (*lanes)[0] | (*lanes)[1] | (*lanes)[2] | (*lanes)[3];
+}
+
+/* Counts the messages that a node has been sent by the nodes in `from`. */
+INLINE void count_mail(const Circuit *circuit, const Gate *gate, const Lanes *sent, Nodes from,
+                       Counts counts) {
+    for (int index = 0; index < gate->counters; index++) {
+        const Test *counter = &gate->counter[index];
+        Lanes *at_least = counts[index];
+        int seen = 0;
+        at_least[0] = ~(Lanes){0};
+        for (int count = 1; count <= counter->count; count++)
+            at_least[count] = (Lanes){0};
+        EACH (sender, counter->senders & from) {
+            Wires wires = gate->hears & circuit->of_type[counter->type] & circuit->gate[sender].own;
+            Lanes arrived = ANY_OF(sent, wires);
+            seen += seen < counter->count;
+            for (int count = seen; count > 0; count--)
+                at_least[count] |= at_least[count - 1] & arrived;
+        }
+    }
+}
+
+/* For each of a node's wires, and its delivery: the lanes in which one of its rules holds. */
+INLINE void find_holding(const Gate *gate, Counts counts, Extra extra, int value, Lanes *holding) {
+    holding[DELIVERS] = (Lanes){0};
+    EACH_WIRE (wire, gate->own)
+        holding[wire] = (Lanes){0};
+    for (const Term *term = gate->term; term < gate->term + gate->terms; term++) {
+        Lanes holds = ~(Lanes){0};
+        for (int index = 0; index < term->rule->tests; index++) {
+            int needed = term->rule->test[index].count - (int)(extra >> 4 * term->counter[index] & 15);
+            holds &= counts[term->counter[index]][needed > 0 ? needed : 0];
+        }
+        if (term->rule->tests || value == 0) holding[term->wire] |= holds;
+    }
+}

@@ -1,0 +1,67 @@
+"""A sweep is only a bound: it spares states, and loses not one that shows a violation."""
+
+import random
+from typing import NamedTuple
+
+import pytest
+
+from rbfoundry.check import check
+from rbfoundry.check.orders import SWEEPING, Order, everywhere
+from rbfoundry.check.space import Space
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Reason
+from rbfoundry.language.parse import parse
+from testbed.check.sharp import SHARP, hard_case
+from testbed.known import load, source
+from tests.check.tiny import search_on, tiny_protocol
+
+MOST_STATES = 5000
+
+
+class Compared(NamedTuple):
+    violating: int
+    spared: int
+
+
+def compared(protocol, model):
+    plain, swept = (
+        search_on(Space(protocol, model, orders=everywhere(order)), MOST_STATES)
+        for order in (SWEEPING & ~Order.SWEEP, SWEEPING)
+    )
+    if plain[0] > MOST_STATES:
+        assert set(plain[1]) <= set(swept[1]), protocol
+    else:
+        assert plain[1] == swept[1], protocol
+    return Compared(len(plain[1]), plain[0] - swept[0])
+
+
+@pytest.mark.parametrize(
+    "fault", ["byzantine:1", "byzantine:2", "crash:2", "crash:2,uniform", "byzantine:1,crash:1,uniform"]
+)
+def test_random_protocols_keep_every_violating_state(fault):
+    rng, model = random.Random(fault), Model.parse(4, fault)
+    assert sum(compared(tiny_protocol(rng, 4, 2), model).violating for _ in range(100)) > 100
+
+
+def test_fine_points_keep_every_violating_state():
+    assert sum(compared(*load(case)).spared for case in SHARP) > 1000
+
+
+def test_a_protocol_with_too_many_wires_is_still_searched():
+    model = Model(32, 1)
+    rings = "".join(f"on WITNESS from 32 of all: relay WITNESS to next {count} of all\n" for count in (1, 2))
+    assert check(parse(source("wrong-one-witness") + rings, model), model, order=SWEEPING).outcome == "failed"
+
+
+def test_a_sweep_that_runs_out_of_batches_closes_nothing():
+    """Without peers, this vote has over a million outcomes."""
+    model = Model(28, 1)
+    verdict = check(parse(source("bracha"), model), model, order=SWEEPING, max_states=4)
+    assert verdict.reason is Reason.STATE_LIMIT
+
+
+def test_a_find_for_three_liars_takes_one_state_for_each_search_of_a_placement():
+    """Without the sweep it takes two million."""
+    model = Model(16, 3)
+    verdict = check(parse(hard_case("three-liars-n16"), model), model, max_states=1000)
+    assert (verdict.outcome, verdict.states) == ("verified", 176 + 46)
