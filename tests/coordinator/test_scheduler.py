@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob
+from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob
 from rbfoundry.coordinator import retries, shares, timing
 from rbfoundry.core.model import Model
 from rbfoundry.net.messages import Find, Poll
@@ -352,3 +352,26 @@ def test_a_find_that_reaches_a_new_coordinator_before_its_cell_does_is_kept():
     world.scheduler.heard(world.poll("w0"), world.now)
     world.run(0)
     assert world.costs("r") == [(18, 2)]
+
+
+def test_a_young_search_of_many_engineers_is_not_spread_thin_beside_other_young_ones():
+    busy = shares.Claim("busy", frozenset(f"engineer-{number}" for number in range(20)), 0.5)
+    others = [shares.Claim(f"cell-{number}", frozenset([f"other-{number}"]), 0.5) for number in range(3)]
+    assert set(shares.divide([busy, *others], 8, {})[0].values()) == {2}
+
+
+def test_a_search_keeps_its_workers_while_all_of_them_have_jobs():
+    world = World(4, quick=())
+    for n in (4, 5, 6, 8):
+        world.submit(f"r{n}", f"engineer-{n}", n=n, first=True)
+    world.run(0)
+    for n in (4, 5, 6, 8):
+        world.find(committee(n), Model(n, liars=1))
+    world.run(TICK)
+    world.submit("long", seconds=99)
+    world.run(TICK)
+    searching = {name for name, orders in world.orders.items() if orders.search}
+    assert (len(searching), len(world.holders(ProveJob | ResizeJob))) == (2, 4)
+    for _ in range(4):
+        world.run(TICK)
+        assert {name for name, orders in world.orders.items() if orders.search} == searching

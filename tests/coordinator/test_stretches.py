@@ -62,15 +62,24 @@ def test_a_size_as_near_its_bound_as_a_searched_one_needs_no_stretch():
     assert world.costs("larger")[0][0] - 33 == world.costs("r")[0][0] - 24 > 0
 
 
-def test_a_size_further_from_its_bound_than_the_searched_one_has_its_own_stretch():
+def test_a_larger_size_does_not_stand_in_for_a_smaller_one_whose_search_is_easier():
     world = asked(workers=16, n=12)
-    world.find(committee(12, core=5), Model(12, liars=1))
+    world.find(committee(12) + LONGER, Model(12, liars=1))
     seconds_until_closed(world)
-    world.submit("smallest", n=5)
+    world.submit("smaller", n=9)
     world.run(0)
-    world.find(BRACHA, Model(5, liars=1))
-    assert world.costs("smallest") is None
-    assert world.sizes().keys() == {5}
+    assert (world.costs("smaller"), world.sizes().keys()) == (None, {9})
+
+
+def test_a_size_that_stays_further_from_its_bound_than_the_searched_one_has_its_own_stretch():
+    world = asked(workers=16, quick=(ProveJob, LiveJob), n=9)
+    world.find(committee(9) + LONGER, Model(9, liars=1))
+    seconds_until_closed(world)
+    world.submit("larger", n=12)
+    world.run(0)
+    world.find(committee(12) + MUCH_LONGER, Model(12, liars=1))
+    world.run(timing.STRETCH)
+    assert world.sizes().keys() == {12}
 
 
 def crowded(sizes):
@@ -131,15 +140,13 @@ def test_idle_workers_run_a_new_winner_of_a_cell_that_was_asked_about():
 
 
 @pytest.mark.parametrize("max_steps", [None, 3])
-@pytest.mark.parametrize(
-    "faults", [("byzantine:2",), ("byzantine:2", "crash:3"), ("byzantine:1,crash:2,uniform",)]
-)
-def test_sizes_too_small_for_the_best_voters_are_searched_apart(faults, max_steps):
-    world, sizes = World(4, ()), (9, 15, 16)
+@pytest.mark.parametrize(("faults", "smallest"), [(("byzantine:2",), 7), (("byzantine:2", "crash:3"), 9)])
+def test_a_size_too_small_for_the_best_voters_leads_no_other(faults, smallest, max_steps):
+    world, sizes = World(4, ()), (smallest, 15, 16)
     for n in sizes:
         world.submit(f"r{n}", faults=faults, n=n, budget=999, max_steps=max_steps)
     world.run(0)
     for n in sizes:
         world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", 50 * n, 3, checked=True),)
     world.run(2 * TICK)
-    assert world.sizes().keys() == {9, 15}
+    assert world.sizes().keys() == {smallest, 15}

@@ -67,7 +67,7 @@ class Carrying:
 
 @dataclass(slots=True)
 class Kin:
-    """What the searches of a family's other sizes do for a cell, by limit on steps."""
+    """What the searches of a family's smaller sizes do for a cell, by limit on steps."""
 
     covered: set[int] = field(default_factory=set)
     """One of them has had its stretch, and this cell is as near its bound as that one."""

@@ -84,12 +84,12 @@ class Family:
                 continue
             for n, other in sorted(self.cells.items()):
                 aim = other.record.aims.get(steps)
-                if n == size or aim is None or n < min(size, _large_enough(self.name, steps)):
+                if aim is None or not _large_enough(self.name, steps) <= n < size:
                     continue
                 gaps = [one for one in (other.gap(steps, proven=True), other.gap(steps)) if one is not None]
                 if aim.ripe and gaps and gap <= gaps[0]:
                     kin.covered.add(steps)
-                elif gaps and n < size and not roomy:
+                elif gaps and not roomy:
                     ahead = steps in other.needs.aims and aim.seconds >= own.seconds - timing.TIGHT_STRETCH
                     if any(carry.n == n for carry in coming) if aim.ripe else ahead:
                         kin.leads.setdefault(steps, other.scope)
@@ -184,9 +184,10 @@ class Family:
 
 @cache
 def _large_enough(family: str, steps: int) -> int:
-    """The size from which a group is taken to hold the best voters: f+1 nodes over the fewest possible."""
-    faults = max(model.f for model in models_of(f"{family}/{MAX_NODES}"))
+    """The size from which a group is taken to hold the best voters: one for each liar over the fewest."""
+    models = models_of(f"{family}/{MAX_NODES}")
+    faults, liars = max(model.f for model in models), max(model.liars for model in models)
     limit = None if steps == MOST_STEPS else steps
     sizes = range(faults + 2, MAX_NODES + 1)
     possible = (n for n in sizes if lower_bound(models_of(f"{family}/{n}"), limit) is not None)
-    return next(possible, MAX_NODES) + faults + 1
+    return next(possible, MAX_NODES) + max(liars, 1)

@@ -177,7 +177,7 @@ class Scheduler:
             size = max(size, (len(ready) + (not self.backlog.owners)) // 2)
         improving = self.searches.improve(now) if calm and not self.backlog.has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)
-        self._place_searches(sorted(ready, key=lambda seat: bool(seat.jobs or seat.lent_to)), size, wanted)
+        self._place_searches(ready, size, wanted)
         orders: dict[str, SearchOrder] = {}
         return [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
 
@@ -346,8 +346,17 @@ class Scheduler:
     # Searches
 
     def _place_searches(self, ready: list[Seat], size: int, wanted: Counter[str]) -> None:
-        """The first `size` seats search. Each stays where it is if it can, or returns to a cell it holds."""
-        cells = self.searches.active
+        """Of the seats, eldest first, `size` search. Each stays where it is, or returns to a cell it holds.
+
+        A search that moves starts again from its best protocol, so a cell's eldest goes on even beside a job.
+        """
+        cells, eldest = self.searches.active, {seat.search: seat for seat in reversed(ready)}
+
+        def rank(seat: Seat) -> tuple[bool, bool, bool]:
+            stays = seat.search is not None and wanted[seat.search] > 0
+            return not (stays and eldest[seat.search] is seat), bool(seat.jobs or seat.lent_to), not stays
+
+        ready = sorted(ready, key=rank)
         for cell in cells.values():
             cell.workers = wanted[cell.scope]
             cell.running |= cell.workers > 0

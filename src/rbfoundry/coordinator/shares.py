@@ -11,6 +11,8 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
+from rbfoundry.coordinator import timing
+
 FIRST_WORKERS, WORKERS_A_SECOND = 4, 40
 """A search starts on a few workers, and may have more for each CPU-second that it has had. Most end within
 20 ms on one, and hundreds would only all report the same answer."""
@@ -59,10 +61,13 @@ def divide(
             claim.scope,
         )
 
+    young = sum(claim.used < timing.STRETCH_CPU for claim in claims)
+    even_share = max(2, workers // max(1, min(young, len(owned))))
+
     def has_room(claim: Claim) -> bool:
-        return given[claim.scope] < (
-            1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
-        )
+        most = 1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
+        # Each worker starts from the beginning, so a little CPU time is worth more on few of them.
+        return given[claim.scope] < (min(most, even_share) if claim.used < timing.STRETCH_CPU else most)
 
     queues = {name: sorted((need(claim), claim) for claim in own) for name, own in owned.items()}
 
