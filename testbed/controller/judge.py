@@ -9,6 +9,7 @@ from collections import Counter
 
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.log import ENTRY_OVERHEAD
+from rbfoundry.controller.machine.wire import StreamName
 
 
 class Violation(AssertionError):
@@ -176,6 +177,12 @@ class Judge:
                     raise Violation("honest health", f"{node.name}: {alarm}")
                 if "disk is older" in alarm and node.name not in self.forgetful:
                     raise Violation("honest health", f"{node.name}: {alarm}")
+
+    def check_streams(self, used):
+        """Among liars, only a lost disk may cost an origin one of its few streams."""
+        for name in map(StreamName.read, used):
+            if name.generation and name.origin not in self.liars | self.forgetful:
+                raise Violation("a share of the streams", f"{name.origin} has had to open {name}")
 
     def check_removed(self):
         """Long after the last change of epoch."""

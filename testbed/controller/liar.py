@@ -53,6 +53,7 @@ class Coalition:
         self.heard = deque(maxlen=200)  # sections
         self.marks, self.lives = {}, {}  # by correct member: all that it has shown
         self.taken = {}  # by stream: the most that a correct member has reported
+        self.voted = {}  # by stream and slot: the values that correct members have voted for
         self.next_slot = {}  # by a liar's stream
         self.said = []  # (value, payload) that a liar has broadcast
         self.unfinished = []  # (stream, slot, value) that only some members have heard of
@@ -79,6 +80,9 @@ class Coalition:
                 self.marks.setdefault(sender, []).append(section.mark)
             case wire.Hello():
                 self.lives.setdefault(sender, []).append(section.life)
+            case wire.Votes():
+                for slot, _, raw, _ in section.items:
+                    self.voted.setdefault((section.stream, slot), {})[bytes(raw)] = None
             case wire.Report():
                 for stream, _, taken in section.items:
                     self.taken[stream] = max(self.taken.get(stream, 0), taken)
@@ -109,7 +113,7 @@ class Liar(Node):
             if isinstance(section, wire.Ask) and wire.Witness in mood.falsified:
                 slots = range(section.start, min(section.stop, section.start + 8))
                 lies = [self.coalition.forgery(slot) for slot in slots]
-                self.tell(peer, wire.Witness(section.stream, section.start, lies))
+                self.tell(peer, wire.Witness(section.stream, section.start, lies, HUGE))
                 self.tell(peer, wire.Vouch(section.stream, section.start, [*map(wire.digest, lies)]))
             if isinstance(section, wire.Ping) and mood.pong_delay:
                 self.world.at(self.world.now + mood.pong_delay, self.tell, peer, wire.Pong(section.token))
@@ -172,6 +176,8 @@ class Liar(Node):
             case wire.Status():
                 names = [name for name in self.world.parties if rng.random() < 0.5]
                 return wire.Status(rng.choice((0, HUGE)), rng.random() < 0.2, names, rng.randbytes(32))
+            case wire.Witness() if rng.random() < 0.5:
+                return replace(section, pruned=rng.choice((section.start + 1, HUGE)))
             case wire.Witness() | wire.Vouch():
                 return replace(section, start=section.start + 1)
             case wire.Chunk():

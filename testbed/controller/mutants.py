@@ -198,3 +198,18 @@ def trusted_disk(patch):
 @breaks("no forgery", steps=("talk", "lie", "restart", "partition"), tricks=("change_mood",))
 def one_witness(patch):
     patch.setattr(CatchUp, "_is_proven", lambda *arguments: bool(arguments[-1].witnesses))
+
+
+@breaks(
+    "a share of the streams", steps=("talk", "lie", "partition", "wait"), tricks=("dispute", "fall_silent")
+)
+def unsealed_dispute(patch):
+    """An origin believes anyone who says that its slot holds another value."""
+
+    def find_disputes(voting, recall):
+        stream = voting._streams.by_id.get(recall.stream)
+        for slot, *_ in recall.items:
+            if stream and stream.own and slot in stream.instances:
+                stream.instances[slot].disputed = True
+
+    patch.setattr(Voting, "find_disputes", find_disputes)

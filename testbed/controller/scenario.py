@@ -101,6 +101,7 @@ class Run:
             self.judge.check_removed()
         self.judge.check_order()
         self.judge.check_blame()
+        self.judge.check_streams(self.coalition.taken)
         self.judge.check_warnings(self.world.now - PATIENCE)
         for program in self.judge.programs.values():
             self.counts.update(type(event).__name__.lower() for event in program.events)
@@ -363,9 +364,10 @@ class Run:
     def has_place(self):
         judge = self.judge
         for name in sorted(self.unwell - judge.gone):
-            health = self.world[name].machine.health() if self.world[name].up else None
-            if health and all(health.members.get(node.name) == "up" for node in judge.correct):
-                self.unwell.remove(name)
+            if all(node.up for node in judge.correct):
+                views = {node.name: node.machine.health().members for node in judge.correct}
+                if all(views[name].get(other) == view.get(name) == "up" for other, view in views.items()):
+                    self.unwell.remove(name)
         return len(judge.liars | judge.gone - self.left | self.unwell) < self.model.f
 
 

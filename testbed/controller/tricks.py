@@ -21,6 +21,7 @@ class Tricks:
         "reconnect",
         "vouch",
         "replay",
+        "dispute",
     )
     ALL = (
         *FLOODS,
@@ -165,7 +166,7 @@ class Tricks:
         for stream, taken in self._streams(4):
             count, lie = taken + self.rng.choice((1, 2, 1000)), self.coalition.forgery(taken)
             report = wire.Report([(stream, self.rng.choice((0, count)), count)])
-            self._all_tell(self._some(), report, wire.Witness(stream, taken, [lie]))
+            self._all_tell(self._some(), report, wire.Witness(stream, taken, [lie], count))
 
     def list_streams(self):
         names = [StreamName(1, self.coalition.number(), 0, self.victims[0]).id for _ in range(wire.PAGE)]
@@ -195,6 +196,19 @@ class Tricks:
             self._all_tell(self._some(), section)
             if isinstance(section, wire.Votes):
                 self._all_tell(self.victims, wire.Recall(section.stream, section.items))
+
+    def dispute(self):
+        """Tell origins that their latest slots hold other values of theirs, and keep those slots open."""
+        latest = list(self.coalition.voted.items())[-6:]
+        raws = [raw for _, values in latest for raw in values]
+        for (stream, slot), own in latest:
+            if (origin := StreamName.read(stream).origin) in self.victims:
+                value = wire.read_value(next(iter(own)))
+                altered = replace(value, time=1), replace(value, seal=b""), replace(value, repeat=True)
+                for place in slot, slot + 1:
+                    items = [(place, 0, raw, b"") for raw in (*raws[:6], *map(encode, altered))]
+                    self._all_tell([origin], wire.Recall(stream, items))
+                self._all_tell(self._some(), wire.Again(stream, slot, slot + 1))
 
     # Connections.
 
