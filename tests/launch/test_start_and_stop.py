@@ -17,20 +17,20 @@ from rbfoundry.launch.local import watching
 DIES_WHILE_STARTING = """
 import os, signal
 from rbfoundry.__main__ import main
-from rbfoundry.launch import start as launch
+from rbfoundry.launch import supervisor
 
-launch._describe = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
+supervisor.describe = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
 main()
 """
 LOOKS_BEFORE_IT_EXITS = """
 from rbfoundry.__main__ import main
-from rbfoundry.launch import local, start
+from rbfoundry.launch import local, supervisor
 
-def supervise(plan, *rest, real=start.supervise, **options):
+def supervise(plan, *rest, real=supervisor.supervise, **options):
     real(plan, *rest, **options)
     (plan.data / "found").write_text(repr(local.find(plan.data)))
 
-start.supervise = supervise
+supervisor.supervise = supervise
 main()
 """
 

@@ -16,6 +16,6 @@ def test_a_log_keeps_its_last_two_parts(tmp_path, monkeypatch):
     logging.root.handlers[0].close()
     older, newer = tmp_path / "role.log.1", tmp_path / "role.log"
     assert set(tmp_path.iterdir()) == {older, newer}
-    assert 1000 <= older.stat().st_size < 1200
+    assert 800 < older.stat().st_size <= 1000
     numbers = [json.loads(line)["number"] for line in (older.read_text() + newer.read_text()).splitlines()]
     assert numbers == list(range(numbers[0], 100))

@@ -73,16 +73,13 @@ class StagedService:
                     await asyncio.sleep(0.01)
         return self.saved[request_id]
 
-    async def requests(
-        self, engineer=None, *, open_only=False, limit=100, before=None, text=None, n=None, outcome=None
-    ):
+    async def requests(self, query):
         ids = list(reversed(self.saved))
-        older = [self.saved[name] for name in ids[ids.index(before) + 1 if before else 0 :]]
-        older = [
-            r for r in older if (text or "") in f"{r.id} {r.question.label}" and n in (None, r.question.n)
-        ]
-        older = [r for r in older if outcome in (None, r.state, r.answer and r.answer.outcome)]
-        return [r for r in older if engineer in (None, r.engineer) and not (open_only and r.closed)][:limit]
+        older = [self.saved[name] for name in ids[ids.index(query.before) + 1 if query.before else 0 :]]
+        older = [r for r in older if (query.text or "") in f"{r.id} {r.question.label}"]
+        older = [r for r in older if query.n in (None, r.question.n) and query.engineer in (None, r.engineer)]
+        older = [r for r in older if query.outcome in (None, r.state, r.answer and r.answer.outcome)]
+        return [r for r in older if not (query.open_only and r.closed)][: query.limit]
 
     async def submit_check(self, engineer, question, check_id):
         self.checks[check_id] = api.Check(

@@ -271,7 +271,5 @@ def test_the_atlas_is_joined_from_its_pages(address, service):
 def test_filters_on_requests_reach_the_service(address, service):
     service.requests = AsyncMock(return_value=[])
     Client(address, TOKEN).requests(text="Mill & Lane+", n=7, outcome="found")
-    assert (
-        service.requests.call_args.kwargs.items()
-        >= {"text": "Mill & Lane+", "n": 7, "outcome": "found"}.items()
-    )
+    (query,) = service.requests.call_args.args
+    assert (query.text, query.n, query.outcome) == ("Mill & Lane+", 7, "found")

@@ -8,7 +8,6 @@ from typing import TypeVar
 import click
 
 from rbfoundry.api import Unavailable
-from rbfoundry.cli.web import load_web
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 
@@ -56,7 +55,7 @@ def connected(
         if cluster is None:
             from rbfoundry.launch.local import local_cluster  # With --cluster, this would add 50 ms.
 
-            access = stack.enter_context(local_cluster(data, 1 if small else workers, load_web))
+            access = stack.enter_context(local_cluster(data, 1 if small else workers))
             cluster, token, ca_file = ",".join(access.addresses), access.token, access.ca_file
 
         try:

@@ -5,7 +5,7 @@ import shutil
 import sys
 import textwrap
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import click
 import msgspec
@@ -21,10 +21,7 @@ def printable(text: str) -> str:
 
 def print_json(value: object) -> None:
     """One line, in ASCII."""
-    with suppress(UnicodeError):
-        click.echo(msgspec.json.format(msgspec.json.encode(value), indent=0).decode("ascii"))
-        return
-    click.echo(json.dumps(msgspec.to_builtins(value)))  # Unlike msgspec, it can escape.
+    click.echo(json.dumps(msgspec.to_builtins(value)))
 
 
 @contextmanager

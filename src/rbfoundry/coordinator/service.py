@@ -7,7 +7,7 @@ standby coordinator serve alike. Only progress, which is never promised, comes f
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -23,12 +23,11 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.net import metrics
+from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
 
 MAX_SHARDS = 4096
-MOST_LISTED = 1000
 MOST_RELYING = 100_000
 
 R = TypeVar("R")
@@ -63,51 +62,31 @@ class Service:
         self, engineer: api.Engineer, question: api.Question, request_id: str, wait: float = 0
     ) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
-        api.require_name("the request's id", request_id)
         question.require_askable()
         reason = impossible_together(question.models(), question.budget, question.max_steps)
-        command = c.Submit(request_id, engineer.name, question, reason)
-
-        async def save() -> api.Request:
-            saved = await self._intake.submit(command)
-            if not saved.closed:  # The ledger is the record of the others, which come by the thousand.
-                _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
+        saved = await self._intake.submit(c.Submit(request_id, engineer.name, question, reason))
+        if saved.closed:  # These come by the thousand, and the ledger is their record.
             return saved
-
-        query = c.GetRequest(request_id)
-        return self._with_progress(await self._await(f"request/{request_id}", query, wait, _is_closed, save))
+        _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
+        return await self.request(request_id, wait) if wait else self._with_progress(saved)
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""
         query = c.GetRequest(request_id)
-        return self._with_progress(await self._await(f"request/{request_id}", query, wait, _is_closed))
+        return self._with_progress(
+            await self._await(f"request/{request_id}", query, wait, lambda r: r.closed)
+        )
 
-    async def requests(
-        self,
-        engineer: str | None = None,
-        *,
-        open_only: bool = False,
-        limit: int = 100,
-        before: str | None = None,
-        text: str | None = None,
-        n: int | None = None,
-        outcome: api.Ending | None = None,
-    ) -> list[api.Request]:
-        """Newest first. `before` is the id of the last request on the page before.
-
-        `text` is a part of the label, in either case, or the start of the id.
-        """
-        api.require_within("the text's length", len(text or ""), 0, api.MAX_LABEL)
-        api.require_within("n", n, 0, 2**31)
-        listed, limit = list[api.Request](), max(0, min(limit, MOST_LISTED))
-        while len(listed) < limit:
-            page = await self._call(
-                c.ListRequests(engineer, open_only, limit - len(listed), before, text, n, outcome)
+    async def requests(self, query: c.ListRequests) -> list[api.Request]:
+        api.require_within("the text's length", len(query.text or ""), 0, api.MAX_LABEL)
+        listed: list[api.Request] = []
+        while query.limit > 0:
+            page = await self._call(query)
+            listed += map(self._with_progress, page.requests)
+            query = replace(
+                query, before=page.next, limit=query.limit - len(page.requests) if page.next else 0
             )
-            listed += page.requests
-            if (before := page.next) is None:
-                break
-        return [self._with_progress(request) for request in listed]
+        return listed
 
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
@@ -165,13 +144,13 @@ class Service:
         return _joined([page.withdrawal for page in pages])
 
     async def alarms(self, limit: int = 100) -> list[api.Alarm]:
-        return await self._call(c.ListAlarms(max(0, min(limit, MOST_LISTED))))
+        return await self._call(c.ListAlarms(limit))
 
     async def status(self) -> api.Status:
         return await status.gather(self._coordinator)
 
-    def metrics(self) -> bytes:
-        return metrics.render(lambda: status.samples(self._coordinator))
+    def samples(self) -> Iterator[Sample]:
+        return status.samples(self._coordinator)
 
     async def _call(self, message: c.Command[R] | c.Query[R]) -> R:
         try:
@@ -187,19 +166,12 @@ class Service:
         if health.lost:  # Trying again would not help.
             raise InputError(health.explanation) from None
 
-    async def _await(
-        self,
-        name: str,
-        query: c.Query[R],
-        wait: float,
-        ended: Callable[[R], bool],
-        first: Callable[[], Awaitable[R]] | None = None,
-    ) -> R:
-        """Read, or do `first`, then follow the changes until `ended` or for `wait` seconds."""
+    async def _await(self, name: str, query: c.Query[R], wait: float, ended: Callable[[R], bool]) -> R:
+        """Read, then follow the changes until `ended` or for `wait` seconds."""
         clock = asyncio.get_running_loop().time
         deadline = clock() + min(wait, timeouts.LONGEST_WAIT)
         with self._coordinator.following(name) as changes:
-            state = await (first() if first else self._call(query))
+            state = await self._call(query)
             while wait and not ended(state):
                 try:
                     async with asyncio.timeout_at(deadline):
@@ -229,10 +201,6 @@ class Service:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)
-
-
-def _is_closed(request: api.Request) -> bool:
-    return request.closed
 
 
 def _joined(parts: list[api.Withdrawal]) -> api.Withdrawal:

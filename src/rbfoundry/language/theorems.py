@@ -6,6 +6,7 @@ so they hold nothing that a search could copy.
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import lru_cache
 from typing import NamedTuple
 
 from rbfoundry.core.model import MAX_NODES, Model
@@ -26,6 +27,11 @@ def lower_bound(models: Sequence[Model], max_steps: int | None = None) -> int | 
 
 def strongest_bound(models: Sequence[Model], max_steps: int | None = None) -> Bound:
     """The theorem that says most. `models` share their `n`."""
+    return _strongest_bound(tuple(models), max_steps)
+
+
+@lru_cache(maxsize=4096)
+def _strongest_bound(models: Sequence[Model], max_steps: int | None) -> Bound:
     if models[0].n == 1:
         return Bound("1", 0, "one node needs no message")
     return next(_impossibilities(models, max_steps), None) or max(

@@ -23,10 +23,8 @@ import msgspec
 
 from rbfoundry.api import Engineer
 from rbfoundry.core.errors import InputError
-from rbfoundry.launch.plan import Lasting, Running
-from rbfoundry.launch.roles import WebLoader
-from rbfoundry.launch.start import launch
-from rbfoundry.launch.supervisor import Locks
+from rbfoundry.launch.plan import Lasting, Running, using
+from rbfoundry.launch.supervisor import Locks, launch
 from rbfoundry.ledger.storage.folder import origin_of
 from rbfoundry.net.telemetry import first_error
 from rbfoundry.net.tokens import Tokens
@@ -51,7 +49,7 @@ def data_folder(data: Path | None) -> Path:
 
 
 @contextlib.contextmanager
-def local_cluster(data: Path | None, workers: int | None, load_web: WebLoader) -> Iterator[Access]:
+def local_cluster(data: Path | None, workers: int | None) -> Iterator[Access]:
     """Use the cluster that runs in `data`, or start one, which stops when its last user has left.
 
     It forks, so enter it before starting any thread. It returns as soon as the ports listen.
@@ -59,7 +57,7 @@ def local_cluster(data: Path | None, workers: int | None, load_web: WebLoader) -
     data = _prepared(data)
     with _opened(data, "users") as users:
         fcntl.flock(users, fcntl.LOCK_SH)
-        running, shared = _join_or_start(data, workers, load_web, None)
+        running, shared = _join_or_start(data, workers, None)
         try:
             with watching(data):
                 yield _access(data, running, shared)
@@ -107,10 +105,10 @@ def watching(data: Path) -> Iterator[None]:
         signal.signal(signal.SIGUSR1, before)
 
 
-def start(data: Path | None, workers: int | None, load_web: WebLoader, settings: Lasting) -> Access:
+def start(data: Path | None, workers: int | None, settings: Lasting) -> Access:
     """Start a cluster that runs until `stop`, unless one runs in `data` already."""
     data = _prepared(data)
-    running, shared = _join_or_start(data, workers, load_web, settings)
+    running, shared = _join_or_start(data, workers, settings)
     if not running.lasting:
         raise InputError(f"another command is running a cluster in {data}: try again when it has finished")
     return _access(data, running, shared)
@@ -160,20 +158,16 @@ def _prepared(data: Path | None) -> Path:
     _refuse_replica(data)
     if str(data) != str(data).encode(errors="replace").decode():
         raise InputError(f"the data folder is {str(data)!r}: expected a path that is valid UTF-8")
-    try:
+    with using(data):
         for part in ("run", "logs"):
             (data / part).mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise InputError(f"the data folder {data} cannot be used: {error.strerror}") from error
     return data
 
 
 @contextlib.contextmanager
 def _opened(data: Path, lock: str) -> Iterator[int]:
-    try:
+    with using(data):
         descriptor = os.open(data / "run" / f"{lock}.lock", os.O_RDWR | os.O_CREAT, 0o600)
-    except OSError as error:
-        raise InputError(f"the data folder {data} cannot be used: {error.strerror}") from error
     try:
         yield descriptor
     finally:
@@ -188,9 +182,7 @@ def _try_lock(descriptor: int, mode: int = fcntl.LOCK_EX) -> bool:
     return True
 
 
-def _join_or_start(
-    data: Path, workers: int | None, load_web: WebLoader, lasting: Lasting | None
-) -> tuple[Running, bool]:
+def _join_or_start(data: Path, workers: int | None, lasting: Lasting | None) -> tuple[Running, bool]:
     with _opened(data, "start") as deciding:
         fcntl.flock(deciding, fcntl.LOCK_EX)
         if running := find(data):
@@ -200,7 +192,7 @@ def _join_or_start(
         with _opened(data, "cluster") as cluster, _opened(data, "supervisor") as supervisor:
             fcntl.flock(cluster, fcntl.LOCK_EX)  # The last cluster's processes may still be dying.
             fcntl.flock(supervisor, fcntl.LOCK_EX)
-            return launch(data, workers, load_web, lasting, Locks(cluster, supervisor)), False
+            return launch(data, workers, lasting, Locks(cluster, supervisor)), False
 
 
 def _access(data: Path, running: Running, shared: bool) -> Access:

@@ -2,12 +2,14 @@
 
 import contextlib
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
+from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address, Layout, listen, own_name
 
 SHARD_PORTS = 100
@@ -38,7 +40,7 @@ class Lasting(Struct, frozen=True):
 
 
 class Plan(Struct, frozen=True):
-    """A local cluster's settings. `ports` has those that others are told of, by their listener's name."""
+    """A local cluster's settings. `sockets` are its listeners, by names such as "replica-1" and "site-2"."""
 
     data: Path
     workers: int
@@ -47,20 +49,12 @@ class Plan(Struct, frozen=True):
     advertise: str
     scheme: str
     shards: Address
-    ports: dict[str, int]
-
-    @property
-    def layout(self) -> Layout:
-        return Layout(self.data / "credentials", self.addresses("replica"), self.addresses("coordinator"))
-
-    def addresses(self, kind: str) -> tuple[Address, ...]:
-        ports = (port for name, port in self.ports.items() if name.startswith(kind))
-        return tuple(Address(self.advertise, port) for port in ports)
+    sites: tuple[Address, ...]
+    layout: Layout
+    sockets: dict[str, socket.socket]
 
 
-def make_plan(
-    data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack
-) -> tuple[Plan, dict[str, socket.socket]]:
+def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack) -> Plan:
     """Binds the ports that others are told of. `cleanup` closes this process's copies."""
     settings = lasting or Lasting(port=0)
     host, port = "127.0.0.1" if settings.host == "localhost" else settings.host, settings.port
@@ -78,9 +72,37 @@ def make_plan(
         for kind, offsets in _OFFSETS.items()
         for number, offset in enumerate(offsets, 1)
     }
-    ports = {name: Address.of(sock).port for name, sock in sockets.items()}
     advertise, shards = settings.advertise or own_name(host), Address(host, port + SHARD_PORTS if port else 0)
     scheme = "http" if is_loopback(Address.of(sockets["site-1"]).host) else "https"
+    sites, coordinators, replicas = (
+        tuple(Address(advertise, Address.of(sock).port) for name, sock in sockets.items() if kind in name)
+        for kind in _OFFSETS
+    )
+    layout = Layout(data / "credentials", replicas, coordinators)
     return Plan(
-        data, workers, lasting is not None, settings.restart, advertise, scheme, shards, ports
-    ), sockets
+        data, workers, bool(lasting), settings.restart, advertise, scheme, shards, sites, layout, sockets
+    )
+
+
+def describe(plan: Plan, pid: int) -> Running:
+    """Write `cluster.json`."""
+    running = Running(
+        pid,
+        plan.lasting,
+        tuple(f"{plan.scheme}://{site}" for site in plan.sites),
+        tuple(map(str, plan.layout.replicas)),
+        tuple(map(str, plan.layout.coordinators)),
+        str(plan.layout.credentials / AUTHORITY_FILE) if plan.scheme == "https" else None,
+    )
+    with using(plan.data):
+        (draft := plan.data / "run" / "cluster.draft").write_bytes(json.encode(running))
+        draft.replace(plan.data / "run" / "cluster.json")
+    return running
+
+
+@contextlib.contextmanager
+def using(data: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"the data folder {data} cannot be used: {error.strerror}") from error

@@ -1,19 +1,15 @@
 """The main function of each role, for a local cluster and for the commands that start one role.
 
-Each imports its own package when it is called, so that no process waits for another role's libraries. A
-parent that forks many imports it beforehand.
+Each imports its own package when it is called. The workers' and the coordinators' take 0.2 s each to load,
+and a local cluster loads them side by side, in a parent for each kind of role.
 """
 
-import gc
 import importlib
 import os
 import socket
 import ssl
 import sys
-from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import uvloop
 
@@ -22,28 +18,43 @@ from rbfoundry.net.credentials import CURVE, Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import serve_metrics
 
-if TYPE_CHECKING:
-    from rbfoundry.coordinator.service import Service
-
 WORKER_NICENESS = 10
 """Workers fill every core, and the replicas and the coordinator must never queue behind them."""
 LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
-_WORKER_MODULES = "rbfoundry.worker.process", "rbfoundry.worker.jobs", "rbfoundry.live", "numpy.random"
+_MODULES = {
+    Role.REPLICA: ["rbfoundry.replica.process", "rbfoundry.catalog.application"],
+    Role.COORDINATOR: ["rbfoundry.web.server"],
+    Role.WORKER: ["rbfoundry.worker.process", "numpy.random"],
+}
 
-Web = Callable[["Service", socket.socket, ssl.SSLContext | None], AbstractAsyncContextManager[None]]
-"""Serves a service over HTTP. It is passed in, because this package may not import the web's."""
-WebLoader = Callable[[], Web]
+
+def preload(role: Role, *, lasting: bool = True) -> None:
+    """Load once what each forked child would. Only `lasting` ones get what a first answer does without."""
+    if role is Role.COORDINATOR:  # Importing aiohttp would read the system's authorities for 40 ms.
+        os.environ["SSL_CERT_FILE"] = os.devnull
+    later = ["rbfoundry.net.metrics", *["rbfoundry.live"] * (role is Role.WORKER)] if lasting else []
+    for module in _MODULES[role] + later:
+        importlib.import_module(module)
 
 
-def run_coordinator(
-    number: int, layout: Layout, listener: socket.socket, web: Web, site: socket.socket
+def run_replica(
+    number: int, layout: Layout, folder: Path, listener: socket.socket, metrics: socket.socket | None
 ) -> None:
+    from rbfoundry.catalog.application import Catalog
+    from rbfoundry.replica import process
+
+    credentials = Credentials(layout.credentials, Role.REPLICA)
+    process.run_replica(number, folder, layout.replicas, credentials, Catalog(), listener, metrics)
+
+
+def run_coordinator(number: int, layout: Layout, listener: socket.socket, site: socket.socket) -> None:
     """`site` takes engineers' calls: over TLS, unless it is on loopback."""
     from rbfoundry.coordinator.process import Coordinator
     from rbfoundry.coordinator.service import Service
+    from rbfoundry.web.server import serving
 
     async def main() -> None:
         coordinator = Coordinator(number, layout)
@@ -52,20 +63,10 @@ def run_coordinator(
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             tls.set_ecdh_curve(CURVE)  # With P-384, 180 new clients cost this loop 0.7 s.
             tls.load_cert_chain(Credentials(layout.credentials, Role.COORDINATOR).certificate_file)
-        async with web(service, site, tls):
+        async with serving(service, site, tls):
             await coordinator.run(listener)
 
     uvloop.run(main())
-
-
-def preload_worker() -> None:
-    """Load once what each worker would otherwise load during its first request."""
-    for module in _WORKER_MODULES:
-        importlib.import_module(module)
-
-
-def preload_metrics() -> None:
-    importlib.import_module("rbfoundry.net.metrics")
 
 
 def run_worker(
@@ -90,7 +91,6 @@ def run_learner(layout: Layout, folder: Path, metrics: socket.socket | None) -> 
     from rbfoundry.learner.process import LearnerProcess
 
     os.nice(LEARNER_NICENESS)
-    gc.set_threshold(50_000, 20, 20)  # Pages make many short-lived objects, and no cycles.
     learner = LearnerProcess(layout, folder)
     serve_metrics(metrics, learner.samples)
     uvloop.run(learner.run())

@@ -1,18 +1,19 @@
 """The process at the top of a local cluster: starts every role, keeps it running, and stops it.
 
 It forks one parent for each kind of role, and those import their libraries side by side before they fork the
-roles. That is why a role's own modules are imported inside functions here. Every port listens before any of
-that, so no role ever has to retry a connection at the start.
+roles. Every port listens before any of that, so no role ever has to retry a connection at the start.
 """
 
+import contextlib
 import fcntl
 import logging
 import os
 import signal
 import socket
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -20,13 +21,14 @@ import uvloop
 
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import Family
-from rbfoundry.launch.plan import Plan
-from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan
+from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders
+from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.telemetry import start_logging
 from rbfoundry.system import timeouts
-from rbfoundry.system.processes import Child
+from rbfoundry.system.processes import Child, allow_many_files, fork, usable_cores
 
 _log = logging.getLogger(__name__)
 
@@ -38,29 +40,29 @@ class Locks(NamedTuple):
     supervisor: int
 
 
-class _Cluster(msgspec.Struct, frozen=True):
-    """Roles wait until `gate`, a pipe, closes: their files are being made meanwhile. They all hold `lock`."""
+def launch(data: Path, workers: int | None, lasting: Lasting | None, locks: Locks) -> Running:
+    """Fork a supervisor, which takes over `locks`. Its roles load their code while their files are made."""
+    workers = usable_cores() if workers is None else workers
+    allow_many_files(workers)
+    if (data / "credentials" / AUTHORITY_FILE).exists():
+        for role in Role:  # One with a damaged or expired certificate would fail out of the user's sight.
+            Credentials(data / "credentials", role).check()
+    with contextlib.ExitStack() as cleanup:
+        plan = make_plan(data, workers, lasting, cleanup)
+        described, describing = os.pipe()
+        cleanup.callback(os.close, described)
+        cleanup.callback(os.close, describing)
+        keep = [*locks, described, *(sock.fileno() for sock in plan.sockets.values())]
+        run = partial(supervise, plan, locks, described)
+        pid = fork(Child("supervisor", run, keep), outlives_parent=True)
+        hosts = [plan.advertise, *filter(str.isascii, [socket.gethostname()])]
+        ensure_credentials(plan.layout.credentials, hosts)
+        running = describe(plan, pid)
+        os.write(describing, b"!")
+        return running
 
-    plan: Plan
-    load_web: roles.WebLoader
-    listeners: dict[str, socket.socket]
-    metrics: dict[str, socket.socket]
-    gate: int
-    lock: int
 
-    def sockets(self) -> list[socket.socket]:
-        return [*self.listeners.values(), *self.metrics.values()]
-
-    def let_go(self) -> None:
-        """The port of a role that will not be started again must refuse callers, not queue them."""
-        if not self.plan.restart:
-            for sock in self.sockets():
-                sock.close()
-
-
-def supervise(
-    plan: Plan, listeners: dict[str, socket.socket], locks: Locks, load_web: roles.WebLoader, described: int
-) -> None:
+def supervise(plan: Plan, locks: Locks, described: int) -> None:
     """Run the cluster until this process is told to stop.
 
     The command writes a byte to the pipe `described` once other commands can find the cluster.
@@ -69,21 +71,15 @@ def supervise(
     with open(os.devnull) as nothing, open(plan.data / "logs" / "stderr.log", "a") as log:
         for descriptor, file in enumerate((nothing, log, log)):
             os.dup2(file.fileno(), descriptor)
-    start_logging("supervisor", plan.data / "logs")
-    _log.info("started", extra={"pid": os.getpid()})
+    _logged(plan, "supervisor", partial(_open_metrics, plan))
     gate, gate_keeper = os.pipe()
     fresh = not any(plan.data.glob("replica-*"))
-    cluster = _Cluster(plan, load_web, listeners, _open_metrics(plan), gate, locks.cluster)
-    if plan.lasting:
-        roles.preload_metrics()
-    shared = [gate, locks.cluster, *(sock.fileno() for sock in cluster.sockets())]
-    kinds = {Role.WORKER: _workers, Role.REPLICA: _replicas, Role.COORDINATOR: _coordinators}
-    parents = [Child(f"{role}s", partial(_parent, cluster, make), shared) for role, make in kinds.items()]
+    shared = [gate, locks.cluster, *(sock.fileno() for sock in plan.sockets.values())]
+    kinds = Role.WORKER, Role.COORDINATOR, Role.REPLICA
+    parents = [Child(f"{role}s", partial(_parent, plan, role, gate, locks.cluster), shared) for role in kinds]
     family = Family(parents, plan.restart, strict=True)
     try:
-        from rbfoundry.ledger.storage.folder import prepare_ledger  # RocksDB loads while the parents do.
-
-        cluster.let_go()
+        _let_go(plan)
         prepare_ledger(plan.data)
         if not os.read(described, 1):
             return  # It died before it wrote `cluster.json`, so nobody could find this cluster or stop it.
@@ -102,19 +98,18 @@ def supervise(
     os.close(locks.supervisor)
 
 
-def _open_metrics(plan: Plan) -> dict[str, socket.socket]:
+def _open_metrics(plan: Plan) -> None:
     """A port for each role of a lasting cluster, listed in the form that Prometheus discovers."""
     counts = {"replica": len(plan.layout.replicas), "worker": plan.workers}
     names = ["learner", *(f"{role}-{index + 1}" for role, count in counts.items() for index in range(count))]
-    metrics = {name: listen(Address("127.0.0.1", 0)) for name in names if plan.lasting}
-    targets = [
-        {"targets": [str(Address.of(sock))], "labels": {"process": name}} for name, sock in metrics.items()
-    ]
-    for number, site in enumerate(plan.addresses("site"), 1):  # Coordinators serve theirs to engineers.
+    targets = []
+    for name in names if plan.lasting else ():
+        sock = plan.sockets[f"metrics-{name}"] = listen(Address("127.0.0.1", 0))
+        targets.append({"targets": [str(Address.of(sock))], "labels": {"process": name}})
+    for number, site in enumerate(plan.sites, 1):  # Coordinators serve theirs to engineers.
         labels = {"process": f"coordinator-{number}", "__scheme__": plan.scheme}
         targets.append({"targets": [str(site)], "labels": labels})
     (plan.data / "run" / "metrics.json").write_bytes(msgspec.json.encode(targets))
-    return metrics
 
 
 def _stop_when_unused(plan: Plan) -> None:
@@ -130,57 +125,50 @@ async def _settle(plan: Plan) -> None:
         await ledger.settle(timeouts.SETTLE)
 
 
-def _parent(cluster: _Cluster, make: Callable[[_Cluster], Iterable[Child]]) -> None:
-    children = list(make(cluster))
-    os.read(cluster.gate, 1)
-    family = Family(children, cluster.plan.restart, cluster.plan.data / "run")
-    cluster.let_go()
+def _let_go(plan: Plan) -> None:
+    """The port of a role that will not be started again must refuse callers, not queue them."""
+    for sock in () if plan.restart else plan.sockets.values():
+        sock.close()
+
+
+def _parent(plan: Plan, role: Role, gate: int, lock: int) -> None:
+    """The roles start once the pipe `gate` closes, and they all hold `lock`."""
+    roles.preload(role, lasting=plan.lasting)
+    children = []
+    for name, run, *ports in _roles(plan, role):
+        sockets = [plan.sockets.get(port) for port in ports]
+        keep = [lock, *(sock.fileno() for sock in sockets if sock)]
+        main = partial(_logged, plan, name, partial(run, *sockets))
+        children.append(Child(name, main, keep, needed=name != "learner"))
+    os.read(gate, 1)
+    family = Family(children, plan.restart, plan.data / "run")
+    _let_go(plan)
     family.watch()
 
 
-def _role(cluster: _Cluster, name: str, run: Callable[[], None], *sockets: socket.socket | None) -> Child:
-    def logged() -> None:
-        start_logging(name, cluster.plan.data / "logs")
-        _log.info("started", extra={"pid": os.getpid()})
-        run()
-
-    keep = [cluster.lock, *(sock.fileno() for sock in sockets if sock)]
-    return Child(name, logged, keep, needed=name != "learner")
+def _logged(plan: Plan, name: str, run: Callable[[], None]) -> None:
+    start_logging(name, plan.data / "logs")
+    _log.info("started", extra={"pid": os.getpid()})
+    run()
 
 
-def _replicas(cluster: _Cluster) -> Iterable[Child]:
-    from rbfoundry.catalog.application import Catalog
-    from rbfoundry.ledger.storage.folder import replica_folders
-    from rbfoundry.replica.process import run_replica
-
-    layout = cluster.plan.layout
-    credentials = Credentials(layout.credentials, Role.REPLICA)
-    for number, folder in enumerate(replica_folders(cluster.plan.data), 1):
-        name = f"replica-{number}"
-        listener, metrics = cluster.listeners[name], cluster.metrics.get(name)
-        run = partial(run_replica, number, folder, layout.replicas, credentials, Catalog(), listener, metrics)
-        yield _role(cluster, name, run, listener, metrics)
-
-
-def _coordinators(cluster: _Cluster) -> Iterable[Child]:
-    layout, web = cluster.plan.layout, cluster.load_web()
-    for number in range(1, len(layout.coordinators) + 1):
-        listener, site = cluster.listeners[f"coordinator-{number}"], cluster.listeners[f"site-{number}"]
-        run = partial(roles.run_coordinator, number, layout, listener, web, site)
-        yield _role(cluster, f"coordinator-{number}", run, listener, site)
+def _roles(plan: Plan, role: Role) -> Iterator[tuple[str, Callable[..., None], *tuple[str, ...]]]:
+    """Each one's name, its main function, and the names of the sockets that are passed to that."""
+    layout = plan.layout
+    if role is Role.REPLICA:
+        for number, folder in enumerate(replica_folders(plan.data), 1):
+            name = f"replica-{number}"
+            yield name, partial(roles.run_replica, number, layout, folder), name, f"metrics-{name}"
+    elif role is Role.COORDINATOR:
+        for number in range(1, len(layout.coordinators) + 1):
+            name = f"coordinator-{number}"
+            yield name, partial(roles.run_coordinator, number, layout), name, f"site-{number}"
+    else:
+        yield "learner", partial(roles.run_learner, layout, plan.data / "learner"), "metrics-learner"
+        for number in range(1, plan.workers + 1):
+            yield f"worker-{number}", partial(_run_worker, plan, number), f"metrics-worker-{number}"
 
 
-def _workers(cluster: _Cluster) -> Iterable[Child]:
-    roles.preload_worker()
-    plan, layout, data = cluster.plan, cluster.plan.layout, cluster.plan.data
-
-    def run_worker(number: int, metrics: socket.socket | None) -> None:
-        shard = listen(Address(plan.shards.host, plan.shards.port and plan.shards.port + number))
-        roles.run_worker(f"local-{number}", layout, data, shard, plan.advertise, metrics)
-
-    metrics = cluster.metrics.get("learner")
-    run_learner = partial(roles.run_learner, layout, data / "learner", metrics)
-    yield _role(cluster, "learner", run_learner, metrics)
-    for number in range(1, plan.workers + 1):
-        metrics = cluster.metrics.get(f"worker-{number}")
-        yield _role(cluster, f"worker-{number}", partial(run_worker, number, metrics), metrics)
+def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
+    shard = listen(Address(plan.shards.host, plan.shards.port and plan.shards.port + number))
+    roles.run_worker(f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics)

@@ -12,7 +12,6 @@ from prometheus_client.registry import Collector
 from rbfoundry.net import http
 from rbfoundry.net.telemetry import Sampler
 
-CONTENT_TYPE = "text/plain; version=0.0.4"
 MAX_SCRAPERS = 128
 
 
@@ -30,18 +29,18 @@ class _Samples(Collector):
         return families.values()
 
 
-def render(sampler: Sampler) -> bytes:
+def response(sampler: Sampler) -> web.Response:
     registry = CollectorRegistry()
     registry.register(_Samples(sampler))
     ProcessCollector(registry=registry)
-    return generate_latest(registry)
+    return web.Response(body=generate_latest(registry), content_type="text/plain; version=0.0.4")
 
 
 def serve(listener: socket.socket, sampler: Sampler) -> None:
     """Answer scrapes from a thread, so that a busy role still does."""
 
     async def scrape(request: web.Request) -> web.StreamResponse:
-        return http.hang_up_after(request, web.Response(body=render(sampler), content_type=CONTENT_TYPE))
+        return http.hang_up_after(request, response(sampler))
 
     async def run() -> None:
         app = web.Application()

@@ -37,17 +37,13 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line, default=str)
 
 
-class _LogFile(RotatingFileHandler):
-    def shouldRollover(self, record: logging.LogRecord) -> bool:
-        """The library's test formats each line twice and looks the file up twice, which slows a burst."""
-        return self.stream is not None and self.stream.tell() >= self.maxBytes
-
-
 def start_logging(process: str, folder: Path | None = None) -> None:
     """Log to standard error, or to a file in `folder` of which the last two parts are kept."""
     handler: logging.Handler = logging.StreamHandler(sys.stderr)
     if folder is not None:
-        handler = _LogFile(folder / f"{process}.log", maxBytes=LOG_BYTES, backupCount=1, delay=True)
+        handler = RotatingFileHandler(
+            folder / f"{process}.log", maxBytes=LOG_BYTES, backupCount=1, delay=True
+        )
     handler.setFormatter(_JsonLines(process))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 

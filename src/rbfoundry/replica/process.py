@@ -6,7 +6,6 @@ and rebuilt from the others, and a full or failing one is tried again until it w
 
 import asyncio
 import contextlib
-import gc
 import logging
 import math
 import os
@@ -16,6 +15,7 @@ import socket
 import sys
 import time
 from collections.abc import Sequence
+from contextlib import closing
 from pathlib import Path
 
 import uvloop
@@ -195,40 +195,6 @@ class _Replica:
         return self._life
 
 
-async def serve_replica(
-    number: int,
-    folder: Path,
-    addresses: Sequence[Address],
-    credentials: Credentials,
-    application: Application,
-    listener: socket.socket | None = None,
-    metrics: socket.socket | None = None,
-    *,
-    stop: asyncio.Event,
-) -> None:
-    """Run replica `number`, from 1 to 5, until `stop` is set. A missing or empty folder is a blank disk."""
-    if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
-        raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
-    if not 1 <= number <= REPLICAS:
-        raise InputError(f"replica {number}: expected a number from 1 to {REPLICAS}")
-    replica = _Replica(number, folder, addresses, credentials, application)
-    server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
-    listener = listener or listen(addresses[number - 1])
-    serve_metrics(metrics, replica.samples)
-    living = asyncio.create_task(replica.live())
-    stopping = asyncio.create_task(stop.wait())
-    try:
-        await server.start(listener)
-        await asyncio.wait([living, stopping], return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        server.close()
-        stopping.cancel()
-        replica.intake.close()
-        living.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await living
-
-
 def run_replica(
     number: int,
     folder: Path,
@@ -238,18 +204,25 @@ def run_replica(
     listener: socket.socket | None = None,
     metrics: socket.socket | None = None,
 ) -> None:
-    """Be that replica until SIGTERM or SIGINT. SIGKILL is as safe, and leaves a little log to apply again."""
+    """Be replica `number`, from 1 to 5, until SIGTERM or SIGINT. A missing or empty folder is a blank disk.
+
+    SIGKILL is as safe, and leaves a little log to apply again.
+    """
+    if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
+        raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
+    replica = _Replica(number, folder, addresses, credentials, application)
+    server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
 
     async def main() -> None:
-        stop = asyncio.Event()
+        await server.start(listener or listen(addresses[number - 1]))
+        living = asyncio.create_task(replica.live())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-        await serve_replica(number, folder, addresses, credentials, application, listener, metrics, stop=stop)
+            asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
+        with closing(replica.intake), closing(server), contextlib.suppress(asyncio.CancelledError):
+            await living
 
     allow_many_files()
-    # Batches make many short-lived objects and no cycles, so the collector's usual pace is wasted time.
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
+    serve_metrics(metrics, replica.samples)
     # The loop and the threads that sync and vet would otherwise wait 5 ms for each other.
     sys.setswitchinterval(0.0005)
     uvloop.run(main())

@@ -1,12 +1,15 @@
 """Reads the parts of an HTTP call, and makes its reply."""
 
 import asyncio
+from functools import lru_cache
 from typing import Annotated, TypeVar
+from urllib.parse import parse_qsl
 
 import msgspec
 from aiohttp import web
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import ListRequests
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
@@ -18,7 +21,7 @@ ENGINEER = web.RequestKey("engineer", api.Engineer)
 T = TypeVar("T")
 
 
-class Query(msgspec.Struct, forbid_unknown_fields=True):
+class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What may follow the `?`. The service ends any wait after a minute."""
 
     wait: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 0
@@ -30,6 +33,9 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
     text: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     outcome: api.Ending | None = None
+
+    def listing(self, limit: int) -> ListRequests:
+        return ListRequests(self.engineer, self.open, limit, self.before, self.text, self.n, self.outcome)
 
 
 def service(request: web.Request) -> Service:
@@ -46,10 +52,15 @@ def name(request: web.Request) -> str:
 
 
 def query(request: web.Request) -> Query:
+    return _parsed(request.rel_url.raw_query_string)
+
+
+@lru_cache(maxsize=16)
+def _parsed(text: str) -> Query:
     try:
-        return msgspec.convert(dict(request.query.items()), Query, strict=False)
+        return msgspec.convert(dict(parse_qsl(text, keep_blank_values=True)), Query, strict=False)
     except msgspec.ValidationError as error:
-        raise InputError(f"the query {request.query_string[:200]!r} is not valid: {error}") from error
+        raise InputError(f"the query {text[:200]!r} is not valid: {error}") from error
 
 
 async def body(request: web.Request, kind: type[T]) -> T:

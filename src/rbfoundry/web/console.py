@@ -41,15 +41,7 @@ async def static(request: Request) -> Response:
 @table.get("/console/requests")
 async def requests_page(request: Request) -> Response:
     asked = query(request)
-    found = await service(request).requests(
-        asked.engineer,
-        open_only=asked.open,
-        limit=PAGE_SIZE + 1,
-        before=asked.before,
-        text=asked.text,
-        n=asked.n,
-        outcome=asked.outcome,
-    )
+    found = await service(request).requests(asked.listing(PAGE_SIZE + 1))
     return await _page(
         pages.requests, found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name
     )

@@ -1,7 +1,8 @@
 """Renders each console page from the API's own types. No I/O but reading templates."""
 
+from functools import cache
 from itertools import groupby
-from typing import NamedTuple, get_args
+from typing import TYPE_CHECKING, NamedTuple, get_args
 
 from rbfoundry import api
 from rbfoundry.core.model import MAX_NODES, Model
@@ -9,7 +10,6 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
-from rbfoundry.explain.pages import environment
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
@@ -22,6 +22,9 @@ from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.web.calls import Query
 
+if TYPE_CHECKING:
+    from jinja2 import Environment
+
 SILENCE_SECONDS = 5  # after this long without a heartbeat, a process is shown as silent
 
 _EXAMPLE = api.CheckQuestion(
@@ -32,8 +35,6 @@ _EXAMPLE = api.CheckQuestion(
 )
 
 _FIRST_QUESTION = api.Question(7, ("byzantine:2",), 90)
-
-_templates = environment("rbfoundry.web")
 
 
 class _FaultFields(NamedTuple):
@@ -152,4 +153,11 @@ def _protocol_page(
 
 
 def _render(template: str, **context: object) -> str:
-    return _templates.get_template(f"{template}.html").render(context)
+    return _templates().get_template(f"{template}.html").render(context)
+
+
+@cache
+def _templates() -> "Environment":
+    from rbfoundry.explain.pages import environment  # Jinja takes 35 ms to load, and a command needs no page.
+
+    return environment("rbfoundry.web")

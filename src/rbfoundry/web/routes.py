@@ -3,7 +3,6 @@
 from aiohttp.web import Request, Response, RouteTableDef
 
 from rbfoundry import api
-from rbfoundry.net.metrics import CONTENT_TYPE
 from rbfoundry.web.calls import body, engineer, name, query, reply, service
 
 table = RouteTableDef()
@@ -26,16 +25,7 @@ async def submit(request: Request) -> Response:
 @table.get("/api/v1/requests")
 async def list_requests(request: Request) -> Response:
     asked = query(request)
-    found = await service(request).requests(
-        asked.engineer,
-        open_only=asked.open,
-        limit=asked.limit,
-        before=asked.before,
-        text=asked.text,
-        n=asked.n,
-        outcome=asked.outcome,
-    )
-    return reply(found)
+    return reply(await service(request).requests(asked.listing(asked.limit)))
 
 
 @table.get("/api/v1/requests/{name}")
@@ -105,4 +95,6 @@ async def withdraw(request: Request) -> Response:
 
 @table.get("/metrics")
 async def metrics(request: Request) -> Response:
-    return Response(body=service(request).metrics(), content_type=CONTENT_TYPE)
+    from rbfoundry.net.metrics import response  # Prometheus's library takes 20 ms to load.
+
+    return response(service(request).samples)

@@ -41,7 +41,6 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized
 from rbfoundry.language.roles import listeners
-from rbfoundry.live import prune_runs, run_live
 from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
@@ -147,6 +146,8 @@ def _resize(job: ResizeJob) -> tuple[Find, ...]:
 async def _run_live(
     job: LiveJob, final: tuple[Setback, ...], nice: int, session: Session, offload: Offload, folder: Path
 ) -> None:
+    from rbfoundry.live import prune_runs, run_live  # It takes 75 ms to load, and `--first` does without.
+
     seed = secrets.randbelow(2**31)
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
 

@@ -4,13 +4,16 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import zip_longest
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from rbfoundry.live import LocalHost
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import Channel, Peer, Refused, Unreachable
+
+if TYPE_CHECKING:
+    from rbfoundry.live import LocalHost
 
 CALL_SECONDS = 120.0
 
@@ -23,15 +26,20 @@ class NodeHost:
     """A worker's end. It costs nothing until a run asks for a node."""
 
     def __init__(self, folder: Path, advertise: str, interface: str) -> None:
-        self._host = LocalHost(folder, advertise, interface)
+        self._place = folder, advertise, interface
+        self._host: LocalHost | None = None
 
     async def answer(self, call: LiveCall, peer: Peer) -> bytes:
         if peer.role is not Role.OPERATOR:
             raise Refused(f"a {peer.role} may not start nodes here: expected an operator")
+        from rbfoundry.live import LocalHost  # It takes 75 ms to load, and `--first` does without.
+
+        self._host = self._host or LocalHost(*self._place)
         return await self._host.call(call.request)
 
     async def close(self) -> None:
-        await self._host.close()
+        if self._host is not None:
+            await self._host.close()
 
 
 class WorkerHost:

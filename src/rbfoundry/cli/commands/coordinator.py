@@ -5,7 +5,6 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.roles import layout_options, listen_at, read_layout
-from rbfoundry.cli.web import load_web
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch.roles import run_coordinator
 from rbfoundry.net.telemetry import start_logging
@@ -36,4 +35,4 @@ def command(
         )
     listener, site = listen_at(listen or str(layout.coordinators[number - 1])), listen_at(web)
     start_logging(f"coordinator-{number}")
-    run_coordinator(number, layout, listener, load_web(), site)
+    run_coordinator(number, layout, listener, site)

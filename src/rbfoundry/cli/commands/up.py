@@ -10,7 +10,6 @@ from rbfoundry.api import Status, Unavailable
 from rbfoundry.cli.connect import data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
-from rbfoundry.cli.web import load_web
 from rbfoundry.client import Client
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting
@@ -49,7 +48,7 @@ def command(
     for this user at once. `rbfoundry down` stops the cluster.
     """
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
-    access = local.start(folder, workers, load_web, Lasting(listen, port, advertise, restart))
+    access = local.start(folder, workers, Lasting(listen, port, advertise, restart))
 
     try:
         remember(access.addresses, access.token, access.ca_file)

@@ -10,6 +10,7 @@ from rbfoundry.api import require_name
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import keep_running
+from rbfoundry.net.credentials import Role
 from rbfoundry.net.layout import Address, own_name
 from rbfoundry.net.telemetry import start_logging
 from rbfoundry.system.processes import Child, allow_many_files, usable_cores
@@ -65,8 +66,7 @@ def command(
     allow_many_files(count)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])
     folder, advertise = made_folder(folder), advertise or own_name(Address.parse(listen).host)
-    roles.preload_worker()
-    roles.preload_metrics()
+    roles.preload(Role.WORKER)
 
     def run(worker: str, shard: socket.socket, scrapes: socket.socket | None) -> None:
         start_logging(worker)
