@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob, scope_of
-from rbfoundry.coordinator import timing
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, Work
 from testbed.known import source
 from tests.catalog.bench import LIAR, committee, evidence, proved

@@ -5,8 +5,9 @@ import pytest
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob
-from rbfoundry.coordinator import retries, shares, timing
+from rbfoundry.coordinator import retries, shares
 from rbfoundry.core.model import Model
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, Poll
 from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
@@ -367,11 +368,11 @@ def test_a_search_keeps_its_workers_while_all_of_them_have_jobs():
     world.run(0)
     for n in (4, 5, 6, 8):
         world.find(committee(n), Model(n, liars=1))
-    world.run(TICK)
     world.submit("long", seconds=99)
-    world.run(TICK)
-    searching = {name for name, orders in world.orders.items() if orders.search}
-    assert (len(searching), len(world.holders(ProveJob | ResizeJob))) == (2, 4)
-    for _ in range(4):
-        world.run(TICK)
-        assert {name for name, orders in world.orders.items() if orders.search} == searching
+    searching = []
+    for _ in range(5):
+        world.now += 0.01
+        world.round(0)
+        searching.append({name for name, orders in world.orders.items() if orders.search})
+    assert (len(searching[0]), len(world.holders(ProveJob | ResizeJob))) == (2, 4)
+    assert searching == searching[:1] * 5

@@ -5,8 +5,8 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
-from rbfoundry.coordinator import timing
 from rbfoundry.core.model import Model
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Find
 from tests.catalog.bench import committee, proved
 from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked

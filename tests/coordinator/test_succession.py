@@ -3,8 +3,8 @@
 import pytest
 
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.succession import Succession
+from rbfoundry.net import timing
 
 OTHER = Leader(1, 1, 7)
 

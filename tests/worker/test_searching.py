@@ -12,7 +12,7 @@ from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
 from rbfoundry.catalog.verdicts.admission import problem_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from rbfoundry.language.resize import resized
+from rbfoundry.language.resize import resized, savings
 from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
@@ -128,8 +128,8 @@ def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_b
 @pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
 def test_resizing_never_does_better_than_the_catalog_foresees(record):
     n, text = record.models[0].n, record.source
-    savings = jobs._savings(parse(text, record.models[0]))
-    fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=savings)]}
+    saved = savings(parse(text, record.models[0]))
+    fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=saved)]}
     for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
         models = tuple(replace(model, n=size) for model in record.models)
         hoped = carries(models, fronts)

@@ -253,6 +253,10 @@ class ResizeJob(Job, frozen=True):
 AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProveJob | ResizeJob
 
 
+def is_background(job: AnyJob | None) -> bool:
+    return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
+
+
 class CheckRecord(Record, frozen=True):
     """`body` is the verdict in the terms of the engineer's file, and `builds` made it."""
 

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 
 from rbfoundry.api import Audit
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyJob, AuditJob, CheckJob, LiveJob
-from rbfoundry.coordinator import timing
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyJob, AuditJob, CheckJob, LiveJob, is_background
+from rbfoundry.net import timing
 
 AUDIT_RANGE = 64
 
@@ -29,10 +29,6 @@ class _Cutter:
         if start == self.next:
             return None
         return AuditJob(f"audit/{self.audit.id}/{start}", self.audit.id, start, self.next)
-
-
-def is_background(job: AnyJob | None) -> bool:
-    return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
 
 
 class Backlog:

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 import uvloop
 
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.messages import Alive

@@ -32,8 +32,9 @@ from rbfoundry.catalog.records import (
     models_of,
 )
 from rbfoundry.catalog.requests import needs_live_run
-from rbfoundry.coordinator import stretches, timing
+from rbfoundry.coordinator import stretches
 from rbfoundry.coordinator.candidates import Candidate, Candidates
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice
 
 SLIGHT_GAIN = 0.05

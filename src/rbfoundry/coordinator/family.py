@@ -19,10 +19,10 @@ from rbfoundry.catalog.records import (
     models_of,
     text_digest,
 )
-from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.cell import Carrying, Cell, Kin
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.language.theorems import lower_bound
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find
 
 MOST_CARRIED = 16

@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.beacon import Beacon
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.succession import Succession
 from rbfoundry.net import messages as m
+from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout

@@ -30,13 +30,13 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AnyJob, CheckJob, ProveJob, ResizeJob, Stamp
-from rbfoundry.coordinator import timing
-from rbfoundry.coordinator.backlog import Backlog, is_background
+from rbfoundry.catalog.records import AnyJob, CheckJob, ProveJob, ResizeJob, Stamp, is_background
+from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
+from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, JobReport, Orders, Overview, Poll, SearchOrder
 
 MEMORY_SECONDS = 4.0

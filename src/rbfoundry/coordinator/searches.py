@@ -25,10 +25,10 @@ from rbfoundry.catalog.records import (
     scope_of,
     text_digest,
 )
-from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.cell import Cell, Needs, Waiter
 from rbfoundry.coordinator.family import Family
 from rbfoundry.coordinator.shares import Claim
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128

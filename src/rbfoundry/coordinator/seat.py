@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from rbfoundry.catalog.records import Stamp
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, Orders, Poll
 
 

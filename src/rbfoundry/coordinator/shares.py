@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 
 FIRST_WORKERS, WORKERS_A_SECOND = 4, 40
 """A search starts on a few workers, and may have more for each CPU-second that it has had. Most end within

@@ -7,7 +7,7 @@ stretch. One that has none waits while the search is young or gaining.
 from msgspec.structs import replace
 
 from rbfoundry.catalog.records import Aim
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 
 
 def for_cell(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:

@@ -7,7 +7,7 @@ active coordinator has written meanwhile.
 import math
 
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 
 
 class Succession:

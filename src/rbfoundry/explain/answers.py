@@ -26,14 +26,9 @@ def explain(source: str, models: Sequence[Model]) -> Explained:
     return Explained(protocol_in_words(protocol), facts(protocol, models))
 
 
-def final_answer(request: Request) -> Answer | None:
-    """None while the request is open. A cancelled one is answered with what was proven by then."""
-    return request.answer
-
-
 def answer_json(request: Request) -> dict[str, object]:
     """What `search --json` prints."""
-    answer, models = final_answer(request), request.question.models()
+    answer, models = request.answer, request.question.models()
     outcome, reason = (answer.outcome, answer.reason) if answer else (None, None)
 
     def entry(found: Found) -> dict[str, object]:

@@ -48,6 +48,14 @@ def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
     return sorted(dict.fromkeys(found), key=lambda one: (one.messages, one.steps))
 
 
+def savings(protocol: Protocol) -> tuple[int, ...] | None:
+    """What dropping each listener would save at most, largest first. None for a ring."""
+    if protocol.uses_next:
+        return None
+    silent = ranks(listeners(protocol.n, protocol.rules))
+    return tuple(sorted((len(_signals_to(protocol, rank)) for rank in silent), reverse=True))
+
+
 def _shrunk(protocol: Protocol, size: int) -> Iterator[list[Rule]]:
     """Drop the listeners that are sent most. A ring has none, and may simply close sooner."""
     surplus = protocol.n - size

@@ -26,21 +26,19 @@ from rbfoundry.catalog.records import (
     ReproveJob,
     ResizeJob,
     VerdictRecord,
+    is_background,
     pack_body,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
-from rbfoundry.coordinator import timing
-from rbfoundry.coordinator.backlog import is_background
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import Protocol, ranks
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.language.resize import resized
-from rbfoundry.language.roles import listeners
+from rbfoundry.language.resize import resized, savings
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
@@ -121,20 +119,9 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
         for proof in proofs:
             proof.cancel()
     offer = c.Offer(
-        session.stamp, tuple(evidence), None, job.grown, _savings(parse(job.source, job.models[0]))
+        session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, job.models[0]))
     )
     return (await session.write(offer)).version
-
-
-def _savings(protocol: Protocol) -> tuple[int, ...] | None:
-    """What dropping each listener would save at most. It spares smaller cells from trying in vain."""
-    if protocol.uses_next:
-        return None
-    heard = (
-        {(sender, rule.type) for rule in protocol.rules if rule.to >> rank & 1 for sender in ranks(rule.at)}
-        for rank in ranks(listeners(protocol.n, protocol.rules))
-    )
-    return tuple(sorted(map(len, heard), reverse=True))
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:

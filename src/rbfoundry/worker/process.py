@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import Join
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout

@@ -12,12 +12,12 @@ from msgspec import structs
 
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
-from rbfoundry.coordinator import timing
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
+from rbfoundry.net import timing
 from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.net.transport import Unreachable

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 
 from rbfoundry.catalog.commands import Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord
-from rbfoundry.coordinator import timing
+from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 
 BATCH_SECONDS = 0.5

@@ -1,4 +1,4 @@
-"""How long the coordinator waits for what, in seconds. The relations are checked when this module loads."""
+"""How long coordinators and workers wait for what, in seconds. The relations are checked on loading."""
 
 # Leading
 PULSE = 0.15
