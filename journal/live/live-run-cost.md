@@ -72,6 +72,10 @@ in turn with the unchanged code, 10 to 14 runs each at n=16, under a load of two
 | Copying the heap in one call after the fork, as small or as huge pages | +15%; +11% | Dropped |
 | Filling the allocator's holes before the fork | 0 | Dropped |
 
+In a burst of 200 requests, about 45 runs took half of the cluster's CPU time. A worker is a larger parent than the benchmark, with 70 MB and 485
+mappings, and that adds about 0.25 CPU seconds to a run. A small process on each machine that forks for all its workers would save that, which is 7% of a burst.
+Reusing node processes there would save about a fifth, but only if runs also took turns. Both add a process whose loss stops every run on the machine, and neither was built.
+
 ## What went wrong
 
 - Two planted bugs were not caught at first. The liars attacked in the same breath as the change of epoch, which replaces

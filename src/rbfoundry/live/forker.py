@@ -76,7 +76,8 @@ def serve(descriptor: str, nice: str) -> None:
     os.setpgid(0, 0)  # out of the reach of Ctrl-C, so that the run can close in good order
     os.nice(int(nice))
     # A node that is sent a frame then waits for its turn on a busy core, and finds several frames to answer.
-    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    with suppress(OSError):  # Some sandboxes have one policy only.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     host = socket.socket(fileno=int(descriptor))
     warm_up()
     nodes: dict[int, bytes] = {}  # folders, by process ids that are not waited for yet, and so not reused

@@ -20,6 +20,8 @@ from rbfoundry.shard.router import Router
 SLICE_STATES = 16_384
 SENDING_SLICE_STATES = 4096
 """Where most successors travel, a whole slice would swell the outboxes."""
+SWEEPING_SLICE_STATES = 32
+"""A swept state can take 20 ms, and a shard must answer polls between slices."""
 RESERVE_STATES = 32_000
 SMALL_SLICES = 8
 """So few states are not worth packing, and are expanded again without delay."""
@@ -45,7 +47,7 @@ class Holding:
         self.owed = 0
         """How many stored states must be expanded again for new cells."""
         self._life = life
-        self._slice_states = slice_states
+        self._slice_states = min(slice_states, SWEEPING_SLICE_STATES) if space.sweeps else slice_states
         self._reserve = reserve
         self._tenures = b""
         self._router: Router | None = None

@@ -42,6 +42,8 @@ class _Sample(NamedTuple):
 
 def choose_split(space: Space, shards: int) -> Split:
     """A large space that has good regions gets more ranges, whose smaller indexes suit the cache."""
+    if space.sweeps:  # A sample would cost as much as the check, and so few states are cheap to send.
+        return Split()
     sample = sample_of(space)
     for each in (MORE_RANGES_PER_SHARD, RANGES_PER_SHARD):
         key, thin = key_for(sample, REGIONS_PER_RANGE * min(MAX_RANGES, each * shards))
