@@ -150,3 +150,14 @@ def test_a_size_too_small_for_the_best_voters_leads_no_other(faults, smallest, m
         world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", 50 * n, 3, checked=True),)
     world.run(2 * TICK)
     assert world.sizes().keys() == {smallest, 15}
+
+
+def test_a_budget_that_is_nearly_met_is_given_up_later_than_a_hopeless_one():
+    world = asked(64, budget=29)
+    world.submit("hopeless", budget=20)
+    world.find(FAIR)
+    assert seconds_until_closed(world, "hopeless") <= timing.YOUNG + TICK
+    assert world.submit("hopeless-again", budget=27).closed
+    assert not world.submit("near-again", budget=28).closed
+    assert seconds_until_closed(world) == pytest.approx(timing.NEAR_CPU / 64, abs=1)
+    assert world.submit("again", budget=29).answer.outcome == "none-found"

@@ -141,7 +141,8 @@ class Aim(Record, frozen=True):
     """How far a cell's search has got under one limit on steps.
 
     `gained_at` is its CPU time at the last gain, and `found_at` its `seconds` when it first had a protocol.
-    Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does.
+    Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does. Before
+    that, budgets below `hopeless_below` may have been given up.
     """
 
     seconds: float = 0.0
@@ -150,6 +151,11 @@ class Aim(Record, frozen=True):
     found_at: float | None = None
     ripe: bool = False
     spent: bool = False
+    hopeless_below: int = 0
+
+    def is_over(self, budget: int, has_protocol: bool) -> bool:
+        """Whether a request with default options gets no more search."""
+        return self.spent or (self.ripe if has_protocol else budget < self.hopeless_below)
 
 
 class CellRecord(Record, frozen=True):

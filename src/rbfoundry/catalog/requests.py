@@ -103,7 +103,7 @@ class Requests:
         if question.seconds == 0 or (question.first and has_protocol):
             return True
         aim = cell.aims.get(aim_of(question))
-        return question.seconds is None and aim is not None and (aim.spent or (aim.ripe and has_protocol))
+        return question.seconds is None and aim is not None and aim.is_over(question.budget, has_protocol)
 
     def _may_close(self, question: api.Question) -> bool:
         models = question.models()

@@ -269,7 +269,7 @@ class Cell:
             tried = own.cpu_seconds >= min(question.seconds, timing.PATIENCE_CPU) / 4
             return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
         aim = self.record.aims.get(steps := aim_of(question), Aim())
-        if aim.spent or (aim.ripe and met):
+        if aim.is_over(question.budget, met):
             return 0.0
         if met and (cheapest := _cheapest(self._best, steps)):
             own_stretch = stretches.for_budget(cheapest[0], question.budget)
@@ -334,7 +334,7 @@ class Cell:
                 aim = replace(aim, found_at=aim.seconds)
             optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
             improved = steps in covered or not stretches.left(aim, self._stretch(steps, aim))
-            aims[steps] = stretches.matured(aim, optimal, improved)
+            aims[steps] = stretches.matured(aim, cheapest and cheapest[0], optimal, improved)
         if aims != self.record.aims:
             self.change(aims=aims)
 

@@ -1,13 +1,18 @@
 """How long a cell is searched under default options. Pure arithmetic on costs and effort.
 
 A request that has a protocol waits for a better one in proportion to what it could still gain, which is its
-stretch. One that has none waits while the search is young or gaining.
+stretch. One that has none waits while the search is young or gaining, and longer if it is nearly met.
 """
+
+import math
 
 from msgspec.structs import replace
 
 from rbfoundry.catalog.records import Aim
 from rbfoundry.net import timing
+
+NEAR = 0.06
+"""A budget this share below the cheapest protocol is often met long after the last gain."""
 
 
 def for_cell(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
@@ -27,12 +32,15 @@ def left(aim: Aim, stretch: float) -> float:
     return max(stretch - aim.seconds, timing.PULSE if aim.cpu_seconds < timing.STRETCH_CPU else 0.0)
 
 
-def matured(aim: Aim, optimal: bool, improved: bool) -> Aim:
-    young = aim.seconds < timing.YOUNG or aim.cpu_seconds < timing.YOUNG_CPU
+def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
     gaining = aim.gained_at > aim.cpu_seconds / 2
+    stalled = not gaining and aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
     tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
+    exhausted = stalled and (cheapest is None or aim.cpu_seconds >= timing.NEAR_CPU)
+    near = math.floor((1 - NEAR) * cheapest) if stalled and cheapest else 0
     return replace(
         aim,
         ripe=aim.ripe or optimal or improved,
-        spent=aim.spent or optimal or tired or not (young or gaining),
+        spent=aim.spent or optimal or tired or exhausted,
+        hopeless_below=max(aim.hopeless_below, near),
     )

@@ -48,6 +48,8 @@ PATIENCE, PATIENCE_CPU = 24.0, 1.0
 """The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
 YOUNG, YOUNG_CPU = 5.0, 240.0
 """After this much of both, it goes on only if the front has gained in the second half of its CPU time."""
+NEAR_CPU = 750.0
+"""The same CPU time for a budget that is nearly met."""
 HEAD_START = 0.5
 """The best protocol so far is proved and run this long before a request's search ends."""
 SAVE = 1.0
