@@ -4,7 +4,6 @@ import asyncio
 import os
 
 import pytest
-from msgspec.structs import replace
 
 from rbfoundry.catalog.records import unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
@@ -74,22 +73,7 @@ def test_a_failure_with_a_very_wide_canonical_form_is_saved_and_told(readable):
     assert (verdict.outcome, verdict.flaw(parse(text, model))) == ("failed", None)
 
 
-@pytest.mark.parametrize("name", ["bracha", "wrong-single-value"])
-@pytest.mark.parametrize("local_states", [proving.LOCAL_STATES, 2])
-def test_checkers_side_by_side_give_the_same_evidence(monkeypatch, name, local_states):
-    monkeypatch.setattr(proving, "LOCAL_STATES", local_states)
-    text, model = source(name), Model(4, liars=1)
-    prover = proving.Prover("worker", Shards(), Shards(), Offload())
-    evidence = asyncio.run(prover.evidence_side_by_side(text, model))
-    require_sound(evidence)
-    expected = proving.evidence_of(text, check(parse(text, model), model), b"")
-    assert (evidence.recheck is not None) == (name == "bracha")
-    assert evidence.recheck == expected.recheck
-    assert replace(evidence.verdict, body=b"") == replace(expected.verdict, body=b"")
-
-
-def test_a_rechecker_that_crashes_beside_a_pass_leaves_no_evidence(monkeypatch):
+def test_a_rechecker_that_crashes_after_a_pass_leaves_no_evidence(monkeypatch):
     monkeypatch.setattr(proving, "recheck", lambda *_, **__: os._exit(1))
-    prover = proving.Prover("worker", Shards(), Shards(), Offload())
-    with pytest.raises(ChildFailed, match="recheck"):
-        asyncio.run(prover.evidence_side_by_side(source("bracha"), Model(4, liars=1)))
+    with pytest.raises(ChildFailed, match="without a result"):
+        outcome(Shards())

@@ -245,8 +245,6 @@ class ProveJob(Job, frozen=True):
     grown: bool
     cpu_seconds: int | None
     quick: bool = False
-    large: bool = False
-    """The search's own short check could not decide it."""
 
 
 class ResizeJob(Job, frozen=True):

@@ -132,8 +132,7 @@ class Family:
                 timing.CARRY_CPU if one.carried else None,
             )
             quick = one.checked and one.entry.lines <= QUICK_LINES
-            large = not (one.checked or one.carried)
-            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds, quick, large))
+            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds, quick))
         return [*jobs, *cell.needs.live.values()]
 
     def advise(self, cell: Cell, now: float) -> Advice:

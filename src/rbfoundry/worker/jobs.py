@@ -102,8 +102,6 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     """Returns the version of the catalog that holds the result."""
 
     async def prove(model: Model) -> Evidence:
-        if job.large and not nice:
-            return await prover.evidence_side_by_side(job.source, model)
         quick = await prover.quick_evidence(job.source, model) if job.quick else None
         return quick or await prover.evidence(job.source, model, b"", nice=nice, cpu_seconds=job.cpu_seconds)
 

@@ -8,8 +8,6 @@ import contextlib
 from dataclasses import replace
 from typing import Any
 
-from msgspec import structs
-
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
 from rbfoundry.core.accounts import Reduction
@@ -44,20 +42,19 @@ def record_of(source: str, verdict: Verdict, note: bytes | None) -> VerdictRecor
 
 
 def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
-    return _rechecked(record.key, record.source, record.model, seconds)
-
-
-def _rechecked(key: str, source: str, model: Model, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
+    source, model = record.source, record.model
     result = recheck(source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
     detail = result.violation or result.reason
-    return RecheckRecord(key, source, result.outcome, result.build, result.messages, result.steps, detail)
+    return RecheckRecord(
+        record.key, source, result.outcome, result.build, result.messages, result.steps, detail
+    )
 
 
-def evidence_of(source: str, verdict: Verdict, note: bytes | None, rechecks: bool = True) -> Evidence:
+def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record) if rechecks else None)
+        return Evidence(record, recheck_of(record))
     form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
@@ -89,20 +86,6 @@ class Prover:
 
         return await self.offload.on_thread(compute)
 
-    async def evidence_side_by_side(self, source: str, model: Model) -> Evidence:
-        """For a large text that somebody waits for: the re-check does not wait for the check to pass."""
-        rechecking = asyncio.ensure_future(
-            self.offload.in_child("recheck", lambda: _rechecked("", source, model), RecheckRecord)
-        )
-        try:
-            record = (await self.evidence(source, model, b"", rechecks=False)).verdict
-            if record.outcome != "verified":
-                return Evidence(record, None)
-            return Evidence(record, structs.replace(await rechecking, key=record.key))
-        finally:
-            rechecking.cancel()
-            await asyncio.gather(rechecking, return_exceptions=True)
-
     async def evidence(
         self,
         source: str,
@@ -113,7 +96,6 @@ class Prover:
         shards: int | None = None,
         nice: int = 0,
         cpu_seconds: int | None = None,
-        rechecks: bool = True,
     ) -> Evidence:
         """Raises ChildFailed if a checker crashes. With a limit of `cpu_seconds`, it uses no shards."""
 
@@ -121,7 +103,7 @@ class Prover:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             protocol = parse(source, model)
             verdict = check(protocol, model, reduce=reduce, max_states=most, max_bytes=LOCAL_BYTES)
-            return evidence_of(source, verdict, note, rechecks)
+            return evidence_of(source, verdict, note)
 
         if shards is None:
             evidence = await self.offload.in_child("check", locally, Evidence, nice, cpu_seconds)
@@ -131,9 +113,7 @@ class Prover:
                 return evidence
         async with self._directing:
             verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
-        return await self.offload.in_child(
-            "recheck", lambda: evidence_of(source, verdict, note, rechecks), Evidence
-        )
+        return await self.offload.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
 
     async def _on_shards(
         self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
