@@ -341,6 +341,17 @@ async def test_a_waiting_query_wakes_on_its_key_across_a_failover(rig, client):
 
 
 @trial
+async def test_one_write_wakes_more_queries_than_a_turn_answers(rig, client):
+    await start_settled(rig, client, *ALL)
+    waiting = asyncio.gather(*(read(client, [b"one", b"two"], wait=3000) for _ in range(500)))
+    await write(client, {b"one": b"1"})
+    await fill(client, "others", 3)
+    assert not waiting.done()
+    await write(client, {b"two": b"2"})
+    assert await waiting == [{b"one": b"1", b"two": b"2"}] * 500
+
+
+@trial
 async def test_roles_and_sizes_are_enforced(rig, client):
     await start_settled(rig, client, *ALL)
     learner = rig.client(Role.LEARNER)

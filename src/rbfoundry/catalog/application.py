@@ -7,6 +7,7 @@ from typing import assert_never, cast
 
 from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, views, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.earlier import Earlier, Supervise, upgrade
@@ -61,7 +62,14 @@ class Catalog:
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         with _rejecting():
             tables, message = Tables(store), decode(query, c.AnyQuery)
-            answer = encode(_answer(tables, message))
+            answer = encode(result := _answer(tables, message))
+        match result:  # A caller may wait for any of these to end.
+            case api.Request(closed=False, id=name):
+                return Wait([tables.requests.prefix + name.encode()], answer)
+            case api.Check(state="queued", id=name):
+                return Wait([tables.checks.prefix + name.encode()], answer)
+            case api.Audit(done=False, id=name):
+                return Wait([tables.audits.prefix + name.encode()], answer)
         if isinstance(message, c.GetChanges) and not message.families:
             return Wait([VERSION_KEY], answer) if message.cursor == c.Cursor(tables.meta.version) else answer
         position = tables.counts.verdicts, tables.meta.lineage

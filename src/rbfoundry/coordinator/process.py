@@ -10,7 +10,6 @@ import logging
 import math
 import socket
 import time
-from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -67,7 +66,6 @@ class Coordinator:
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
         self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._won: Leader | None = None
-        self._followers: dict[str, set[asyncio.Event]] = {}
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning: asyncio.Handle | None = None
@@ -88,18 +86,6 @@ class Coordinator:
             self.catalog.ledger.close()
 
     # What the service sees
-
-    @contextlib.contextmanager
-    def following(self, name: str) -> Iterator[asyncio.Event]:
-        """An event that is set when a request closes, or a job or an audit changes, or any may have."""
-        changes = asyncio.Event()
-        self._followers.setdefault(name, set()).add(changes)
-        try:
-            yield changes
-        finally:
-            self._followers[name].remove(changes)
-            if not self._followers[name]:
-                del self._followers[name]
 
     async def read_since(self, moment: float) -> None:
         """Returns once `revoked` holds all that the ledger had at that moment."""
@@ -166,14 +152,6 @@ class Coordinator:
                 (changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families)
             ):
                 self._plan_soon()
-        names = [f"request/{record.id}" for record in changes.requests.values() if record.closed]
-        names += [
-            *(f"job/{job_id}" for job_id in changes.jobs),
-            *(f"audit/{name}" for name in changes.audits),
-        ]
-        for name in self._followers if changes.fresh else names:
-            for follower in self._followers.get(name, ()):
-                follower.set()
 
     async def _report(self) -> None:
         while True:

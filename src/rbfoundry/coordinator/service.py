@@ -7,7 +7,7 @@ standby coordinator serve alike. Only progress, which is never promised, comes f
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
+from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
@@ -38,6 +39,8 @@ class Service:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self._catalog = coordinator.catalog
+        self._waiting = CatalogClient(coordinator.layout, coordinator.credentials)
+        """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
         self._tokens = Tokens(coordinator.layout.credentials)
 
@@ -72,10 +75,10 @@ class Service:
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""
-        query = c.GetRequest(request_id)
-        return self._with_progress(
-            await self._await(f"request/{request_id}", query, wait, lambda r: r.closed)
-        )
+        request = await self._call(c.GetRequest(request_id), wait)
+        if wait and not request.closed:
+            self._require_usable_workers(f"request {request_id}")
+        return self._with_progress(request)
 
     async def requests(self, query: c.ListRequests) -> list[api.Request]:
         api.require_within("the text's length", len(query.text or ""), 0, api.MAX_LABEL)
@@ -114,9 +117,9 @@ class Service:
         return await self._call(c.SubmitCheck(CheckJob(check_id, engineer.name, question)))
 
     async def check(self, check_id: str, wait: float = 0) -> api.Check:
-        check = await self._await(
-            f"job/{check_id}", c.GetCheck(check_id), wait, lambda k: k.state != "queued"
-        )
+        check = await self._call(c.GetCheck(check_id), wait)
+        if wait and check.state == "queued":
+            self._require_usable_workers(f"job {check_id}")
         progress = self._coordinator.overview().running.get(check_id) if check.state == "queued" else None
         return check if progress is None else replace(check, state="running", progress=progress)
 
@@ -127,7 +130,10 @@ class Service:
         return await self._call(c.StartAudit(audit_id))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
-        return await self._await(f"audit/{audit_id}", c.GetAudit(audit_id), wait, lambda audit: audit.done)
+        audit = await self._call(c.GetAudit(audit_id), wait)
+        if wait and not audit.done:
+            self._require_usable_workers(f"audit {audit_id}")
+        return audit
 
     async def withdraw(self, engineer: api.Engineer, build: str, dry_run: bool) -> api.Withdrawal:
         if not (dry_run or engineer.operator):
@@ -152,11 +158,12 @@ class Service:
     def samples(self) -> Iterator[Sample]:
         return status.samples(self._coordinator)
 
-    async def _call(self, message: c.Command[R] | c.Query[R]) -> R:
+    async def _call(self, message: c.Command[R] | c.Query[R], wait: float = 0) -> R:
         try:
             if isinstance(message, c.Command):
                 return await self._catalog.submit(message, timeout=timeouts.LEDGER_CALL)
-            return await self._catalog.query(message, timeout=timeouts.LEDGER_CALL)
+            catalog = self._waiting if wait else self._catalog
+            return await catalog.query(message, min(wait, timeouts.LONGEST_WAIT), timeouts.LEDGER_CALL)
         except api.Unavailable:
             await self._require_a_ledger()
             raise
@@ -166,29 +173,10 @@ class Service:
         if health.lost:  # Trying again would not help.
             raise InputError(health.explanation) from None
 
-    async def _await(self, name: str, query: c.Query[R], wait: float, ended: Callable[[R], bool]) -> R:
-        """Read, then follow the changes until `ended` or for `wait` seconds."""
-        clock = asyncio.get_running_loop().time
-        deadline = clock() + min(wait, timeouts.LONGEST_WAIT)
-        with self._coordinator.following(name) as changes:
-            state = await self._call(query)
-            while wait and not ended(state):
-                try:
-                    async with asyncio.timeout_at(deadline):
-                        await changes.wait()
-                except TimeoutError:
-                    self._require_usable_workers(name)
-                    break
-                changes.clear()
-                state = await self._call(query)
-                if clock() >= deadline:
-                    break
-        return state
-
     def _require_usable_workers(self, name: str) -> None:
         if self._coordinator.withdrawn and self._coordinator.overview().barred:
             raise InputError(
-                f"{name.replace('/', ' ')} is saved and stays queued, but every worker runs a "
+                f"{name} is saved and stays queued, but every worker runs a "
                 "withdrawn build: it will be served once one is upgraded"
             )
 

@@ -5,7 +5,7 @@ after the query arrived, that this replica still leads. Like the machine, it has
 """
 
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 import msgspec
 
@@ -16,6 +16,8 @@ from rbfoundry.ledger.state import Command, Outcome, State
 
 APPLY_BYTES = 24 << 10
 """How much log one call of `advance` applies, so that heartbeats and queries are not held up."""
+READS_AT_ONCE = 32
+"""How many queries it answers. One command may wake thousands."""
 
 Respond = Callable[[Outcome | None], None]
 """Gets None when this replica does not lead, and the client must try again."""
@@ -27,7 +29,6 @@ class Read(msgspec.Struct, eq=False):
     respond: Respond
     may_wait: bool
     beat: int = 0
-    early: Outcome | Wait | None = None
     waiting: Wait | None = None
 
 
@@ -70,29 +71,26 @@ class Service:
             for op, outcome in enumerate(outcomes, first):
                 if (respond := self._commands.pop(op, None)) is not None:
                     respond(outcome)
-            self._wake(changed)
+            for key in changed:
+                for read in list(self._watchers.get(key, ())):
+                    self._unwatch(read)
+                    self._reads.appendleft(read)
         # Whatever a client has been told, a leader had applied: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
-            beat = leadership.confirmed_beat()
+            beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
             while self._reads and self._reads[0].beat <= beat:
+                if len(self._reads) == last_turn:
+                    return True
                 self._run(self._reads[0])
                 self._reads.popleft()
-            if self._reads and (oldest := self._reads[0]).early is None and not oldest.may_wait:
-                # Any state since it arrived will do, so the answer is found while the followers are asked.
-                oldest.early = state.query(oldest.query, oldest.role)
         return state.applied.op < machine.commit
 
     @property
     def backlog(self) -> int:
         return len(self._commands) + len(self._reads)
 
-    def _wake(self, changed: Collection[bytes]) -> None:
-        for read in {read: None for key, reads in self._watchers.items() if key in changed for read in reads}:
-            self._run(read)
-
     def _run(self, read: Read) -> None:
-        result = read.early or self.state.query(read.query, read.role)
-        self._unwatch(read)
+        result = self.state.query(read.query, read.role)
         if not isinstance(result, Wait):
             read.respond(result)
         elif not read.may_wait:

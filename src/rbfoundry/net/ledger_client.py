@@ -31,6 +31,7 @@ from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 
 MAX_PAUSE_SECONDS = 0.1
+MAX_BULK_CALLS = 512
 
 _Call = wire.Submit | wire.Query
 
@@ -55,7 +56,7 @@ class LedgerClient:
         self.leader: int | None = None
         """The replica that last answered as the leader."""
         self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
-        self._bulk_room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 8)
+        self._bulk_room = asyncio.Semaphore(MAX_BULK_CALLS)
         """Bulk can wait long for disk space, and must not keep other calls out meanwhile."""
         self._attempts: set[asyncio.Timeout] = set()
         self._calls = 0

@@ -29,7 +29,8 @@ from rbfoundry.system.gate import Entrant, Gate, notice_silent_peer
 MAX_FRAME_BYTES = 32 << 20
 MAX_UNSENT_BYTES = 32 << 20
 MAX_CORKED_BYTES = 16 << 10
-MAX_CALLS_A_CONNECTION = 4096
+MAX_CALLS_A_CONNECTION = 32768
+"""A coordinator has one under way at the ledger for each engineer's call that waits."""
 MAX_HANDSHAKES = 2048
 """More than a cluster's workers, which all connect at once after a failover and may be slow about it."""
 
