@@ -20,6 +20,7 @@ from rbfoundry.search.lessons import Weights, family_of
 from rbfoundry.search.nodes.search import NodeSearch
 from rbfoundry.search.nodes.tactics import Tactics, tactics_for
 from rbfoundry.search.referee import Referee
+from rbfoundry.search.roles.scout import Scout
 from rbfoundry.search.roles.search import RoleSearch
 from rbfoundry.search.roles.settings import Settings
 
@@ -28,6 +29,8 @@ UNTRAINED_SHARE = 1 / 8
 _ROLE_SECONDS = 3.5e-6  # about what one candidate of the role search takes
 _NODE_SECONDS = 0.5e-6  # and one unit of the walk's work
 _RING_SHARE = 30.0  # against crashes alone a ring is optimal, and only the role search makes rings
+_SCOUT_SHARE = 0.7  # of the steps, while there is an answer but no start
+_FIRST_TRIALS = 2  # lines that the walks get before they are compared with the role search
 _SEEDS_REMEMBERED = 1024
 
 
@@ -59,9 +62,13 @@ class Searcher:
         self._nodes = NodeSearch(goal, self._referee, tactics, random)
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
         self._tactics, self._random = tactics, random
+        self._is_for_rings = not any(model.liars or model.uniform for model in goal.models)
+        scout = Scout(
+            self._roles.shop, self._referee.front, random, self._nodes.add_start, self._nodes.draw_start_size
+        )
         self._parts = [
             _Part(self._roles.step, _ROLE_SECONDS, self._role_share, tactics.role_start),
-            _Part(self._roles.scout.step, _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start),
+            _Part(scout.step, _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start),
             _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
         self._seeds: dict[tuple[str, int], None] = {}
@@ -128,11 +135,17 @@ class Searcher:
         return harvest
 
     def _step(self) -> int:
-        """The role search has all the time until there is a start. Then the part furthest behind goes on."""
-        shared = self._nodes.ready
-        part = (
-            min(self._parts, key=lambda part: (part.head_start <= 0, part.used)) if shared else self._parts[0]
-        )
+        """Once the walks have a start, the part that is furthest behind goes on.
+
+        Until then the role search has all the time, or shares it with the scout if its answers are too large.
+        """
+        roles, scout, _ = self._parts
+        if shared := self._nodes.ready:
+            part = min(self._parts, key=lambda part: (part.head_start <= 0, part.used))
+        elif self._nodes.possible and self._referee.front.points and not self._is_for_rings:
+            part = scout if self._random.random() < _SCOUT_SHARE else roles
+        else:
+            part = roles
         proposed = part.step()
         self._referee.clock += (seconds := proposed * part.seconds)
         if shared and part.head_start > 0:
@@ -143,8 +156,12 @@ class Searcher:
 
     def _role_share(self) -> float:
         """With many faults the walks are slow, and the role search often stays ahead."""
-        if not any(model.liars or model.uniform for model in self._goal.models):
+        if self._is_for_rings:
             return _RING_SHARE
         limit = self._referee.front.choose_limit(self._random, only_asked=True)
         beaten = self._nodes.reach.within(limit) < self._roles.reach.within(limit)
-        return self._tactics.role_share if beaten else self._tactics.leading_role_share
+        return (
+            self._tactics.role_share
+            if beaten or self._nodes.trials < _FIRST_TRIALS
+            else self._tactics.leading_role_share
+        )

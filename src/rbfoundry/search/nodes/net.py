@@ -81,6 +81,12 @@ class Net:
     def senders(self) -> list[int]:
         return sorted({0} | {slot // WIDTH for slot in self.gates if not is_delivery(slot)})
 
+    def senders_first(self) -> list[int]:
+        """The nodes, with the listeners last and the dearest of them at the very end."""
+        senders = self.senders()
+        listeners = (node for node in range(self.size) if node not in senders)
+        return senders + sorted(listeners, key=lambda node: reads(self.gates[delivery(node)]).bit_count())
+
     def among(self, nodes: list[int]) -> "Net":
         """The net of these nodes, in this order. One that sends nothing may be named more than once."""
         place = {node: new for new, node in enumerate(nodes)}
@@ -96,34 +102,61 @@ class Net:
         }
         return Net(len(nodes), gates)
 
+    def like_nodes(self, core: int) -> list[list[int]]:
+        """Among the first `core` nodes but the origin, the classes whose members can change places."""
+        classes: list[list[int]] = []
+        for node in range(1, core):
+            if alike := next((one for one in classes if self._interchangeable(one[0], node)), None):
+                alike.append(node)
+            else:
+                classes.append([node])
+        return classes
+
+    def _interchangeable(self, a: int, b: int) -> bool:
+        def swapped(signals: int) -> int:
+            differ = (signals >> a * WIDTH ^ signals >> b * WIDTH) & owned_by(0)
+            return signals ^ differ << a * WIDTH ^ differ << b * WIDTH
+
+        return all(
+            {(frozenset((q.least, swapped(q.signals)) for q in t.quorums), t.relay) for t in gate}
+            == {
+                (frozenset(t.quorums), t.relay)
+                for t in self.gates.get(swapped(1 << slot).bit_length() - 1, ())
+            }
+            for slot, gate in self.gates.items()
+            if slot // WIDTH in (a, b)
+        )
+
     def with_copies(self, copies: int) -> "Net":
         """The last node, a listener, this many times."""
         last = self.gates[delivery(self.size - 1)]
         more = {delivery(node): last for node in range(self.size, self.size + copies - 1)}
         return Net(self.size + copies - 1, {**self.gates, **more})
 
-    def resized(self, size: int, degree: int, liars: int, random: Random) -> "Net":
+    def resized(self, size: int, degree: int, liars: int, random: Random, told: float = 0.4) -> "Net":
         """A guess at a net of another size, with its listeners last. It often needs repair.
 
-        A smaller one loses listeners first, and then nodes at random. A larger one gains listeners.
+        A smaller one loses listeners first, and then nodes at random. A larger one gains listeners. With the
+        odds `told`, those that would hear over `degree` messages are told by that many nodes instead.
         """
         senders = self.senders()
-        listeners = [node for node in range(self.size) if node not in senders]
-        listeners.sort(key=lambda node: reads(self.gates[delivery(node)]).bit_count())
+        listeners = self.senders_first()[len(senders) :]
         while len(senders) > size:
             del senders[random.randrange(1, len(senders))]
         net = self.among((senders + listeners[: size - len(senders)][::-1])[:size])
-        if net.size < size and not listeners:
-            net = net._with_listener(degree, liars, random)
+        if len(senders) == size:
+            return net.pruned()
+        model = net.gates[delivery(net.size - 1 if listeners else random.randrange(1, net.size))]
+        heard = reads(model).bit_count()
+        if heard < degree or (heard > degree and random.random() < told):
+            net = net.among(list(range(len(senders))))._with_told_listener(degree, liars, random)
+        elif not listeners:
+            net = Net(net.size + 1, {**net.gates, delivery(net.size): model})
         return net.with_copies(size - net.size + 1).pruned()
 
-    def _with_listener(self, degree: int, liars: int, random: Random) -> "Net":
-        """It delivers as some node does, or else when enough nodes tell it that they have delivered."""
-        gates, others = dict(self.gates), range(1, self.size)
-        model = random.choice(others)
-        if reads(gates[delivery(model)]).bit_count() >= degree and random.random() < 0.6:
-            return Net(self.size + 1, {**gates, delivery(self.size): gates[delivery(model)]})
-        told = 0
+    def _with_told_listener(self, degree: int, liars: int, random: Random) -> "Net":
+        """It delivers when enough nodes tell it that they have."""
+        gates, others, told = dict(self.gates), range(1, self.size), 0
         for node in [*random.sample(others, len(others)), 0][:degree]:
             free = (slot for slot in slots(owned_by(node) & ~BROADCAST) if slot not in gates)
             if (slot := next(free, None)) is not None:

@@ -5,28 +5,31 @@ cheaper is the learner's reward. Old lines go on in turn, the cheaper and the le
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
-from functools import cache, partial
+from functools import cache, partial, reduce
+from operator import or_
 from random import Random
 
 from msgspec.structs import replace
 
-from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.search.front import Reach
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.lessons import Lessons, Race, perturbed
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
-from rbfoundry.search.nodes.line import SLICE, Line
-from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts, kind_of
+from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE, Line
+from rbfoundry.search.nodes.net import Net
+from rbfoundry.search.nodes.starts import LEDGER, OWN, Kind, Start, Starts, shape_of
 from rbfoundry.search.nodes.tactics import SHORTENING, Tactics, Values
-from rbfoundry.search.nodes.walk import Group, Proved, Walk
+from rbfoundry.search.nodes.walk import LATE, Group, Proved, Symmetry, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
 _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search sees to the rest of the front
 _MATURITY = 5.0  # seconds after which larger cores are tried too: they are slower, and sometimes cheaper
 _SHORTENING_RATE, _MOST_SHORTENING = 8, 40  # slices for each second of search, and in all
+_LISTENERS = 8  # real and imagined, in a group that has imagined ones
 _LINES = 16  # kept, at a third of a megabyte each
 
 
@@ -37,11 +40,13 @@ class NodeSearch:
         self._smallest = cache(goal.smallest_group)
         self._groups = cache(self._groups_for)
         self.lessons, self.reach = Lessons(), Reach()
+        self.trials = 0  # new lines so far
         self._lines: list[Line] = []
+        self._arrivals: deque[tuple[Protocol, int]] = deque(maxlen=_LINES)  # starts not yet read as nets
         self._starts = Starts(tactics, random)
         self._visits: Counter[tuple[int | None, int]] = Counter()  # excursions, by limit and cost
         self._half_races: dict[
-            tuple[int | None, str], tuple[int, int]
+            tuple[int | None, Kind], tuple[int, int]
         ] = {}  # signs and end, by limit and kind
         self._slices: Counter[tuple[int | None, bool]] = (
             Counter()
@@ -49,17 +54,32 @@ class NodeSearch:
         self._steps = self._run()
 
     @property
+    def possible(self) -> bool:
+        """False if the faults are too many for a walk, or the group too small."""
+        return bool(self._groups(None, False))
+
+    @property
     def ready(self) -> bool:
-        return bool(self._starts) and bool(self._groups(None, False))
+        return self.possible and bool(self._starts or self._arrivals)
 
     def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
-        """A protocol for these faults in a group of any size. One too small to be right is ignored."""
-        if protocol.n < self._smallest(None):
+        """A protocol for these faults in a group of any size. One too small to be right is ignored.
+
+        So is one from the role search with more senders than any core: cut down, it is hardly ever repaired.
+        """
+        if not self.possible or protocol.n < self._smallest(None):
             return
+        senders = reduce(or_, (rule.at for rule in protocol.rules if rule.action is not Action.DELIVER), 0)
         if from_ledger:
             self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
-        elif self._groups(None, False) and (net := to_net(protocol)):
-            self._starts.add(kind_of(net, self._smallest(None)), Start(steps, lambda: net))
+        elif senders.bit_count() <= self._groups_now(None)[-1].core:
+            self._arrivals.append((protocol, steps))
+
+    def draw_start_size(self, limit: int | None) -> int:
+        """A group in which it would be worth finding another start."""
+        cores = [group.core for group in self._groups_now(limit) or self._groups_now(None)]
+        cores = [core for core in cores if core <= self._goal.n]
+        return self._random.choices(cores, [self._tactics.scout_spare**core for core in cores])[0]
 
     def step(self) -> int:
         """One slice of one walk, or one try at a start. Returns its work."""
@@ -80,12 +100,13 @@ class NodeSearch:
             if lines and trials > self._tactics.fresh_share * (trials + others):
                 before = _messages(line := min(lines, key=self._staleness))
                 yield from self._follow(line, in_trial=False)
-                if _messages(line) < before:
+                if _messages(line) < before and not line.dropped:
                     self._share(line)
             else:
                 yield from self._try_start(limit)
 
     def _follow(self, line: Line, *, in_trial: bool) -> Iterator[None]:
+        line.bar = self._best(line.steps) or LATE
         for found in line.excursion():
             self._slices[line.steps, in_trial] += 1
             for proved in found:
@@ -93,12 +114,14 @@ class NodeSearch:
                 build, refuted = partial(self._export, proved), partial(self._drop, line)
                 self._referee.offer(Candidate(proved.messages, proved.steps, build, refuted))
             yield
-            if line.refuted:
+            if line.dropped:
                 return
+        if line.best and not line.best.fits:
+            self._drop(line)
         self._visits[line.steps, _messages(line)] += 1
 
     def _drop(self, line: Line) -> None:
-        line.refuted = True
+        line.dropped = True
         self._lines = [other for other in self._lines if other is not line]
 
     def _best(self, limit: int | None) -> int:
@@ -112,6 +135,11 @@ class NodeSearch:
 
     def _try_start(self, limit: int | None) -> Iterator[None]:
         """A new line's trial. It races the last line from the same kind of start, or waits for the next."""
+        while self._arrivals:
+            self._stock(*self._arrivals.popleft())
+        if not self._starts:
+            yield
+            return
         kind, start = self._starts.choose(limit, self._best(limit))
         signs, rival = self._half_races.get((limit, kind), (self._random.getrandbits(32), 0))
         line = self._new_line(
@@ -120,9 +148,10 @@ class NodeSearch:
         yield
         while line and line.walk.progress.moves < self._tactics.trial:
             yield from self._follow(line, in_trial=True)
-            if line.refuted or not line.best:
+            if line.dropped or not line.best:
                 line = None
         self._starts.record(kind, limit, _messages(line) if line else None)
+        self.trials += 1
         if not line or not line.best:
             return
         if self._half_races.pop((limit, kind), None):
@@ -139,43 +168,87 @@ class NodeSearch:
         if line.best and line.best.messages <= self._best(line.steps):
             self._starts.add(OWN, Start(line.best.steps, line.best.net))
 
+    def _stock(self, protocol: Protocol, steps: int) -> None:
+        if net := to_net(protocol):
+            self._starts.add(shape_of(net, self._smallest(None)), Start(steps, lambda: net))
+
     def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
-        net, groups, random = start.net(), self._groups(limit, self._referee.clock > _MATURITY), self._random
-        if net is None or not groups:
+        """No one way of walking finds every cheap net, so each line draws its own."""
+        net, whole, random = start.net(), self._whole, self._random
+        if net is None or not self._groups_now(limit):
             return None
-        tactics = replace(self._tactics, values=values)
-        whole, senders = self._whole, len(net.senders())
-        group = random.choice([group for group in groups if group.core >= senders] or groups[-1:])
+        tactics, senders = replace(self._tactics, values=values), len(net.senders())
+        if random.random() < tactics.strict_share:
+            tactics = replace(tactics, late_price=math.inf)
+        group = self._draw_group(limit, senders)
         if senders > group.core:
             net = net.resized(group.core, whole.degree, whole.liars, random)
+        net, symmetry = (
+            net.resized(group.size, whole.degree, whole.liars, random, tactics.told_share),
+            ASYMMETRIC,
+        )
+        if random.random() < tactics.symmetric_share:
+            net, symmetry = self._draw_symmetry(net, group.core)
         walk = Walk(group, tactics, limit, random.getrandbits(64))
+        walk.steer(tactics, symmetry)
         for attack in self.lessons.attacks:
             walk.remember(attack)
-        started = walk.start(net.resized(group.size, whole.degree, whole.liars, random))
-        return Line(walk, tactics, limit, random) if started else None
+        return Line(walk, tactics, limit, random, symmetry) if walk.start(net) else None
+
+    def _draw_group(self, limit: int | None, senders: int) -> Group:
+        tactics, n, groups = self._tactics, self._goal.n, self._groups_now(limit)
+        roomy = [group for group in groups if group.core >= senders] or groups[-1:]
+        odds = [
+            tactics.core_odds**group.core
+            * (tactics.tight_odds if group is groups[0] else 1)
+            * (tactics.whole_odds if group.core == n else tactics.outsize_odds if group.core > n else 1)
+            for group in roomy
+        ]
+        [group] = self._random.choices(roomy, odds)
+        larger = group._replace(imagined=max(group.core + _LISTENERS - n, 0))
+        return larger if larger.walkable and self._random.random() < tactics.imagined_share else group
+
+    def _draw_symmetry(self, net: Net, core: int) -> tuple[Net, Symmetry]:
+        """Cycles of like nodes, and the net with those nodes first."""
+        tactics, random, classes = self._tactics, self._random, net.like_nodes(core)
+        if not (lengths := range(2, max(map(len, classes)) + 1)):
+            return net, ASYMMETRIC
+        [length] = random.choices(lengths, [tactics.cycle_odds**length for length in lengths])
+        runs = [
+            alike[end - length : end] for alike in classes for end in range(length, len(alike) + 1, length)
+        ]
+        random.shuffle(runs)
+        cycles = runs[:1] + [run for run in runs[1:] if random.random() < tactics.cycle_share]
+        first = [0, *(node for cycle in cycles for node in cycle)]
+        rest = [node for node in range(net.size) if node not in first]
+        return net.among(first + rest), Symmetry(length, len(cycles))
+
+    def _groups_now(self, limit: int | None) -> list[Group]:
+        return self._groups(limit, self._referee.clock > _MATURITY)
 
     def _groups_for(self, limit: int | None, mature: bool) -> list[Group]:
-        """Those that can stand for the whole, each as often as it should be drawn."""
-        smallest = self._smallest(limit)
-        largest = min(
-            smallest + round((self._tactics.spare_nodes + mature) * self._whole.faults), self._goal.n
+        """Those that can stand for the whole, smallest first."""
+        tactics, whole, smallest = self._tactics, self._whole, self._smallest(limit)
+        spare = tactics.spare_for_liars * whole.liars + tactics.spare_for_crashes * (
+            whole.faults - whole.liars
         )
-        groups = [Group(self._goal.models, core) for core in range(smallest, largest + 1)]
-        return [
-            group
-            for group in groups
-            for _ in range(min(group.core - smallest + 1, 3) * (2 if group.core == self._goal.n else 1))
-            if group.walkable
-        ]
+        n, largest = self._goal.n, smallest + round(spare) + mature * whole.faults
+        groups = (Group(self._goal.models, core, max(core - n, 0)) for core in range(smallest, largest + 1))
+        walkable = [group for group in groups if group.walkable]
+        return walkable if walkable and walkable[0].core <= n else []
 
     def _export(self, proved: Proved) -> Protocol:
         walk = Walk(proved.group, SHORTENING, proved.steps, self._random.getrandbits(64))
         walk.resume(proved)
         for _ in range(min(round(self._referee.clock * _SHORTENING_RATE), _MOST_SHORTENING)):
             walk.run(SLICE)
-        no_dearer = [one for one in walk.take_cheapest() if one.messages <= proved.messages]
+        no_dearer = [
+            one
+            for one in walk.take_cheapest()
+            if one.messages <= proved.messages and one.steps <= proved.steps
+        ]
         proved = min(no_dearer, key=lambda one: one.price, default=proved)
-        return to_protocol(proved.net().with_copies(proved.group.copies), locks_matter=self._whole.liars > 0)
+        return to_protocol(proved.whole_net(), locks_matter=self._whole.liars > 0)
 
 
 def _messages(line: Line) -> int:

@@ -15,7 +15,6 @@ from rbfoundry.search.nodes.tactics import Tactics
 
 OWN, LEDGER = "own", "ledger"
 _KEPT = 12  # the newest of each kind
-_LATE_ODDS = 0.15  # for each step over the limit, which the walk has to repair
 _FAILED = 4.0  # how much dearer a start that was not repaired counts as ending
 
 
@@ -24,40 +23,49 @@ class Start(NamedTuple):
     net: Callable[[], Net | None]  # worked out only if it is chosen
 
 
-def kind_of(net: Net, smallest: int) -> str:
-    """By its signals for each node, and by whether its group is one of the smallest."""
-    layers = min(round((len(net.gates) - net.size) / max(net.size - 1, 1)), 3)
-    return f"{layers} {'small' if net.size <= smallest + 1 else 'large'}"
+class Shape(NamedTuple):
+    """The kind of a start from the role search."""
+
+    layers: int  # signals for each node
+    large: bool  # its group is not one of the two smallest
+
+
+Kind = Shape | str
+
+
+def shape_of(net: Net, smallest: int) -> Shape:
+    layers = round((len(net.gates) - net.size) / max(net.size - 1, 1))
+    return Shape(max(1, min(layers, 3)), net.size > smallest + 1)
 
 
 class Starts:
     def __init__(self, tactics: Tactics, random: Random) -> None:
         self._tactics, self._random = tactics, random
-        self._stock: dict[str, deque[Start]] = defaultdict(lambda: deque(maxlen=_KEPT))
-        self._ends: dict[tuple[int | None, str], list[int | None]] = defaultdict(list)  # by limit and kind
+        self._stock: dict[Kind, deque[Start]] = defaultdict(lambda: deque(maxlen=_KEPT))
+        self._ends: dict[tuple[int | None, Kind], list[int | None]] = defaultdict(list)  # by limit and kind
 
     def __bool__(self) -> bool:
         return bool(self._stock)
 
-    def add(self, kind: str, start: Start) -> None:
+    def add(self, kind: Kind, start: Start) -> None:
         self._stock[kind].append(start)
 
-    def choose(self, limit: int | None, best: int) -> tuple[str, Start]:
+    def choose(self, limit: int | None, best: int) -> tuple[Kind, Start]:
         """`best` is the fewest messages so far within the limit."""
         choices, odds = [], []
         for kind, starts in self._stock.items():
-            shares = [_LATE_ODDS ** max(one.steps - (limit or one.steps), 0) for one in starts]
+            shares = [self._tactics.late_odds ** max(one.steps - (limit or one.steps), 0) for one in starts]
             scale = self._promise(kind, limit, best) * max(shares) / sum(shares)
             choices += [(kind, start) for start in starts]
             odds += [scale * share for share in shares]
         return self._random.choices(choices, odds)[0]
 
-    def record(self, kind: str, limit: int | None, messages: int | None) -> None:
+    def record(self, kind: Kind, limit: int | None, messages: int | None) -> None:
         """Where a line's trial ended, or None if its start could not be repaired."""
         ends = self._ends[limit, kind]
         ends[:] = [*ends, messages][-4 * _KEPT :]
 
-    def _promise(self, kind: str, limit: int | None, best: int) -> float:
+    def _promise(self, kind: Kind, limit: int | None, best: int) -> float:
         """A kind that keeps ending at one cost has shown what it can do, however good that is."""
         tactics, ends = self._tactics, self._ends[limit, kind]
         merits = [
@@ -65,5 +73,8 @@ class Starts:
             / ends.count(end) ** 0.5
             for end in ends
         ]
-        first = {OWN: tactics.reuse, LEDGER: tactics.seeded}.get(kind, 1.0)
+        if isinstance(kind, Shape):
+            first = tactics.layer_odds ** (kind.layers - 2) * tactics.large_odds**kind.large
+        else:
+            first = tactics.reuse if kind == OWN else tactics.seeded
         return first * (1 + sum(merits)) / math.pow(1 + len(ends), 1.3)

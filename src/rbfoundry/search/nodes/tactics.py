@@ -3,6 +3,7 @@
 The defaults were fitted by `benchmarks/tuning.py`. Workers race perturbed values, and the learner moves them.
 """
 
+import math
 from collections.abc import Sequence
 
 from msgspec import Struct
@@ -89,19 +90,53 @@ class Tactics(Struct, frozen=True):
     patience: float = 866
     calm: float = 1_600
     proof_gap: float = 4_200
-    proof_rest: float = 0.53
+    proof_rest: float = 1.0
     doubts: float = 15.4
     memory: float = 61
     drift_pull: float = 0.55
-    pool: float = 384
+    pool: float = 250
+    promotion: float = 0.05
+    brief_states: float = 60
+    late_price: float = 3
+    late_rise: float = 0.012
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right
     drift: float = 25_500
     kick: float = 10.0  # the most messages that a drift adds
-    stall: float = 122_000
+    drift_heat: float = 1.8  # as multiples of the usual
+    drift_weight: float = 1.5
+    first_stall: float = 40_000  # without a gain, that ends a line's first descent
+    stall: float = 50_000  # and its later ones
+    hope: float = 0.12  # a descent that is this share above the best has 1/e of the stall
+    least_stall: float = 0.3  # but no less than this share
+    late_stall: float = 0.5  # the share for one that is over the limit on steps
     persistence: float = 0.3  # the stall grows with a line's idle excursions to this power
     keep: float = 0.78  # how much dearer than its line's best an excursion may end, and be gone on from
+
+    # A line may begin among symmetric nets, with short excursions of its own.
+    symmetric_share: float = 0.5  # of lines
+    cycle_odds: float = 0.7  # for each node of a cycle's length
+    cycle_share: float = 0.7  # of the further cycles that there is room for
+    symmetric_heat: float = 0.9  # each of these three grows with the cycles' length to this power
+    symmetric_weight: float = 0.45
+    symmetric_slack: float = 0.7
+    symmetric_stall: float = 12_000
+    symmetric_drift: float = 6_000
+    symmetric_kick: float = 12
+    symmetric_keep: float = 2
+    symmetric_rounds: float = 1.6  # idle excursions, after which the symmetry is let go
+
+    # The other choices for a new line.
+    strict_share: float = 0.35  # of lines, for which being late has its full price from the first
+    told_share: float = 0.85  # whose listener is made to hear the fewest messages that it can
+    imagined_share: float = 0.4  # that serve imagined listeners
+    core_odds: float = 0.8  # for each node of the core
+    tight_odds: float = 0.7  # for the smallest core
+    whole_odds: float = 2.0  # for a core of all nodes
+    outsize_odds: float = 0.15  # for one with imagined nodes
+    spare_for_liars: float = 1.8  # the most nodes in a core, beyond the fewest, for each liar
+    spare_for_crashes: float = 0.7  # and for each other fault
 
     # The choice of a line, and of a new line's start.
     trial: float = 47_900  # that a new line is given
@@ -113,7 +148,10 @@ class Tactics(Struct, frozen=True):
     reuse: float = 0.44  # the first odds of another line's best, at a new size or limit
     seeded: float = 1.0  # and of the ledger's, against 1 for each kind of start from the role search
     start_tolerance: float = 2.01
-    spare_nodes: float = 2.6  # the most in a core, beyond the fewest, for each fault
+    layer_odds: float = 0.7  # for each signal that a node has
+    large_odds: float = 1.2  # for a group that is not one of the two smallest
+    late_odds: float = 0.4  # for each step over the limit, which the walk has to repair
+    scout_spare: float = 0.8  # the odds that the scout climbs in a group, for each of its nodes
 
     # Time for the role search, and for its scout, against 1 for the walks.
     role_share: float = 0.03
@@ -128,7 +166,19 @@ def tactics_for(models: Sequence[Model]) -> Tactics:
     if any(model.liars for model in models):
         return Tactics()
     return Tactics(
-        stall=25_000, trial=40_000, fresh_share=0.8, spare_nodes=1.5, role_share=0.1, scout_share=0.06
+        stall=25_000,
+        first_stall=25_000,
+        trial=40_000,
+        fresh_share=0.8,
+        spare_for_crashes=1,
+        imagined_share=0.8,
+        strict_share=0.6,
+        outsize_odds=2,
+        core_odds=1.3,
+        symmetric_share=0.8,
+        cycle_share=0.9,
+        role_share=0.1,
+        scout_share=0.06,
     )
 
 
@@ -147,6 +197,7 @@ SHORTENING = Tactics(
     heat=0.03,
     weight=5,
     calm=0,
+    late_price=math.inf,
     proof_gap=2000,
 )
 """For a last walk before a net is handed over, which seeks fewer rules at the same cost."""

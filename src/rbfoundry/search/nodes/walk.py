@@ -17,6 +17,8 @@ from rbfoundry.search.nodes.net import WIDTH, Net, Quorum, Term, delivery, is_de
 from rbfoundry.search.nodes.tactics import Tactics
 
 MOST_NODES: int = lib.MOST_NODES
+LATE: int = lib.LATE
+"""A net's rank is its messages, and this many more if it takes too many steps."""
 _MOST_PLACEMENTS = 6000  # past this, one proof takes longer than a descent should
 
 
@@ -25,18 +27,23 @@ class Group(NamedTuple):
 
     Nothing is gained by placing a fault at a listener. And if a property fails between two listeners, it also
     fails between one of them and a correct node of the core.
+
+    The group can have `imagined` nodes too. As listeners they keep signals in the net that any node can
+    deliver on, and in the core they give room to move. The way to a cheaper net often leads through both.
+    Only a net in which no more nodes send than there really are can be an answer.
     """
 
     models: tuple[Model, ...]
     core: int
+    imagined: int = 0
 
     @property
     def size(self) -> int:
-        return min(self.core + 1, self.models[0].n)
+        return min(self.core + 1, self.models[0].n + self.imagined)
 
     @property
     def copies(self) -> int:
-        return self.models[0].n - self.size + 1
+        return self.models[0].n + self.imagined - self.size + 1
 
     @property
     def stride(self) -> int:
@@ -65,6 +72,13 @@ class Group(NamedTuple):
         return sum((1 << self.stride) - 1 << node * self.stride for node in nodes)
 
 
+class Symmetry(NamedTuple):
+    """From node 1 on, `cycles` runs of `length` nodes. Rotating them all at once leaves the net as it is."""
+
+    length: int = 1
+    cycles: int = 0
+
+
 @lru_cache(maxsize=64)
 def _placements(group: Group) -> Any:
     """Those with a faulty origin first."""
@@ -79,13 +93,18 @@ def _placements(group: Group) -> Any:
 
 
 class Proved:
-    """A copy of a net that the walk could not refute. `messages` is for the whole group."""
+    """A copy of a net that the walk could not refute. `messages` is for the whole group.
+
+    With imagined nodes, the real group may need fewer messages and steps than are given here.
+    """
 
     def __init__(self, group: Group, native: Any) -> None:
         self.group, self._copy = group, ffi.new("Proved *", native)
         self.messages: int = native.messages
         self.steps: int = native.steps
         self.price: float = native.messages + native.worth
+        self.fits: bool = native.senders <= group.models[0].n
+        self.brief: bool = native.brief  # the proof, since the net was too dear to matter
 
     @property
     def gates(self) -> Any:
@@ -93,6 +112,11 @@ class Proved:
 
     def net(self) -> Net:
         return _read(self.group, self.gates)
+
+    def whole_net(self) -> Net:
+        """With each node of the real group."""
+        net = self.net().with_copies(self.group.copies)
+        return net.among(net.senders_first()[: self.group.models[0].n]).pruned()
 
 
 class Walk:
@@ -102,8 +126,9 @@ class Walk:
         self.group, placements = group, _placements(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
         shape = group.size, group.core, group.stride, group.copies, group.liars, group.degree
+        discount, pool = group.imagined * group.degree, max(round(tactics.pool), 1)
         walk = lib.walk_new(
-            ffi.new("Group *", (*shape, max(round(tactics.pool), 1), len(placements), placements)),
+            ffi.new("Group *", (*shape, discount, pool, len(placements), placements)),
             self._tactics,
             self.progress,
             seed,
@@ -137,18 +162,29 @@ class Walk:
         scenario = placement, group.slots_of(ranks(attack.kept & everyone)), helps
         lib.walk_remember(self._walk, ffi.new("Scenario *", scenario))
 
+    def steer(self, tactics: Tactics, symmetry: Symmetry) -> None:
+        """Takes up the heat, weight and slack at once, and the symmetry from the next start."""
+        native, length = self._tactics, symmetry.length
+        native.cycle, native.cycles = symmetry
+        # An edit is repeated round the cycles, so all that it gains or loses is that much greater.
+        native.heat = tactics.heat * length**tactics.symmetric_heat
+        native.weight = tactics.weight * length**tactics.symmetric_weight
+        native.slack = round(tactics.slack * length**tactics.symmetric_slack)
+
     def drift_to(self, messages: int) -> None:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
         self._tactics.drift_to = messages
         if not messages:
             self.progress.fewest = self.progress.lowest = 0
 
-    def run(self, work: int) -> None:
+    def run(self, work: int, ceiling: int = LATE) -> None:
+        """Nets that rank above `ceiling` get only a brief proof."""
+        self._tactics.ceiling = ceiling
         lib.walk_run(self._walk, work)
 
     @property
     def lows(self) -> tuple[int, int]:
-        """The least messages in this descent of a net that survived the probes, and of a proved one; or 0."""
+        """The least rank in this descent of a net that survived the probes, and of a proved one; or 0."""
         return self.progress.lowest, self.progress.fewest
 
     def last(self) -> Proved:
@@ -214,6 +250,32 @@ def _read(group: Group, gates: Any) -> Net:
     return Net(group.size, read).pruned()
 
 
+_REAL_TACTICS = [
+    "heat",
+    "again",
+    "twins",
+    "weight",
+    "decay",
+    "drift_pull",
+    "proof_rest",
+    "late_price",
+    "late_rise",
+    "promotion",
+]
+_WHOLE_TACTICS = [
+    "slack",
+    "probe_gap",
+    "anchor_gap",
+    "mutants",
+    "patience",
+    "calm",
+    "proof_gap",
+    "brief_states",
+    "doubts",
+    "memory",
+]
+
+
 def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
     value, running = tactics.values, list(accumulate(astuple(tactics.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
@@ -227,24 +289,9 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
 
     fields = {
         "moves": [move for move in range(lib.MOVE_KINDS) for _ in range(ends[move], ends[move + 1])],
-        **{
-            name: getattr(tactics, name)
-            for name in ("heat", "again", "twins", "weight", "decay", "drift_pull", "proof_rest")
-        },
-        **{
-            name: round(getattr(tactics, name))
-            for name in (
-                "slack",
-                "probe_gap",
-                "anchor_gap",
-                "mutants",
-                "patience",
-                "calm",
-                "proof_gap",
-                "doubts",
-                "memory",
-            )
-        },
+        **{name: getattr(tactics, name) for name in _REAL_TACTICS},
+        **{name: round(getattr(tactics, name)) for name in _WHOLE_TACTICS},
+        "cycle": 1,
         "raise": tactics.raise_,
         "steps": steps or 0,
         "gate_value": astuple(value)[: lib.GATE_TRAITS],

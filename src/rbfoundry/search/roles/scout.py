@@ -1,10 +1,9 @@
 """Climbs, and never descends, to give the per-node search many different starts.
 
-It keeps to the smallest groups. Protocols there need more layers, and the cheapest nets descend from those.
+It keeps to small groups. Protocols differ in kind from one size to the next, and so do the nets below them.
 """
 
 from collections.abc import Callable
-from functools import cache
 from random import Random
 
 from msgspec.structs import replace
@@ -16,17 +15,19 @@ from rbfoundry.search.roles.climb import Climb
 from rbfoundry.search.roles.courses import Planner
 from rbfoundry.search.roles.workshop import Workshop
 
-_SPARE_NODES = (0, 0, 0, 1, 1, 2)
-
 
 class Scout:
     def __init__(
-        self, shop: Workshop, front: Front, random: Random, on_start: Callable[[Protocol, int], None]
+        self,
+        shop: Workshop,
+        front: Front,
+        random: Random,
+        on_start: Callable[[Protocol, int], None],
+        draw_size: Callable[[int | None], int],
     ) -> None:
         self._shop, self._front, self._random, self._on_start = shop, front, random, on_start
-        self._planner, self._smallest = Planner(shop), cache(shop.goal.smallest_group)
+        self._planner, self._draw_size = Planner(shop), draw_size
         self._climb: Climb | None = None
-        self.arrivals = 0
 
     def step(self) -> int:
         """Returns the size of the generation."""
@@ -35,14 +36,12 @@ class Scout:
         if len(arrived := self._climb.step()):
             cheapest = rows.take(arrived, self._climb.course.price(arrived).argsort()[:1])
             self._on_start(codec.decode(cheapest), rows.cost(cheapest)[1])
-            self._climb, self.arrivals = None, self.arrivals + 1
+            self._climb = None
         return self._shop.batch
 
     def _new_climb(self, attempt: int) -> Climb:
         """A limit on steps can be too hard in a small group, so each climb that fails allows a larger one."""
         n, limit = self._shop.goal.n, self._front.choose_limit(self._random, only_asked=True)
-        size = min(
-            self._smallest(limit) + self._random.choice(_SPARE_NODES) + self._random.randrange(attempt), n
-        )
+        size = min(self._draw_size(limit) + self._random.randrange(attempt), n)
         course = replace(self._planner.course(size, limit), hasty=limit is not None)
         return Climb(self._shop, course, round(self._shop.settings.scout_ceiling * size * n), attempt)

@@ -313,6 +313,30 @@ static inline void edit_twins(Net *net, int node) {
     }
 }
 
+/* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike. */
+static inline void keep_symmetry(Net *net, Dice *dice) {
+    Slots edited = net->unsettled, core = one_slot(net->group.core * net->group.stride - 1) * 2 - 1;
+    EACH_SLOT (slot, edited & core & ~net->cycled)
+        for (int term = 0; term < net->gate[slot].terms; term++)
+            for (int test = 0; test < 2; test++) {
+                Term *T = &net->gate[slot].term[term];
+                Slots from = T->from[test], was = net->before[slot].term[term].from[test];
+                T->from[test] = with_rotations(net, from & ~was) | ~with_rotations(net, ~from);
+                if (T->from[test] != from)
+                    T->count[test] += following(dice) * (how_many(T->from[test]) - how_many(from));
+            }
+    for (Slots waiting = edited & net->cycled; waiting;) {
+        Slots place = one_slot(roll_member(dice, waiting));
+        Gate gate = net->gate[__builtin_ctzll(place)];
+        waiting &= ~with_rotations(net, place);
+        for (int turn = 1; turn < net->tactics->cycle; turn++) {
+            EACH_TERM (T, &gate)
+                T->from[0] = rotated(net, T->from[0]), T->from[1] = rotated(net, T->from[1]);
+            *edit_gate(net, __builtin_ctzll(place = rotated(net, place))) = gate;
+        }
+    }
+}
+
 /* Makes one drawn edit within `region`. If it returns false, the caller must undo. */
 static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
     int move = net->tactics->moves[roll(dice) % ODDS_TABLE];
@@ -329,5 +353,6 @@ static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
     }
     if (!MOVES[move](&at) || !net->unsettled) return false;
     if (twins && at.node && !(net->touched & ~net->own[at.node])) edit_twins(net, at.node);
+    if (net->cycled) keep_symmetry(net, dice);
     return settle(net);
 }

@@ -45,6 +45,7 @@ typedef struct {
     Group group;
     const Tactics *tactics;
     Slots own[MOST_NODES], firsts, deliveries, usable; /* usable: the slots that a new signal can take */
+    Slots cycled, wrapping;                            /* of the nodes in cycles, and of the last of each */
     uint8_t owner[SLOTS];
     Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
     Wiring wiring, wiring_before;
@@ -64,6 +65,19 @@ static inline int delivery_of(const Net *net, int node) {
 /* The lowest slot of each node in `set`. */
 static inline Slots one_of_each(const Net *net, Slots set) {
     return set & ~((set | net->deliveries) - net->firsts);
+}
+
+/* Each node of a cycle takes the place of the next. */
+static inline Slots rotated(const Net *net, Slots set) {
+    int stride = net->group.stride;
+    return (set & ~net->cycled) | (set & net->cycled & ~net->wrapping) << stride |
+           (set & net->wrapping) >> (net->tactics->cycle - 1) * stride;
+}
+
+static inline Slots with_rotations(const Net *net, Slots set) {
+    for (int turn = 1; turn < net->tactics->cycle; turn++)
+        set |= rotated(net, set);
+    return set;
 }
 
 static inline bool term_holds(const Term *T, Slots heard) {
@@ -212,7 +226,7 @@ static inline bool settle(Net *net) {
         for (int node = 0; node < net->group.size; node++)
             read |= wiring->hears[node];
         net->unsettled = 0;
-        EACH_SLOT (slot, signals_of(net) & ~read)
+        EACH_SLOT (slot, signals_of(net) & ~with_rotations(net, read))
             edit_gate(net, slot)->terms = 0;
         if (!net->unsettled) viable &= !(read & ~wiring->live);
     }
@@ -223,7 +237,7 @@ static inline int messages_of(const Net *net) {
     int last = net->group.size - 1, messages = (net->group.copies - 1) * how_many(heard_at(net, last));
     for (int node = 0; node <= last; node++)
         messages += how_many(heard_at(net, node));
-    return messages;
+    return messages - net->group.discount;
 }
 
 /* What the tactics make of the net's shape, in messages. */

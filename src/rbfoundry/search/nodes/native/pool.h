@@ -42,6 +42,21 @@ static inline bool any_lane(const Lanes *lanes) {
     return any;
 }
 
+static inline int count_lanes(const Lanes *lanes) {
+    int count = 0;
+    for (int word = 0; word < WORDS; word++)
+        count += how_many((*lanes)[word]);
+    return count;
+}
+
+/* One of some lanes. */
+static inline int roll_lane(Dice *dice, const Lanes *lanes) {
+    int chosen = 0, seen = 0;
+    EACH_LANE (lane, *lanes)
+        if (!roll_below(dice, ++seen)) chosen = lane;
+    return chosen;
+}
+
 static inline void set_lane(Lanes *lanes, int lane, bool on) {
     uint64_t *word = (uint64_t *)lanes + lane / 64;
     *word = (*word & ~one_slot(lane % 64)) | (uint64_t)on << lane % 64;
@@ -171,9 +186,9 @@ static inline void judge(const Block *block, const Net *net, const Replay *repla
     *broken = block->used & ((one & (zero | ~block->liar[0])) | (starved & (zero | block->honest)));
 }
 
-/* Adds the lanes with a correct origin in which some node has not delivered after `steps` rounds. */
-static inline void add_late(const Block *block, const Net *net, const uint8_t *order, int steps,
-                            Lanes *broken) {
+/* The nodes that have not delivered after `steps` rounds, summed over the lanes with a correct origin. */
+static inline int count_late(const Block *block, const Net *net, const uint8_t *order, int steps) {
+    int late = 0;
     Lanes rounds[2][SLOTS], *fired = rounds[0], any, unused;
     for (const uint8_t *slot = order; *slot; slot++)
         fired[*slot] = (Lanes){0};
@@ -184,6 +199,8 @@ static inline void add_late(const Block *block, const Net *net, const uint8_t *o
                  &unused);
     for (int node = 0; node < net->group.size; node++) {
         fire(&net->gate[delivery_of(net, node)], fired, block->helps[node], &any, &unused);
-        *broken |= ~any & block->correct[node] & block->honest;
+        Lanes waiting = ~any & block->correct[node] & block->honest;
+        late += count_lanes(&waiting);
     }
+    return late;
 }

@@ -204,7 +204,7 @@ static inline int count_steps(const Refuter *r) {
 }
 
 /* True if `r->found` beats the net. With a correct origin, it raises `steps` to what this placement takes. */
-static bool refute(Refuter *r, Placement placement, int *steps) {
+static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     const Net *net = r->net;
     r->placement = placement, r->correct = ~(placement.liars | placement.crashers);
     r->counted = placement.uniform ? ~placement.liars : r->correct;
@@ -221,7 +221,7 @@ static bool refute(Refuter *r, Placement placement, int *steps) {
     if (!(r->correct & BROADCAST)) return open && lower_most(r, &root) && explore(r, &root);
 
     r->states -= 2;
-    int taken = open ? 0 : count_steps(r), limit = net->tactics->steps;
+    int taken = open ? 0 : count_steps(r);
     *steps = taken > *steps ? taken : *steps;
     if (open || (limit && taken > limit)) return r->found = silence(placement), true;
     return false;

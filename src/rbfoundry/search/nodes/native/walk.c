@@ -42,7 +42,7 @@ typedef struct {
 struct Walk {
     Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
-    Lanes changed[2];         /* by the edit on trial, at the signals that it touched */
+    Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
     Block mutants;
     uint8_t noise[DENSITIES]
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
@@ -53,13 +53,17 @@ struct Walk {
     Progress *progress;
     Placement *placements; /* those with a faulty origin come first */
     int hostile, current;
-    int block_count, pinned, filled; /* the first `pinned` lanes have a correct origin, and stay */
-    uint8_t order[SLOTS]; /* the signals as they fire without faults, which makes fixed points quick */
+    int block_count, reached; /* the last block that the edit on trial was replayed on */
+    int room, filled, pinned; /* lanes; after the `room` come `pinned` ones, which have a correct origin */
+    uint8_t order[SLOTS];     /* the signals as they fire without faults, which makes fixed points quick */
     int messages, depth;
-    float price, penalty;
+    float price, penalty; /* penalty: the weight of the scenarios that beat the net */
+    float late_price;
+    int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, anchored, gained, trusted; /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
     int doubts;         /* refutations since the last proof */
+    bool brief;         /* the proof under way */
     bool unprobed;
     Block blocks[];
 };
@@ -80,9 +84,7 @@ static inline void sort_signals(const Net *net, uint8_t *order) {
 
 /* The weight of these scenarios, or anything over `limit` once that is passed. */
 static inline float weigh(const Walk *walk, Block *block, const Lanes *lanes, float limit) {
-    int count = 0;
-    for (int word = 0; word < WORDS; word++)
-        count += how_many((*lanes)[word]);
+    int count = count_lanes(lanes);
     float sum = count * walk->net.tactics->weight;
     if (!count || (sum > limit && count > 2)) return sum;
     sum = 0;
@@ -105,11 +107,10 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
         Lanes lost = {0}, sent;
         for (int value = 1; value >= 0; value--) {
             send_signal(block, net, replay, slot, value, &sent, &lost);
-            Lanes change = sent ^ replay->fired[value][slot];
+            Lanes change = walk->changed[value][slot] = sent ^ replay->fired[value][slot];
             moved[value] |= change, doomed |= change & walk->critical[value][slot];
         }
     }
-    walk->changed[0] = moved[0] & ~moved[1], walk->changed[1] = moved[1] & ~moved[0];
     EACH_SLOT (slot, net->touched & net->deliveries)
         for (int value = 0; value < 2; value++)
             kept[value][net->owner[slot]] = replay->fired[value][slot],
@@ -127,9 +128,9 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
     const Net *net = &walk->net;
     float sum = 0;
     Replay scratch;
-    walk->progress->replays++;
-    for (int index = 0; index * LANES < walk->filled && sum <= limit; index++) {
-        Block *block = &walk->blocks[index];
+    walk->progress->replays++, walk->trial_late = 0;
+    for (int index = 0; index < walk->block_count && sum <= limit; index++) {
+        Block *block = &walk->blocks[walk->reached = index];
         Replay *replay = index ? &scratch : &walk->replays[!walk->current];
         if (same_signals && !index) {
             const Replay *old = &walk->replays[walk->current];
@@ -143,14 +144,13 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
             replay_block(block, net, order, replay);
         }
         judge(block, net, replay, &block->trial);
-        float weight = weigh(walk, block, &block->trial, limit - sum);
-        if (net->tactics->steps && sum + weight <= limit && any_lane(&block->honest)) {
-            add_late(block, net, order, net->tactics->steps, &block->trial);
-            weight = weigh(walk, block, &block->trial, limit - sum);
+        sum += weigh(walk, block, &block->trial, limit - sum);
+        if (net->tactics->steps && sum <= limit && any_lane(&block->honest)) {
+            int late = count_late(block, net, order, net->tactics->steps);
+            walk->trial_late += late, limit -= late * walk->late_price;
         }
-        sum += weight;
     }
-    return sum;
+    return sum > limit ? INFINITY : sum;
 }
 
 static inline float price_of(const Walk *walk, int messages) {
@@ -165,6 +165,7 @@ static inline float price_of(const Walk *walk, int messages) {
 /* Makes the net that was last replayed the walk's own. */
 static inline void adopt(Walk *walk, int messages, float price, float penalty) {
     walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
+    walk->late = walk->trial_late;
     for (int index = 0; index < walk->block_count; index++)
         walk->blocks[index].beaten = walk->blocks[index].trial;
     if (--walk->trusted > 0) return;
@@ -174,16 +175,72 @@ static inline void adopt(Walk *walk, int messages, float price, float penalty) {
 
 static void reassess(Walk *walk) {
     int messages = messages_of(&walk->net);
-    walk->trusted = 0;
     adopt(walk, messages, price_of(walk, messages), replay_pool(walk, walk->order, false, INFINITY));
 }
 
 static void load(Walk *walk, const Gate *gates) {
     Net *net = &walk->net;
     memcpy(net->gate, gates, sizeof net->gate);
+    walk->trusted = net->cycled = net->wrapping = 0;
+    for (int node = 1; node <= net->tactics->cycle * net->tactics->cycles; node++)
+        net->cycled |= net->own[node], net->wrapping |= node % net->tactics->cycle ? 0 : net->own[node];
     net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
     settle(net);
     sort_signals(net, walk->order);
+}
+
+static void store(Walk *walk, int lane, const Scenario *scenario) {
+    Block *block = &walk->blocks[lane / LANES];
+    store_scenario(block, lane % LANES, &walk->net, scenario);
+    block->weight[lane % LANES] = walk->net.tactics->weight, block->useful[lane % LANES] = walk->clock;
+    if (lane < LANES)
+        EACH_SLOT (slot, walk->net.usable)
+            set_lane(&walk->critical[0][slot], lane, false), set_lane(&walk->critical[1][slot], lane, false);
+}
+
+/* Of a few lanes below `end`, the one that has made no difference for longest. */
+static int idle_lane(Walk *walk, int end) {
+    int lane = 0;
+    for (int draw = 0; draw < EVICTION_DRAWS; draw++) {
+        int other = roll_below(&walk->dice, end);
+        if (!draw || walk->blocks[other / LANES].useful[other % LANES] <
+                         walk->blocks[lane / LANES].useful[lane % LANES])
+            lane = other;
+    }
+    return lane;
+}
+
+void walk_remember(Walk *walk, const Scenario *scenario) {
+    store(walk, walk->filled < walk->room ? walk->filled++ : idle_lane(walk, walk->room), scenario);
+}
+
+/* Brings a scenario that stopped an edit into the first block, where it can stop the next one sooner. */
+static void promote(Walk *walk, int lane) {
+    Scenario scenario = scenario_in(&walk->blocks[lane / LANES], lane % LANES, &walk->net);
+    int place = walk->filled < LANES && walk->filled < walk->room
+                    ? walk->filled++
+                    : idle_lane(walk, smaller(walk->room, LANES));
+    if (lane < walk->room) {
+        Scenario displaced = scenario_in(walk->blocks, place, &walk->net);
+        store(walk, lane, &displaced);
+    }
+    store(walk, place, &scenario);
+    reassess(walk);
+}
+
+/* A lane that the edit broke is critical to a signal if nothing else was changed in it. */
+WIDE static void blame(Walk *walk) {
+    const Net *net = &walk->net;
+    Slots signals = net->touched & signals_of(net) & net->wiring_before.live;
+    Lanes once = {0}, twice = {0};
+    EACH_SLOT (slot, signals) {
+        Lanes change = walk->changed[0][slot] | walk->changed[1][slot];
+        twice |= once & change, once |= change;
+    }
+    Lanes broken = walk->blocks->trial & ~walk->blocks->beaten & ~twice;
+    EACH_SLOT (slot, signals)
+        for (int value = 0; value < 2; value++)
+            walk->critical[value][slot] |= broken & walk->changed[value][slot];
 }
 
 static inline void try_move(Walk *walk) {
@@ -203,7 +260,8 @@ static inline void try_move(Walk *walk) {
 
     int messages = messages_of(net);
     float price = price_of(walk, messages);
-    float limit = walk->price + walk->penalty - price - tactics->heat * logf(roll_unit(dice));
+    float limit = walk->price + walk->penalty + walk->late * walk->late_price - price -
+                  tactics->heat * logf(roll_unit(dice));
     if (limit < 0 || is_doomed(walk, limit)) return undo_edit(net);
     uint8_t order[SLOTS];
     if (net->wiring.live == net->wiring_before.live)
@@ -212,11 +270,14 @@ static inline void try_move(Walk *walk) {
         sort_signals(net, order);
     float penalty = replay_pool(walk, order, !(net->touched & signals_of(net)), limit);
     if (penalty > limit) {
-        if (how_many(net->touched) == 1 && tactics->memory)
-            for (int value = 0; value < 2; value++)
-                walk->critical[value][__builtin_ctzll(net->touched)] |=
-                    walk->changed[value] & walk->blocks->trial & ~walk->blocks->beaten;
-        return undo_edit(net);
+        blame(walk);
+        undo_edit(net);
+        if (walk->reached && roll_chance(dice, tactics->promotion)) {
+            Block *block = &walk->blocks[walk->reached];
+            Lanes stopping = block->trial & ~block->beaten;
+            if (any_lane(&stopping)) promote(walk, walk->reached * LANES + roll_lane(dice, &stopping));
+        }
+        return;
     }
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     adopt(walk, messages, price, penalty);
@@ -228,6 +289,7 @@ WIDE static void reweigh(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     float usual = tactics->weight, decay = tactics->decay;
     walk->penalty = 0;
+    if (walk->late) walk->late_price = fminf(walk->late_price * (1 + tactics->late_rise), usual);
     for (Block *block = walk->blocks; block < walk->blocks + walk->block_count; block++) {
         for (int lane = 0; lane < LANES; lane++)
             block->weight[lane] += decay * (usual - block->weight[lane]);
@@ -236,28 +298,11 @@ WIDE static void reweigh(Walk *walk) {
     }
 }
 
-void walk_remember(Walk *walk, const Scenario *scenario) {
-    int room = walk->block_count * LANES, lane = walk->filled;
-    if (lane < room)
-        walk->filled++;
-    else
-        for (int draw = 0; draw < EVICTION_DRAWS; draw++) {
-            int other = walk->pinned + roll_below(&walk->dice, room - walk->pinned);
-            if (!draw || walk->blocks[other / LANES].useful[other % LANES] <
-                             walk->blocks[lane / LANES].useful[lane % LANES])
-                lane = other;
-        }
-    Block *block = &walk->blocks[lane / LANES];
-    store_scenario(block, lane % LANES, &walk->net, scenario);
-    block->weight[lane % LANES] = walk->net.tactics->weight, block->useful[lane % LANES] = walk->clock;
-}
-
 /* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
 WIDE static bool probe(Walk *walk) {
     const Net *net = &walk->net;
-    const Block *block =
-        &walk->blocks[(walk->pinned + roll_below(&walk->dice, walk->filled - walk->pinned)) / LANES];
+    const Block *block = &walk->blocks[roll_below(&walk->dice, walk->filled) / LANES];
     Block *mutants = &walk->mutants;
     Lanes flips, broken;
     int density = roll_below(&walk->dice, DENSITIES);
@@ -276,11 +321,9 @@ WIDE static bool probe(Walk *walk) {
     replay_block(mutants, net, walk->order, replay);
     judge(mutants, net, replay, &broken);
     walk->clock += PROBE_WORK, walk->progress->probes++;
-    int lane = 0, hits = 0;
-    EACH_LANE (hit, broken)
-        if (!roll_below(&walk->dice, ++hits)) lane = hit;
-    if (!hits) return false;
+    if (!any_lane(&broken)) return false;
 
+    int lane = roll_lane(&walk->dice, &broken);
     Scenario scenario = scenario_in(block, lane, net), mutant = scenario_in(mutants, lane, net);
     scenario.kept ^= (scenario.kept ^ mutant.kept) & signals_of(net);
     for (int node = 0; node < net->group.size; node++)
@@ -292,15 +335,20 @@ WIDE static bool probe(Walk *walk) {
     return true;
 }
 
+static inline int rank_of(const Walk *walk) {
+    return walk->messages + (walk->late ? LATE : 0);
+}
+
 static void record_proof(Walk *walk) {
     Progress *progress = walk->progress;
     Proved *last = &progress->last, *cheapest = &progress->cheapest[smaller(walk->steps, MOST_STEPS)];
     memcpy(last->gate, walk->net.gate, sizeof last->gate);
     last->messages = walk->messages, last->steps = walk->steps, last->worth = shape_value(&walk->net);
+    last->senders = how_many(one_of_each(&walk->net, signals_of(&walk->net))), last->brief = walk->brief;
     if (!cheapest->messages || last->messages < cheapest->messages ||
         (last->messages == cheapest->messages && last->worth <= cheapest->worth))
         *cheapest = *last;
-    if (!progress->fewest || last->messages < progress->fewest) progress->fewest = last->messages;
+    if (!progress->fewest || rank_of(walk) < progress->fewest) progress->fewest = rank_of(walk);
     walk->anchors[0] = walk->anchors[walk->depth], walk->depth = walk->doubts = 0, progress->proofs++;
 }
 
@@ -335,10 +383,10 @@ static void continue_proof(Walk *walk) {
     Refuter *refuter = &walk->refuter;
     Placement *placements = walk->placements, placement = placements[walk->proving];
     if (!walk->proving) index_readers(refuter);
-    refuter->states = MOST_STATES;
-    bool refuted = refute(refuter, placement, &walk->steps);
-    walk->progress->states += MOST_STATES - refuter->states;
-    walk->clock += 1 + (MOST_STATES - refuter->states) / STATES_A_MOVE;
+    int states = refuter->states = walk->brief ? walk->net.tactics->brief_states : MOST_STATES;
+    bool refuted = refute(refuter, placement, walk->late ? 0 : walk->net.tactics->steps, &walk->steps);
+    walk->progress->states += states - refuter->states;
+    walk->clock += 1 + (states - refuter->states) / STATES_A_MOVE;
     if (!refuted && ++walk->proving < walk->net.group.placement_count) return;
     if (refuted) {
         if (walk->proving < walk->hostile)
@@ -363,13 +411,14 @@ static void try_anchor(Walk *walk) {
     drop_anchor(walk);
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
-    if (!progress->lowest || walk->messages < progress->lowest)
-        progress->lowest = walk->messages, walk->gained = walk->clock;
-    bool is_best = !progress->fewest || walk->messages < progress->fewest;
+    if (!progress->lowest || rank_of(walk) < progress->lowest)
+        progress->lowest = rank_of(walk), walk->gained = walk->clock;
+    bool is_best = !progress->fewest || rank_of(walk) < progress->fewest;
     int64_t rest =
         tactics->proof_rest * (walk->proof_ended - walk->proof_began) + (is_best ? 0 : tactics->proof_gap);
     if (walk->clock - walk->gained >= tactics->calm && walk->clock - walk->proof_ended >= rest)
-        walk->proving = walk->steps = 0, walk->proof_began = walk->clock;
+        walk->proving = walk->steps = 0, walk->proof_began = walk->clock,
+        walk->brief = rank_of(walk) > tactics->ceiling;
 }
 
 void walk_run(Walk *walk, int work) {
@@ -383,7 +432,8 @@ void walk_run(Walk *walk, int work) {
         bool hopeful = walk->unprobed && walk->penalty == 0;
         if (walk->proving != NOT_PROVING) {
             continue_proof(walk);
-        } else if (hopeful && (!progress->lowest || walk->messages < walk->anchors[walk->depth].messages ||
+        } else if (hopeful && (!progress->lowest || rank_of(walk) < progress->lowest ||
+                               walk->messages < walk->anchors[walk->depth].messages ||
                                walk->clock - walk->anchored > tactics->anchor_gap)) {
             try_anchor(walk);
         } else if (hopeful && walk->clock - walk->probed > tactics->probe_gap) {
@@ -404,6 +454,7 @@ void walk_start(Walk *walk, const Gate *gates) {
     memcpy(walk->anchors->gate, walk->net.gate, sizeof walk->net.gate);
     walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING,
     walk->proof_began = walk->proof_ended;
+    walk->late_price = fminf(walk->net.tactics->late_price / walk->pinned, walk->net.tactics->weight);
     walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }
 
@@ -436,9 +487,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
                 (density ? walk->noise[density - 1][byte] : roll(&walk->dice)) & roll(&walk->dice);
     walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
     walk->hostile = hostile, walk->pinned = pinned, walk->block_count = block_count;
+    walk->room = block_count * LANES - pinned;
     for (int index = hostile; index < hostile + pinned; index++) {
         Scenario scenario = silence(group->placements[index]);
-        walk_remember(walk, &scenario);
+        store(walk, walk->room + index - hostile, &scenario);
     }
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {

@@ -5,6 +5,7 @@
 
 enum { SLOTS = 64, TERMS = 4, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
 enum { MOVE_KINDS = 20, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+enum { LATE = 10000 }; /* counts as this many messages more, where nets are ranked */
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one. */
 typedef struct {
@@ -37,6 +38,7 @@ typedef struct {
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
+    int discount;                                  /* the messages of those copies that are only imagined */
     int pool;                                      /* the room for scenarios with a faulty origin */
     int placement_count;
     const Placement *placements;
@@ -53,11 +55,16 @@ typedef struct {
     int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a proof: since the last gain, and since the last proof */
     float proof_rest;           /* and more work since that proof, as a multiple of its own */
+    int ceiling;                /* a net that ranks higher cannot be an answer, so its proof is brief: */
+    int brief_states;           /* this many states for each placement */
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
     int steps;                  /* the limit, or 0 */
-    int drift_to;               /* if not 0, the walk seeks this many messages instead of the fewest */
+    float late_price, late_rise; /* of a node that misses it: at first, and its growth while any does */
+    int drift_to;                /* if not 0, the walk seeks this many messages instead of the fewest */
     float drift_pull;
+    float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
+    int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
     float gate_value[GATE_TRAITS];
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
@@ -67,14 +74,15 @@ typedef struct {
 /* A net that no scenario beats. `messages` is 0 if there is none. */
 typedef struct {
     Gate gate[SLOTS];
-    int messages, steps;
+    int messages, steps, senders;
     float worth;
+    bool brief; /* the proof */
 } Proved;
 
 typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
     Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
-    int fewest, lowest; /* the least messages in this descent of a proved net, and of an anchor; or 0 */
+    int fewest, lowest; /* the least rank in this descent of a proved net, and of an anchor; or 0 */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
 
