@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import wraps
 from pathlib import Path
 from typing import TypeVar
 
 import click
 
 from rbfoundry.api import Unavailable
+from rbfoundry.cli.options import folder_option
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 
@@ -16,15 +18,10 @@ Command = TypeVar("Command", bound=Callable[..., object])
 cluster_option = click.option(
     "--cluster",
     metavar="ADDRESS",
-    help=(
-        "Use the running cluster at HOST:PORT. Without it, use the local one, "
-        "starting it for this command if needed."
-    ),
+    help="Use the running cluster at HOST:PORT, and not the local one, which is started if need be.",
 )
-data_option = click.option(
+data_option = folder_option(
     "--data",
-    metavar="DIR",
-    type=click.Path(file_okay=False, path_type=Path),
     help="The local cluster's folder. An empty one is an empty ledger.  [default: ~/.local/share/rbfoundry]",
 )
 workers_option = click.option(
@@ -75,3 +72,17 @@ def consulted(
         require_ledger(data)
     with connected(cluster, data, workers, small=small) as client:
         yield client
+
+
+def consulting(*, small: bool = False) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    """Gives a command `cluster_options`, and a `consulted` client as its first argument in their place."""
+
+    def decorate(command: Callable[..., None]) -> Callable[..., None]:
+        @wraps(command)
+        def run(cluster: str | None, data: Path | None, workers: int | None = None, **rest: object) -> None:
+            with consulted(cluster, data, workers, small=small) as client:
+                command(client, **rest)
+
+        return cluster_options(run)
+
+    return decorate

@@ -7,6 +7,7 @@ import click
 from click.core import ParameterSource
 
 from rbfoundry.cli.connect import Command, data_option
+from rbfoundry.cli.options import FOLDER
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
 from rbfoundry.net.layout import Address
@@ -24,7 +25,7 @@ _replicas = partial(
 _credentials = partial(
     click.option,
     "--credentials",
-    type=click.Path(path_type=Path, file_okay=False),
+    type=FOLDER,
     envvar="RBFOUNDRY_CREDENTIALS",
     help="The folder made by `rbfoundry credentials`.",
 )

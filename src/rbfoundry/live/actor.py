@@ -131,13 +131,13 @@ class Actor(Controller):
             case orders.Broadcast():
                 self._unsent += order.payloads
                 self._ordered.set()
-            case orders.CopyDisk():
+            case orders.Do("CopyDisk"):
                 await self._rest()
                 self._copy_disk()
             case orders.Disturb():
                 machine.reorders = True
                 machine.voting.crashers = tuple(self._names[node] for node in order.crashers)
-            case orders.Die():
+            case orders.Do("Die"):
                 await self._rest()
                 self._die()
             case orders.Park():
@@ -153,16 +153,16 @@ class Actor(Controller):
                 machine.begin_drills(order)
             case orders.Phase():
                 machine.enter_phase(order.number)
-            case orders.EndDrills():
+            case orders.Do("EndDrills"):
                 self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
             case orders.Listen():
                 machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
             case orders.Pose():
                 await self._pose(order)
-            case orders.Attack() if machine.liar:
+            case orders.Do("Attack") if machine.liar:
                 machine.withholds_votes = True
                 machine.liar.attack()
-            case orders.Straddle() if machine.liar:
+            case orders.Do("Straddle") if machine.liar:
                 machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):
                 machine.take(order, lies=self._setup.liar)

@@ -26,22 +26,22 @@ _decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's 
 
 
 class Forker:
-    """The host's end. `nice` lowers the nodes' priority.
+    """The host's end.
 
     It gets no answers, so one fork follows another without a pause. A node that has ended, or was never
     started, shows as the end of its `control` socket.
     """
 
-    def __init__(self, nice: int) -> None:
+    def __init__(self) -> None:
         self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._wait: Callable[[], object]
         with theirs:
-            arguments, keep = (str(theirs.fileno()), str(nice)), [theirs.fileno()]
+            keep = [theirs.fileno()]
             if threading.active_count() == 1:  # saves importing everything again: 0.2 s
-                pid = fork(Child("live forker", partial(serve, *arguments), keep))
+                pid = fork(Child("live forker", partial(serve, str(keep[0])), keep))
                 self._wait = partial(os.waitpid, pid, 0)
             else:
-                self._wait = spawn(serve, *arguments, keep=keep).wait
+                self._wait = spawn(serve, str(keep[0]), keep=keep).wait
         self.ended = False
 
     def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
@@ -72,9 +72,8 @@ class Forker:
             raise ConnectionError("the process that starts nodes has ended") from None
 
 
-def serve(descriptor: str, nice: str) -> None:
+def serve(descriptor: str) -> None:
     os.setpgid(0, 0)  # out of the reach of Ctrl-C, so that the run can close in good order
-    os.nice(int(nice))
     # A node that is sent a frame then waits for its turn on a busy core, and finds several frames to answer.
     with suppress(OSError):  # Some sandboxes have one policy only.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -32,7 +32,7 @@ async def find_hint(text: str, protocol: Protocol, model: Model, seconds: float)
     try:
         verdict = await asyncio.to_thread(look, max_states=FIRST_LOOK_STATES, seconds=seconds / 8)
         if verdict.outcome is Outcome.INCONCLUSIVE:
-            from rbfoundry.recheck import recheck  # slow to import, and seldom needed
+            from rbfoundry.recheck import recheck  # It takes 0.1 s to import, and is seldom needed.
 
             faults = model.liars, model.crashes, model.uniform
             second = await asyncio.to_thread(recheck, text, model.n, *faults, seconds / 4)

@@ -47,19 +47,13 @@ class _Node:
 class LocalHost:
     """Serves many runs at once. `address` is this machine's name or address as the other hosts reach it.
 
-    Nodes listen on `interface`, if that differs, and on any free port unless `ports` says which. `nice`
-    lowers their priority.
+    Nodes listen on `interface`, if that differs, and on any free port unless `ports` says which.
     """
 
     def __init__(
-        self,
-        folder: Path,
-        address: str = "127.0.0.1",
-        interface: str = "",
-        ports: Sequence[int] = (0,),
-        nice: int = 0,
+        self, folder: Path, address: str = "127.0.0.1", interface: str = "", ports: Sequence[int] = (0,)
     ) -> None:
-        self._interface, self._ports, self._nice = interface or address, ports, nice
+        self._interface, self._ports = interface or address, ports
         self._folder, self._address = Path(folder).absolute(), address
         self._nodes: dict[tuple[str, int], _Node] = {}
         self._forker: Forker | None = None
@@ -71,7 +65,7 @@ class LocalHost:
         if self._closed:
             raise ConnectionError("the host is closed")
         if self._forker is None or self._forker.ended:
-            self._forker = Forker(self._nice)
+            self._forker = Forker()
         return self._forker
 
     async def call(self, request: bytes) -> bytes:

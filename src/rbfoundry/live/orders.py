@@ -54,18 +54,16 @@ class Broadcast(Struct, tag=True):
     payloads: list[bytes]
 
 
-class CopyDisk(Struct, tag=True):
-    pass
+class Do(Struct, tag=True):
+    """An order without arguments. A node dies in the middle of a frame, and a liar straddles two epochs."""
+
+    what: Literal["EndDrills", "CopyDisk", "Attack", "Straddle", "Die"]
 
 
 class Disturb(Struct, tag=True):
     """Reorder votes from now on. Those of `crashers` are lost now and then."""
 
     crashers: list[int]
-
-
-class Die(Struct, tag=True):
-    """Be killed in the middle of a frame."""
 
 
 class Park(Struct, tag=True):
@@ -92,10 +90,6 @@ class Phase(Struct, tag=True):
     number: int
 
 
-class EndDrills(Struct, tag=True):
-    pass
-
-
 class Listen(Struct, tag=True):
     """A liar gathers values to replay, and still behaves."""
 
@@ -105,14 +99,6 @@ class Listen(Struct, tag=True):
 class Pose(Struct, tag=True):
     target: int
     posed: int
-
-
-class Straddle(Struct, tag=True):
-    """A liar broadcasts in the epoch that is ending, and in the new one."""
-
-
-class Attack(Struct, tag=True):
-    pass
 
 
 class Step(Struct, tag=True):
@@ -126,23 +112,7 @@ class Step(Struct, tag=True):
 
 
 Order = (
-    Await
-    | Tick
-    | Broadcast
-    | CopyDisk
-    | Disturb
-    | Die
-    | Park
-    | Cut
-    | Reconfigure
-    | Drills
-    | Phase
-    | EndDrills
-    | Listen
-    | Pose
-    | Straddle
-    | Attack
-    | Step
+    Await | Tick | Broadcast | Do | Disturb | Park | Cut | Reconfigure | Drills | Phase | Listen | Pose | Step
 )
 
 

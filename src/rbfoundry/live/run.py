@@ -37,14 +37,13 @@ async def run_live_async(
     hosts: Sequence[Host] = (),
     faulty: Sequence[int] | None = None,
     seconds: float = DEADLINE_SECONDS,
-    nice: int = 0,
 ) -> LiveResult:
     """Run `text` on `model.n` node processes, and leave their logs and a report in `folder`.
 
     With a `trace` the nodes follow it, and `violation` is the one to name if the logs show several. Without,
     they follow the checker's if it finds one, unless `blind`. Otherwise `seed` picks the faults, and the
     `faulty` nodes (liars first) unless they are given. The checkers get `seconds`, and so do the nodes. Node
-    i runs on `hosts[i % len(hosts)]`, or on this machine with its priority lowered by `nice`.
+    i runs on `hosts[i % len(hosts)]`, or on this machine.
 
     Raises on bad input, and OSError if the folder cannot be written, unless there is a violation to tell.
     """
@@ -67,7 +66,7 @@ async def run_live_async(
     except OSError as error:
         raise InputError(f"{folder}: cannot make the run's folder: {error.strerror}") from None
     began, checked = time.monotonic(), None
-    local = LocalHost(folder / "nodes", nice=nice)
+    local = LocalHost(folder / "nodes")
     try:
         if not hosts:
             local.forker()  # before the checkers' threads

@@ -138,7 +138,7 @@ class Script:
             if number < 2 or stage.model.liars:  # only a liar brings in another value
                 await self._tell(given)
                 await stage.settle()
-        await self._tell({node: [orders.EndDrills()] for node in stage.nodes})
+        await self._tell({node: [orders.Do("EndDrills")] for node in stage.nodes})
         await stage.settle()
         if len(stage.alive) < len(stage.nodes):  # a fault too many; the storm's audit covers the broadcasts
             self._note("a node was lost, so the drills are not judged")
@@ -159,10 +159,10 @@ class Script:
         correct = [node for node in honest if node not in stage.crashers]
         given: _Orders = {node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in honest}
         for node in old:
-            given[node].append(orders.CopyDisk())
+            given[node].append(orders.Do("CopyDisk"))
         self._note("votes are delayed and reordered from here on", "delay", "reordering")
         for node in stage.liars:
-            given[node] = [orders.Attack()]
+            given[node] = [orders.Do("Attack")]
             self._note(f"node {node} lies", *_LIES)
         if stage.liars and len(correct) > 1:
             given[stage.liars[0]].append(orders.Pose(*rng.sample(correct, 2)))
@@ -179,7 +179,7 @@ class Script:
         self._note("quiet; the votes that were held back arrive, and the clocks run")
         await self._tell(
             {
-                node: [orders.Straddle() if node in stage.liars else orders.Park("none")]
+                node: [orders.Do("Straddle") if node in stage.liars else orders.Park("none")]
                 for node in stage.nodes
             }
         )
@@ -196,7 +196,9 @@ class Script:
             given[node].append(self._order_to_broadcast(node, 1))
         for node, own in given.items():
             own.append(
-                orders.Die() if node in stage.crashers else orders.Reconfigure(stage.group, stage.keys[node])
+                orders.Do("Die")
+                if node in stage.crashers
+                else orders.Reconfigure(stage.group, stage.keys[node])
             )
         self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
         self._note("the last nodes move to the new epoch", "change of epoch")

@@ -4,8 +4,6 @@ A range that moves starts again, and every shard must expand its border again fo
 borders are thin, and mostly before they are begun.
 """
 
-from __future__ import annotations
-
 import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass

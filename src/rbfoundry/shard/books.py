@@ -3,9 +3,7 @@
 `core.accounts` decides whether the sum balances.
 """
 
-from __future__ import annotations
-
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
@@ -17,7 +15,7 @@ from rbfoundry.shard.plan import Plan, name_ranges
 Tallies = NDArray[np.uint64]
 """A row for each range: a count of states and the sum of their hashes. Both wrap round."""
 
-_WIRE = np.dtype("<u8")
+WIRE = np.dtype("<u8")
 _HELD_COLUMNS = 5
 _STORED = 1
 
@@ -38,14 +36,6 @@ class Books(msgspec.Struct, frozen=True, array_like=True):
     ever_generated: int
     in_store: int
 
-    @classmethod
-    def pack(
-        cls, ranges: int, generated: Sequence[Tallies], held: Sequence[Tallies], ever: int, in_store: int
-    ) -> Books:
-        """There is an item of `generated` and of `held` for each of the shard's ranges, in order."""
-        total = sum(generated, new_tallies(ranges))
-        return cls(total.astype(_WIRE).tobytes(), np.array(held, _WIRE).tobytes(), ever, in_store)
-
 
 def add_up(plan: Plan, books: Mapping[int, Books], reduction: Reduction) -> Accounts:
     """Raises ValueError if a shard's books do not fit the plan, or its own totals."""
@@ -55,9 +45,9 @@ def add_up(plan: Plan, books: Mapping[int, Books], reduction: Reduction) -> Acco
     held = np.zeros((ranges, _HELD_COLUMNS, 2), np.uint64)
     for life, book in books.items():
         own = owners == life
-        its_generated = np.frombuffer(book.generated, _WIRE).reshape(ranges, 2)
+        its_generated = np.frombuffer(book.generated, WIRE).reshape(ranges, 2)
         generated += its_generated
-        held[own] = np.frombuffer(book.held, _WIRE).reshape(int(own.sum()), _HELD_COLUMNS, 2)
+        held[own] = np.frombuffer(book.held, WIRE).reshape(int(own.sum()), _HELD_COLUMNS, 2)
         tallied = (int(its_generated[:, 0].sum()), int(held[own, _STORED, 0].sum()))
         if tallied != (book.ever_generated, book.in_store):
             raise ValueError(

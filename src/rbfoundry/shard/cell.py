@@ -7,8 +7,6 @@ What the old cell sent is struck from `received` and `duplicates`: its `generate
 new cell will send it all again.
 """
 
-from __future__ import annotations
-
 from collections.abc import Iterator
 from contextlib import contextmanager
 

@@ -5,8 +5,6 @@ plan that any of them follows, and carries on under a higher term. It only colle
 they prove anything is for `core.accounts` to say.
 """
 
-from __future__ import annotations
-
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -255,15 +253,10 @@ class Director:
             }
 
         most = 2 * len(silent_for(self._timing.silence / 2)) > len(self._watches)
-        silent, quiet = (
-            silent_for(self._timing.silence * (4 if most else 1)),
-            silent_for(self._timing.silence / 4),
-        )
-        if (
-            quiet
-            and 2 * len(quiet) < len(self._watches)
-            and all(map(self._is_idle, self._watches.keys() - quiet))
-        ):
+        silent = silent_for(self._timing.silence * (4 if most else 1))
+        quiet = silent_for(self._timing.silence / 4)
+        others = self._watches.keys() - quiet
+        if 0 < len(quiet) < len(others) and all(map(self._is_idle, others)):
             silent = quiet if borders_are_thin(self._reports) else silent
         return set() if len(silent) == len(self._watches) else silent
 

@@ -4,8 +4,6 @@ Newest first goes deep, and meets a violation after a small part of a large spac
 and yields enough work to ride out a pause in the peers' batches. So it goes wide only until it has a reserve.
 """
 
-from __future__ import annotations
-
 from collections import deque
 
 

@@ -4,15 +4,13 @@ First come arrivals, whose successors other shards may be waiting for. Then it f
 starts the next, so that those behind can be packed away and those ahead can move to a faster shard.
 """
 
-from __future__ import annotations
-
 from collections.abc import Container
 
 import numpy as np
 
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room
-from rbfoundry.shard.books import Books
+from rbfoundry.shard.books import WIRE, Books, new_tallies
 from rbfoundry.shard.cell import Cell
 from rbfoundry.shard.plan import Plan
 from rbfoundry.shard.router import Router
@@ -151,13 +149,10 @@ class Holding:
 
     def books(self) -> Books:
         cells = [cell for _, cell in sorted(self.cells.items())]
-        return Books.pack(
-            len(self._tenures),
-            [cell.generated for cell in cells],
-            [cell.held() for cell in cells],
-            sum(cell.store.books.generated.states for cell in cells),
-            self.stored,
-        )
+        generated = sum((cell.generated for cell in cells), new_tallies(len(self._tenures)))
+        held = np.array([cell.held() for cell in cells], WIRE)
+        ever = sum(cell.store.books.generated.states for cell in cells)
+        return Books(generated.astype(WIRE).tobytes(), held.tobytes(), ever, self.stored)
 
     def _repay(self) -> int:
         done = 0

@@ -3,8 +3,6 @@
 It starts, fences and drops shards, and passes messages to the one that they are meant for.
 """
 
-from __future__ import annotations
-
 from collections.abc import Callable
 
 from rbfoundry.core.errors import InputError

@@ -3,8 +3,6 @@
 A job travels as text, so a worker builds its state space only from what its own parser has accepted.
 """
 
-from __future__ import annotations
-
 from contextlib import suppress
 from dataclasses import replace
 

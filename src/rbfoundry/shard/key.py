@@ -4,8 +4,6 @@ The states that agree on them form a *region*, and a step inside a region needs 
 on a small sample, and affects speed alone: under any key, equal states have the same range.
 """
 
-from __future__ import annotations
-
 from typing import NamedTuple
 
 import numpy as np

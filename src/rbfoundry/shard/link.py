@@ -3,8 +3,6 @@
 A link knows nothing of states or accounts. If it ever fails at its job, the accounts do not balance.
 """
 
-from __future__ import annotations
-
 from collections import deque
 from itertools import islice
 

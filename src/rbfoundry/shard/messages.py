@@ -4,8 +4,6 @@ Any message may be lost, repeated or late. The director asks and shards answer; 
 from shard to shard.
 """
 
-from __future__ import annotations
-
 import hashlib
 from dataclasses import dataclass
 

@@ -4,11 +4,10 @@ Each change begins a new *tenure* of the range, which starts empty. States trave
 one that was sent under an earlier plan is valid exactly when neither of its two ranges has changed hands.
 """
 
-from __future__ import annotations
-
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import cycle
+from typing import Self
 
 import msgspec
 
@@ -38,7 +37,7 @@ class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True):
     director: int = 0
     change: int = 0
 
-    def outranks(self, other: Epoch) -> bool:
+    def outranks(self, other: Self) -> bool:
         """Whether this epoch's director replaced the other's."""
         return (self.term, self.director) > (other.term, other.director)
 
@@ -63,7 +62,7 @@ class Plan(msgspec.Struct, frozen=True):
         if len(self.tenures) != len(self.owners):
             raise ValueError(f"a plan has {len(self.tenures)} tenures for {len(self.owners)} ranges")
 
-    def continues(self, earlier: Plan) -> bool:
+    def continues(self, earlier: Self) -> bool:
         """Whether every range is in a later tenure, or in the same one with the same owner and key."""
         rows = zip(earlier.tenures, self.tenures, earlier.owner_lives(), self.owner_lives(), strict=False)
         return len(self.owners) == len(earlier.owners) and all(

@@ -1,9 +1,7 @@
 """How far a sharded check has come. For people to watch; no verdict depends on it."""
 
-from __future__ import annotations
-
 from dataclasses import asdict, dataclass, replace
-from typing import Any
+from typing import Any, Self
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,7 +20,7 @@ class Progress:
     rate: float = 0.0
     """New states a second, since the report before."""
 
-    def after(self, earlier: Progress, seconds: float) -> Progress:
+    def after(self, earlier: Self, seconds: float) -> Self:
         """This progress, seen `seconds` into the check."""
         gained = max(self.states - earlier.states, 0)
         return replace(self, seconds=seconds, rate=gained / max(seconds - earlier.seconds, 1e-3))

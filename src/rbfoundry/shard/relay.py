@@ -3,8 +3,6 @@
 A relay keeps no promise: the links at the two ends notice what it loses, and then talk directly.
 """
 
-from __future__ import annotations
-
 import math
 from collections import defaultdict
 

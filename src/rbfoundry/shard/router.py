@@ -3,8 +3,6 @@
 A router serves one plan. It knows nothing of links, or of which states to expand.
 """
 
-from __future__ import annotations
-
 import weakref
 from collections.abc import Callable, Container, Mapping
 from typing import Any

@@ -3,9 +3,8 @@
 It knows nothing of sockets or clocks, and never decides a verdict.
 """
 
-from __future__ import annotations
-
 import math
+from typing import Self
 
 from rbfoundry.check.space import Space
 from rbfoundry.shard.holding import Holding
@@ -70,7 +69,7 @@ class Shard:
         self._problem: str | None = None
 
     @classmethod
-    def within(cls, max_bytes: int, check: str, life: int, space: Space, timing: Timing) -> Shard:
+    def within(cls, max_bytes: int, check: str, life: int, space: Space, timing: Timing) -> Self:
         """A shard whose states and unacknowledged batches together fit in about `max_bytes`."""
         max_backlog = min(max_bytes // 8, MAX_BACKLOG_BYTES)
         return cls(check, life, Holding(life, space, max_bytes - max_backlog), timing, max_backlog)

@@ -1,13 +1,12 @@
 """`rbfoundry atlas`: the best that is known for each group size and set of fault models."""
 
-from pathlib import Path
-
 import click
 
 from rbfoundry.api import Atlas, Cell
-from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.client import Client
 from rbfoundry.core.model import MAX_NODES, Model
 
 PLOT_WIDTH = 24
@@ -16,15 +15,12 @@ PLOT_WIDTH = 24
 @click.command()
 @click.option("--n", type=int, help="Only this group size.")
 @click.option("--fault", "faults", metavar="MODEL", multiple=True, help="Only this set of fault models.")
-@cluster_options
+@consulting(small=True)
 @json_option
-def command(
-    n: int | None, faults: tuple[str, ...], cluster: str | None, data: Path | None, as_json: bool
-) -> None:
+def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: bool) -> None:
     """Show each known front, its lower bound, the gap between them and the effort spent."""
     wanted = {Model.parse(MAX_NODES, fault).fault for fault in faults}
-    with consulted(cluster, data, small=True) as client:
-        known = client.atlas().cells
+    known = client.atlas().cells
     cells = [cell for cell in known if n in (None, cell.n) and wanted in (set(), set(cell.faults))]
     if as_json:
         print_json(Atlas(tuple(cells)))

@@ -1,27 +1,26 @@
 """`rbfoundry audit`: check the saved verdicts again."""
 
-from pathlib import Path
-
 import click
 
-from rbfoundry.cli.connect import cluster_options, consulted, workers_option
+from rbfoundry.cli.connect import consulting, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, status_line
+from rbfoundry.client import Client
 
 DISPUTED, UNDECIDED = 10, 20
 
 
 @click.command()
-@cluster_options
+@consulting()
 @workers_option
 @json_option
-def command(cluster: str | None, data: Path | None, workers: int | None, as_json: bool) -> None:
+def command(client: Client, as_json: bool) -> None:
     """Replay every saved trace, and decide every saved pass again with the independent re-checker.
 
     A verdict that does not hold is disputed. Exits with 0 if all hold, 10 if any was disputed, and 20 if the
     re-checker ran out of time on some.
     """
-    with consulted(cluster, data, workers) as client, status_line() as show:
+    with status_line() as show:
         audit = client.start_audit()
         while not audit.done:
             show(f"{audit.audited:,} of {audit.total:,} verdicts audited")

@@ -1,7 +1,6 @@
 """`rbfoundry check`: verify protocol files, or show how they fail."""
 
 import json
-import math
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -16,7 +15,7 @@ from rbfoundry.check import check
 from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import read_protocol
-from rbfoundry.cli.options import fault_option, json_option, n_option
+from rbfoundry.cli.options import fault_option, json_option, n_option, time_option
 from rbfoundry.cli.terminal import bullets, paragraph, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.accounts import Reduction
@@ -33,6 +32,7 @@ from rbfoundry.shard.progress import Progress
 
 EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
 _COLOURS = {"verified": "green", "failed": "red", "inconclusive": "yellow"}
+_PROGRESS = "{:,} states, frontier {:,}"
 _LOCAL_SECONDS = 600.0
 _LOCAL_MIB = 2048
 
@@ -51,10 +51,7 @@ Show = Callable[[object], None]
     help="The last stage of reduction to use; none takes the semantics literally.  [default: full]",
 )
 @click.option("--max-states", metavar="K", type=click.IntRange(0), help="Stop at K states, as inconclusive.")
-@click.option(
-    "--time",
-    "seconds",
-    metavar="SECONDS",
+@time_option(
     type=click.FloatRange(0, min_open=True),
     help=f"Limit on the check, and again on the re-check.  [default: {_LOCAL_SECONDS:g}]",
 )
@@ -77,8 +74,6 @@ def command(
     Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive).
     """
     model = Model.parse(n, fault)
-    if options["seconds"] is not None and math.isnan(options["seconds"]):
-        raise InputError("--time is nan: expected a number of seconds")
     if cluster is not None and (options["no_recheck"] or options["seconds"] or options["memory"]):
         raise InputError(
             "--no-recheck, --time and --memory are for this machine, so cannot go with --cluster"
@@ -113,15 +108,11 @@ def _decide_here(text: str, protocol: Protocol, model: Model, options: dict[str,
 
         verdict = check_sharded(protocol, model, shards=options["shards"], progress=show, **limits)
     else:
-        verdict = check(protocol, model, progress=lambda *counts: show(_in_words(*counts)), **limits)
+        verdict = check(protocol, model, progress=lambda *now: show(_PROGRESS.format(*now)), **limits)
     if options["no_recheck"]:
         return verdict
     show("re-checking")
     return confirm(text, verdict, seconds=seconds)
-
-
-def _in_words(states: int, frontier: int) -> str:
-    return f"{states:,} states, frontier {frontier:,}"
 
 
 def _decide_on_cluster(

@@ -4,12 +4,13 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.cli.options import FOLDER
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import ensure_credentials
 
 
 @click.command()
-@click.argument("folder", type=click.Path(path_type=Path, file_okay=False))
+@click.argument("folder", type=FOLDER)
 @click.option("--host", "hosts", multiple=True, help="A name or address of a coordinator. May be repeated.")
 def command(folder: Path, hosts: tuple[str, ...]) -> None:
     """Make a cluster's TLS credentials in FOLDER.

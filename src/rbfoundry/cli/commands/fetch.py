@@ -5,20 +5,20 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.asking import finish, out_option
-from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
+from rbfoundry.client import Client
 
 
 @click.command()
 @click.argument("request_id", metavar="ID")
 @out_option
-@cluster_options
+@consulting(small=True)
 @json_option
-def command(request_id: str, out: Path | None, cluster: str | None, data: Path | None, as_json: bool) -> None:
+def command(client: Client, request_id: str, out: Path | None, as_json: bool) -> None:
     """Print a request's answer, without waiting.
 
     Exits as `search` does, or with 30 while the request is open.
     """
-    with consulted(cluster, data, small=True) as client:
-        request = client.request(request_id)
+    request = client.request(request_id)
     finish(request, as_json, out)

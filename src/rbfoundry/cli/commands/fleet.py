@@ -13,7 +13,7 @@ from msgspec.structs import asdict
 from rbfoundry.api import Found, NotFound
 from rbfoundry.cli.asking import EXIT_CODES, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
-from rbfoundry.cli.options import json_option
+from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
 from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
 from rbfoundry.client import Client
@@ -42,14 +42,9 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
 
 
 @click.command()
-@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("file", type=FILE)
 @click.option("--dry-run", is_flag=True, help="Only show how the file is read.")
-@click.option(
-    "--out",
-    metavar="DIR",
-    type=click.Path(file_okay=False, path_type=Path),
-    help="Where the report goes.  [default: FILE's name with -report]",
-)
+@folder_option("--out", help="Where the report goes.  [default: FILE's name with -report]")
 @click.option(
     "--column",
     "columns",
@@ -80,26 +75,19 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     type=click.Choice(["skip", "count"]),
     help="What to do with rows that are hidden, struck or greyed out, or have a status such as retired.",
 )
-@click.option(
+@folder_option(
     "--rollout",
-    metavar="DIR",
-    type=click.Path(file_okay=False, path_type=Path),
     help="Also write the folder that each controller starts from. Groups that have changed get a new epoch.",
 )
-@click.option(
+@file_option(
     "--key",
     "key_file",
-    metavar="FILE",
-    type=click.Path(dir_okay=False, path_type=Path),
     help="The key that signs the rollout's bundles. It is made on first use.  [default: DIR/foundry.key]",
 )
 @click.option(
     "--renew", metavar="GROUP", multiple=True, help="Give this group new keys and its cheapest protocol."
 )
-@click.option(
-    "--time",
-    "seconds",
-    metavar="SECONDS",
+@time_option(
     type=float,
     help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
 )

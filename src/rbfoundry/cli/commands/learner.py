@@ -4,17 +4,15 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
 from rbfoundry.launch.roles import run_learner
 from rbfoundry.net.telemetry import start_logging
 
 
 @click.command()
-@click.option(
-    "--folder",
-    type=click.Path(path_type=Path, file_okay=False),
-    required=True,
-    help="For its checkpoint. If that is lost, the learner reads the ledger again.",
+@folder_option(
+    "--folder", required=True, help="For its checkpoint. If that is lost, the learner reads the ledger again."
 )
 @layout_options
 @metrics_option

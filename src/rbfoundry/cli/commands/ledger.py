@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import click
-import msgspec
 import uvloop
 
-from rbfoundry.cli.options import json_option
+from rbfoundry.cli.options import folder_option, json_option
 from rbfoundry.cli.replicas import find_ledger, ledger_options
+from rbfoundry.cli.terminal import print_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role
@@ -19,11 +19,8 @@ from rbfoundry.replica import admin
 
 Result = TypeVar("Result")
 
-_data_option = click.option(
-    "--data",
-    type=click.Path(path_type=Path, file_okay=False),
-    required=True,
-    help="Where to make the folders replica-1 to replica-5.",
+_data_option = folder_option(
+    "--data", required=True, help="Where to make the folders replica-1 to replica-5."
 )
 
 
@@ -36,7 +33,6 @@ def command() -> None:
 @_data_option
 def format_(data: Path) -> None:
     """Make a new, empty ledger. Move each replica's folder to its machine afterwards."""
-
     format_ledger(data)
     click.echo(f"Made an empty ledger in {data}/replica-1 to replica-5")
 
@@ -46,10 +42,9 @@ def format_(data: Path) -> None:
 @json_option
 def status(as_json: bool, **where: Any) -> None:
     """Show each replica, and what to do if there is no quorum. Exits with 1 unless writes are being saved."""
-
     health = _as_operator(where, lambda client: client.health())
     if as_json:
-        click.echo(msgspec.json.encode(health))
+        print_json(health)
     else:
         for r in health.replicas:
             progress = f"view {r.view}, entry {r.applied} of {r.head}, {r.free_bytes >> 20} MiB free"
@@ -66,7 +61,6 @@ def attest(current: str, **where: Any) -> None:
 
     If one of them is an old copy, saved records can be lost. Every disk left out is fenced for good.
     """
-
     try:
         numbers = [int(part) for part in current.split(",")]
     except ValueError:
@@ -83,7 +77,6 @@ def attest(current: str, **where: Any) -> None:
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
-
     entries = _as_operator(where, lambda client: admin.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
@@ -93,14 +86,12 @@ def backup(destination: Path, **where: Any) -> None:
 @_data_option
 def restore(source: Path, data: Path) -> None:
     """Make a new ledger from SOURCE, a backup or a stopped replica's folder."""
-
     entries = admin.restore(source, data)
     click.echo(f"Restored the ledger through entry {entries} in {data}/replica-1 to replica-5")
     click.echo("Earlier tokens do not open it, and it serves each protocol only after proving it again.")
 
 
 def _as_operator(where: dict[str, Any], work: Callable[[LedgerClient], Awaitable[Result]]) -> Result:
-
     async def run() -> Result:
         addresses, credentials = find_ledger(**where)
         client = LedgerClient(addresses, Credentials(credentials, Role.OPERATOR))

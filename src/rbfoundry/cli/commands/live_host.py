@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.cli.options import file_option, folder_option
 from rbfoundry.controller.controller import listen
 from rbfoundry.live import LocalHost
 from rbfoundry.live.remote import read_host_key, serve_host
@@ -13,20 +14,8 @@ from rbfoundry.live.remote import read_host_key, serve_host
 
 @click.command()
 @click.argument("address", metavar="HOST:PORT")
-@click.option(
-    "--host-key",
-    metavar="FILE",
-    required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
-    help="A secret of 16 random bytes or more, the same as for `live`.",
-)
-@click.option(
-    "--data",
-    metavar="DIR",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    help="Where nodes keep their disks during a run.",
-)
+@file_option("--host-key", required=True, help="A secret of 16 random bytes or more, the same as for `live`.")
+@folder_option("--data", required=True, help="Where nodes keep their disks during a run.")
 @click.option("--advertise", metavar="NAME", help="How other hosts reach this one.  [default: HOST]")
 @click.option(
     "--ports", metavar="FIRST LAST", type=click.IntRange(1, 65535), nargs=2, help="For nodes.  [default: any]"

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.catalog.application import Catalog
+from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.roles import listen_at, metrics_option
 from rbfoundry.net.credentials import Credentials, Role
@@ -14,9 +15,7 @@ from rbfoundry.replica.process import run_replica
 
 @click.command()
 @click.argument("number", type=click.IntRange(1, 5))
-@click.option(
-    "--folder", type=click.Path(path_type=Path, file_okay=False), required=True, help="This replica's data."
-)
+@folder_option("--folder", required=True, help="This replica's data.")
 @replicas_option
 @credentials_option
 @click.option("--listen", "bind", metavar="HOST:PORT", help="Where to listen, if not at its own address.")

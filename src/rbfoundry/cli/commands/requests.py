@@ -1,14 +1,14 @@
 """`rbfoundry requests`: list requests."""
 
-from pathlib import Path
-from typing import get_args
+from typing import Any, get_args
 
 import click
 
 from rbfoundry.api import Ending
-from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.client import Client
 from rbfoundry.explain.answers import moment, question_in_words, state_in_words
 
 
@@ -24,39 +24,16 @@ from rbfoundry.explain.answers import moment, question_in_words, state_in_words
     "--limit", type=click.IntRange(1, 1000), default=50, show_default=True, help="How many to list."
 )
 @click.option("--before", metavar="ID", help="Only those older than this request.")
-@cluster_options
+@consulting(small=True)
 @json_option
-def command(
-    engineer: str | None,
-    open_only: bool,
-    text: str | None,
-    n: int | None,
-    outcome: Ending | None,
-    limit: int,
-    before: str | None,
-    cluster: str | None,
-    data: Path | None,
-    as_json: bool,
-) -> None:
+def command(client: Client, as_json: bool, **filters: Any) -> None:
     """List requests, newest first."""
-    with consulted(cluster, data, small=True) as client:
-        found = client.requests(
-            engineer, open_only=open_only, limit=limit, before=before, text=text, n=n, outcome=outcome
-        )
+    found = client.requests(**filters)
     if as_json:
         print_json(found)
         return
-    table(
-        ("Id", "Submitted", "Engineer", "Question", "State", "Label"),
-        (
-            (
-                r.id,
-                moment(r.submitted),
-                r.engineer,
-                question_in_words(r.question),
-                state_in_words(r),
-                r.question.label,
-            )
-            for r in found
-        ),
-    )
+    rows = []
+    for request in found:
+        words = question_in_words(request.question), state_in_words(request), request.question.label
+        rows.append((request.id, moment(request.submitted), request.engineer, *words))
+    table(("Id", "Submitted", "Engineer", "Question", "State", "Label"), rows)

@@ -1,12 +1,11 @@
 """`rbfoundry show`: everything saved under a key."""
 
-from pathlib import Path
-
 import click
 
-from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, heading, listing, print_json
+from rbfoundry.client import Client
 from rbfoundry.core.model import Model
 from rbfoundry.explain import claims, saved
 from rbfoundry.explain.story import story
@@ -16,15 +15,14 @@ from rbfoundry.language.parse import parse
 
 @click.command()
 @click.argument("key")
-@cluster_options
+@consulting(small=True)
 @json_option
-def command(key: str, cluster: str | None, data: Path | None, as_json: bool) -> None:
+def command(client: Client, key: str, as_json: bool) -> None:
     """Show a saved protocol, its verdict and its evidence.
 
     KEY may be shortened to its first 8 digits or more.
     """
-    with consulted(cluster, data, small=True) as client:
-        report = client.show(key.lower())
+    report = client.show(key.lower())
     model = Model.parse(report.n, report.fault)
     protocol = parse(report.source, model)
     broken = saved.saved_counterexample(report, protocol, model)

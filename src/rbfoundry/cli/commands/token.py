@@ -10,6 +10,7 @@ import uvloop
 from rbfoundry.api import Engineer, Unavailable
 from rbfoundry.catalog.commands import Revoke
 from rbfoundry.cli.connect import data_option
+from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.replicas import parse_addresses
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
@@ -31,9 +32,8 @@ REVOKE_SECONDS = 10.0
     "--revoke", metavar="TOKEN", help="Refuse this token from now on. Its id, the fourth part, will do."
 )
 @data_option
-@click.option(
+@folder_option(
     "--credentials",
-    type=click.Path(path_type=Path, file_okay=False),
     envvar="RBFOUNDRY_CREDENTIALS",
     help="The credentials folder, for a cluster on several machines.",
 )
@@ -87,7 +87,6 @@ async def _ask_origin(folder: Path, replicas: str) -> str:
 
 
 def _revoke(identity: str, folder: Path, replicas: str) -> None:
-
     async def save() -> None:
         layout = Layout(folder, tuple(parse_addresses(replicas)), ())
         catalog = CatalogClient(layout, Credentials(folder, Role.COORDINATOR))

@@ -1,27 +1,25 @@
 """`rbfoundry withdraw`: stop trusting a build of the checker or of the re-checker."""
 
-from pathlib import Path
-
 import click
 
-from rbfoundry.cli.connect import cluster_options, consulted
+from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
+from rbfoundry.client import Client
 
 
 @click.command()
 @click.argument("build")
 @click.option("--dry-run", is_flag=True, help="Say what would happen, and change nothing.")
-@cluster_options
+@consulting()
 @json_option
-def command(build: str, dry_run: bool, cluster: str | None, data: Path | None, as_json: bool) -> None:
+def command(client: Client, build: str, dry_run: bool, as_json: bool) -> None:
     """Take what BUILD decided out of answers and out of the learner, for good.
 
     The protocols and checks that relied on it are queued again for another build, and it can write no more.
     `rbfoundry status` lists the builds.
     """
-    with consulted(cluster, data) as client:
-        result = client.withdraw(build, dry_run)
+    result = client.withdraw(build, dry_run)
     if as_json:
         print_json(result)
         return

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.api import require_name
+from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import keep_running
@@ -17,12 +18,7 @@ from rbfoundry.system.processes import Child, allow_many_files, usable_cores
 
 
 @click.command()
-@click.option(
-    "--folder",
-    type=click.Path(path_type=Path, file_okay=False),
-    required=True,
-    help="For the logs of live runs.",
-)
+@folder_option("--folder", required=True, help="For the logs of live runs.")
 @layout_options
 @click.option("--count", type=click.IntRange(1, 1000), help="Worker processes.  [default: one a core]")
 @click.option("--name", help="The workers are NAME-1, NAME-2 and so on.  [default: the host's name]")
