@@ -37,11 +37,8 @@ class Intake:
                 saved = await self._save(SubmitAll(tuple(command for command, _ in batch)))
             except Exception as error:
                 # Those behind it have waited as long for the ledger, and may as well hear so now.
-                batch += [
-                    self._queue.popleft()
-                    for _ in range(len(self._queue))
-                    if isinstance(error, api.Unavailable)
-                ]
+                while self._queue and isinstance(error, api.Unavailable):
+                    batch.append(self._queue.popleft())
                 for _, waiting in batch:
                     if not waiting.done():
                         waiting.set_exception(error)

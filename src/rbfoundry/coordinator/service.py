@@ -126,7 +126,7 @@ class Service:
     async def cancel_check(self, engineer: api.Engineer, check_id: str) -> api.Check:
         return await self._call(c.CancelCheck(check_id, engineer))
 
-    async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
+    async def start_audit(self, audit_id: str) -> api.Audit:
         return await self._call(c.StartAudit(audit_id))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:

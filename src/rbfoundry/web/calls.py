@@ -2,7 +2,7 @@
 
 import asyncio
 from functools import lru_cache
-from typing import Annotated, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -38,21 +38,27 @@ class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return ListRequests(self.engineer, self.open, limit, self.before, self.text, self.n, self.outcome)
 
 
-def service(request: web.Request) -> Service:
-    return request.app[SERVICE]
+class Call(NamedTuple):
+    """One HTTP call, whose parts are checked when they are asked for."""
 
+    request: web.Request
 
-def engineer(request: web.Request) -> api.Engineer:
-    return request[ENGINEER]
+    @property
+    def service(self) -> Service:
+        return self.request.app[SERVICE]
 
+    @property
+    def engineer(self) -> api.Engineer:
+        return self.request[ENGINEER]
 
-def name(request: web.Request) -> str:
-    """The id, key or build in the path."""
-    return api.require_name("the id or key", request.match_info["name"])
+    @property
+    def name(self) -> str:
+        """The id, key or build in the path."""
+        return api.require_name("the id or key", self.request.match_info["name"])
 
-
-def query(request: web.Request) -> Query:
-    return _parsed(request.rel_url.raw_query_string)
+    @property
+    def query(self) -> Query:
+        return _parsed(self.request.rel_url.raw_query_string)
 
 
 @lru_cache(maxsize=16)

@@ -4,15 +4,18 @@ Pages are rendered in a thread, so that they never stall the coordinator's event
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import TypeVar
 
-from aiohttp.web import HTTPNotFound, Request, Response, RouteTableDef
+from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
 
 from rbfoundry.web import pages
-from rbfoundry.web.calls import engineer, name, query, service
+from rbfoundry.web.calls import Call
 
 PAGE_SIZE = 50
+
+T = TypeVar("T")
 
 _PACKAGE = Path(__file__).parents[1]
 _STATIC = {
@@ -23,11 +26,7 @@ _STATIC = {
     "style.css": ("explain", "templates", "text/css"),
 }
 
-table = RouteTableDef()
 
-
-@table.get("/")
-@table.get("/static/{name}")
 async def static(request: Request) -> Response:
     file = request.match_info.get("name", "index.html")
     if file not in _STATIC:
@@ -38,57 +37,30 @@ async def static(request: Request) -> Response:
     )
 
 
-@table.get("/console/requests")
-async def requests_page(request: Request) -> Response:
-    asked = query(request)
-    found = await service(request).requests(asked.listing(PAGE_SIZE + 1))
-    return await _page(
-        pages.requests, found[:PAGE_SIZE], len(found) > PAGE_SIZE, asked, engineer(request).name
-    )
+async def _listing(call: Call) -> pages.Listing:
+    found = await call.service.requests(call.query.listing(PAGE_SIZE + 1))
+    return pages.Listing(found[:PAGE_SIZE], len(found) > PAGE_SIZE, call.query, call.engineer.name)
 
 
-@table.get("/console/requests/{name}")
-async def request_page(request: Request) -> Response:
-    return await _page(pages.request, await service(request).request(name(request)))
+def _page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
+    async def handle(request: Request) -> Response:
+        html = await asyncio.to_thread(render, await read(Call(request)))
+        return Response(text=html, content_type="text/html")
+
+    return get(f"/console/{path}", handle)
 
 
-@table.get("/console/ask/{name}")
-async def ask_page(request: Request) -> Response:
-    return await _page(pages.ask_again, await service(request).request(name(request)))
-
-
-@table.get("/console/atlas")
-async def atlas_page(request: Request) -> Response:
-    return await _page(pages.atlas, await service(request).atlas(query(request).after))
-
-
-@table.get("/console/keys/{name}")
-async def key_page(request: Request) -> Response:
-    return await _page(pages.key, await service(request).show(name(request)))
-
-
-@table.get("/console/check")
-@table.get("/console/check/{name}")
-async def check_form(request: Request) -> Response:
-    earlier = await service(request).check(name(request)) if "name" in request.match_info else None
-    return await _page(pages.check_form, earlier)
-
-
-@table.get("/console/checks/{name}")
-async def check_page(request: Request) -> Response:
-    return await _page(pages.check, await service(request).check(name(request), wait=0.5))
-
-
-@table.get("/console/health")
-async def health_page(request: Request) -> Response:
-    return await _page(pages.health, await service(request).status())
-
-
-@table.get("/console/alarms")
-async def alarms_page(request: Request) -> Response:
-    return await _page(pages.alarms, await service(request).alarms())
-
-
-async def _page(page: Callable[..., str], *arguments: object) -> Response:
-    html = await asyncio.to_thread(page, *arguments)
-    return Response(text=html, content_type="text/html")
+table = [
+    get("/", static),
+    get("/static/{name}", static),
+    _page("requests", _listing, pages.requests),
+    _page("requests/{name}", lambda call: call.service.request(call.name), pages.request),
+    _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
+    _page("atlas", lambda call: call.service.atlas(call.query.after), pages.atlas),
+    _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
+    _page("check", lambda call: asyncio.sleep(0), pages.check_form),  # An empty form reads nothing.
+    _page("check/{name}", lambda call: call.service.check(call.name), pages.check_form),
+    _page("checks/{name}", lambda call: call.service.check(call.name, wait=0.5), pages.check),
+    _page("health", lambda call: call.service.status(), pages.health),
+    _page("alarms", lambda call: call.service.alarms(), pages.alarms),
+]

@@ -34,7 +34,15 @@ _EXAMPLE = api.CheckQuestion(
     "byzantine:1",
 )
 
+_ENDINGS = get_args(api.Ending)
 _FIRST_QUESTION = api.Question(7, ("byzantine:2",), 90)
+
+
+class Listing(NamedTuple):
+    requests: list[api.Request]
+    has_more: bool
+    asked: Query
+    me: str
 
 
 class _FaultFields(NamedTuple):
@@ -66,20 +74,14 @@ def atlas(shown: api.Atlas) -> str:
     return _render("atlas", families=families, after=shown.next)
 
 
-def requests(found: list[api.Request], has_more: bool, asked: Query, me: str) -> str:
+def requests(listing: Listing) -> str:
+    asked = listing.asked
     filters = {
         name: value for name in ("engineer", "text", "n", "outcome") if (value := getattr(asked, name))
     }
     filters |= {"open": "true"} if asked.open else {}
     return _render(
-        "requests",
-        requests=found,
-        has_more=has_more,
-        asked=asked,
-        filters=filters,
-        me=me,
-        endings=get_args(api.Ending),
-        **_form(_FIRST_QUESTION),
+        "requests", filters=filters, endings=_ENDINGS, **listing._asdict(), **_form(_FIRST_QUESTION)
     )
 
 

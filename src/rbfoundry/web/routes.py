@@ -1,100 +1,62 @@
 """The HTTP API: one route for each call of the cluster's service. docs/api.md describes them."""
 
-from aiohttp.web import Request, Response, RouteTableDef
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
 
 from rbfoundry import api
-from rbfoundry.web.calls import body, engineer, name, query, reply, service
+from rbfoundry.web.calls import Call, body, reply
 
-table = RouteTableDef()
-
-
-@table.get("/api/v1/me")
-async def whoami(request: Request) -> Response:
-    return reply(engineer(request))
+_Answer = Callable[[Call], Awaitable[object]]
 
 
-@table.post("/api/v1/requests")
-@table.put("/api/v1/requests/{name}")
-async def submit(request: Request) -> Response:
-    request_id = name(request) if request.method == "PUT" else api.new_id()
-    seconds = query(request).wait
-    question = await body(request, api.Question)
-    return reply(await service(request).submit(engineer(request), question, request_id, seconds))
+async def _whoami(call: Call) -> api.Engineer:
+    return call.engineer
 
 
-@table.get("/api/v1/requests")
-async def list_requests(request: Request) -> Response:
-    asked = query(request)
-    return reply(await service(request).requests(asked.listing(asked.limit)))
+async def _submit(call: Call, request_id: str) -> api.Request:
+    wait, question = call.query.wait, await body(call.request, api.Question)
+    return await call.service.submit(call.engineer, question, request_id, wait)
 
 
-@table.get("/api/v1/requests/{name}")
-async def get_request(request: Request) -> Response:
-    return reply(await service(request).request(name(request), query(request).wait))
+async def _submit_check(call: Call) -> api.Check:
+    wait, question = call.query.wait, await body(call.request, api.CheckQuestion)
+    saved = await call.service.submit_check(call.engineer, question, call.name)
+    return await call.service.check(saved.id, wait) if wait else saved
 
 
-@table.post("/api/v1/requests/{name}/cancel")
-async def cancel(request: Request) -> Response:
-    return reply(await service(request).cancel(engineer(request), name(request)))
+_ANSWERS: dict[tuple[str, str], _Answer] = {
+    ("GET", "me"): _whoami,
+    ("POST", "requests"): lambda call: _submit(call, api.new_id()),
+    ("GET", "requests"): lambda call: call.service.requests(call.query.listing(call.query.limit)),
+    ("PUT", "requests/{name}"): lambda call: _submit(call, call.name),
+    ("GET", "requests/{name}"): lambda call: call.service.request(call.name, call.query.wait),
+    ("POST", "requests/{name}/cancel"): lambda call: call.service.cancel(call.engineer, call.name),
+    ("GET", "atlas"): lambda call: call.service.atlas(call.query.after),
+    ("GET", "keys/{name}"): lambda call: call.service.show(call.name),
+    ("PUT", "checks/{name}"): _submit_check,
+    ("GET", "checks/{name}"): lambda call: call.service.check(call.name, call.query.wait),
+    ("POST", "checks/{name}/cancel"): lambda call: call.service.cancel_check(call.engineer, call.name),
+    ("GET", "status"): lambda call: call.service.status(),
+    ("GET", "alarms"): lambda call: call.service.alarms(call.query.limit),
+    ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.name),
+    ("GET", "audits/{name}"): lambda call: call.service.audit(call.name, call.query.wait),
+    ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
+    ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
+}
 
 
-@table.get("/api/v1/atlas")
-async def atlas(request: Request) -> Response:
-    return reply(await service(request).atlas(query(request).after))
+def _route(method: str, path: str, answer: _Answer) -> web.RouteDef:
+    async def handle(request: web.Request) -> web.Response:
+        return reply(await answer(Call(request)))
+
+    return web.route(method, f"/api/v1/{path}", handle)
 
 
-@table.get("/api/v1/keys/{name}")
-async def show(request: Request) -> Response:
-    return reply(await service(request).show(name(request)))
-
-
-@table.put("/api/v1/checks/{name}")
-async def submit_check(request: Request) -> Response:
-    seconds = query(request).wait
-    question = await body(request, api.CheckQuestion)
-    saved = await service(request).submit_check(engineer(request), question, name(request))
-    return reply(await service(request).check(saved.id, seconds) if seconds else saved)
-
-
-@table.get("/api/v1/checks/{name}")
-async def get_check(request: Request) -> Response:
-    return reply(await service(request).check(name(request), query(request).wait))
-
-
-@table.post("/api/v1/checks/{name}/cancel")
-async def cancel_check(request: Request) -> Response:
-    return reply(await service(request).cancel_check(engineer(request), name(request)))
-
-
-@table.get("/api/v1/status")
-async def status(request: Request) -> Response:
-    return reply(await service(request).status())
-
-
-@table.get("/api/v1/alarms")
-async def alarms(request: Request) -> Response:
-    return reply(await service(request).alarms(query(request).limit))
-
-
-@table.put("/api/v1/audits/{name}")
-async def start_audit(request: Request) -> Response:
-    return reply(await service(request).start_audit(engineer(request), name(request)))
-
-
-@table.get("/api/v1/audits/{name}")
-async def get_audit(request: Request) -> Response:
-    return reply(await service(request).audit(name(request), query(request).wait))
-
-
-@table.get("/api/v1/withdrawals/{name}")
-@table.put("/api/v1/withdrawals/{name}")
-async def withdraw(request: Request) -> Response:
-    dry_run = request.method != "PUT"
-    return reply(await service(request).withdraw(engineer(request), name(request), dry_run))
-
-
-@table.get("/metrics")
-async def metrics(request: Request) -> Response:
+async def metrics(request: web.Request) -> web.Response:
     from rbfoundry.net.metrics import response  # Prometheus's library takes 20 ms to load.
 
-    return response(service(request).samples)
+    return response(Call(request).service.samples)
+
+
+table = [*(_route(*route, answer) for route, answer in _ANSWERS.items()), web.get("/metrics", metrics)]

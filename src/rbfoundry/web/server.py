@@ -21,7 +21,7 @@ from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, reply
 _PUBLIC = console.static, routes.metrics
 """The console's empty shell, and totals that name no request."""
 _HOST = re.compile(r"(\[[\w:.%-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
-_WITHOUT_QUORUM = routes.status, routes.whoami, console.health_page
+_WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"
 _STATUSES: dict[type[Exception], int] = {
     api.Unauthorized: 401,
     api.Forbidden: 403,
@@ -85,7 +85,7 @@ async def _authenticate(request: web.Request) -> None:
         raise api.Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
     engineer = service.authenticate(token.strip())
     http.sign_in(request, engineer.name)
-    if request.match_info.handler not in _WITHOUT_QUORUM and await service.catch_up():
+    if request.path not in _WITHOUT_QUORUM and await service.catch_up():
         service.authenticate(token.strip())
     request[ENGINEER] = engineer
 
