@@ -1,16 +1,35 @@
-"""Tidying keeps a protocol right and no dearer, and makes it shorter."""
+"""Polishing keeps a protocol right and no dearer, and makes it shorter."""
+
+import itertools
+import random
+from types import SimpleNamespace
 
 import pytest
 
 from rbfoundry.check import check
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import ORIGIN
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.roles import written
-from rbfoundry.search.tidy import length, tidy
-from testbed.known import ANSWERS, load
+from rbfoundry.language.printer import render
+from rbfoundry.language.roles import with_roles
+from rbfoundry.search.tidy import annealing, oracle, polish, shortened
+from rbfoundry.search.tidy.edits import Editor
+from rbfoundry.search.tidy.lines import lines_of, most_messages, roles_of, rules_of
+from testbed.known import ANSWERS, load, source
 from testbed.records import RECORDS
 
 NAMED = {record.name: record for record in RECORDS}
+
+
+@pytest.fixture
+def ticks(monkeypatch):
+    """Each look at the clock takes a second, so a polish does the same work on any machine."""
+    for module in (annealing, oracle):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=_TICKS.__next__))
+
+
+_TICKS = itertools.count()
 
 
 def is_as_good(protocol, models, messages, steps):
@@ -21,35 +40,60 @@ def is_as_good(protocol, models, messages, steps):
     return all(check(protocol, model).outcome == "verified" for model in models)
 
 
-@pytest.mark.parametrize("record", [r for r in RECORDS if r.steps > 2], ids=lambda record: record.name)
-def test_restating_a_record_needs_no_oracle(record):
+def length(protocol):
+    return len(render(protocol).splitlines())
+
+
+@pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
+def test_a_polished_record_is_as_good_and_no_longer(record, ticks):
     protocol = parse(record.source, record.models[0])
-    tidied = tidy(protocol)
-    assert length(tidied) <= length(protocol)
-    again = parse(written(tidied, cost(tidied, record.models[0])), record.models[0])
-    assert is_as_good(again, *record[2:])
-    assert not any(floodable(again, model) for model in record.models)
+    polished = polish(protocol, record.models, 1500)
+    assert length(polished) <= length(protocol)
+    assert is_as_good(parse(render(polished), record.models[0]), *record[2:])
+    assert not any(floodable(polished, model) for model in record.models)
 
 
-def test_restating_keeps_every_known_pass():
+@pytest.mark.parametrize("seconds", [0, 30])
+def test_polishing_keeps_every_known_pass(seconds, ticks):
     passes = [case for case in ANSWERS if case["verdict"] == "verified"]
     assert len(passes) > 400
     for case in passes:
         protocol, model = load(case)
-        assert is_as_good(tidy(protocol), [model], case["messages"], case["steps"]), case
+        assert is_as_good(polish(protocol, [model], seconds), [model], case["messages"], case["steps"]), case
 
 
-def test_an_oracle_halves_a_record_and_its_listeners_are_the_remaining_role():
+def test_a_record_is_halved_and_its_listeners_are_the_remaining_role(ticks):
     record = NAMED["crash3-uniform-n16-73-at-3"]
-    model = record.models[0]
-    tidied = tidy(parse(record.source, model), lambda protocol: is_as_good(protocol, *record[2:]))
-    text = written(tidied, cost(tidied, model))
-    assert len(text.splitlines()) <= len(record.source.splitlines()) * 2 / 3
-    assert "role listeners = remaining" in text
-    assert is_as_good(parse(text, model), *record[2:])
+    shorter = shortened(record.source, record.models, 40_000)
+    assert len(shorter.source.splitlines()) <= len(record.source.splitlines()) / 2
+    assert "role listeners = remaining\non broadcast" in shorter.source
+    assert is_as_good(parse(shorter.source, record.models[0]), record.models, *shorter[1:])
+    assert (shorter.messages, shorter.steps) == (record.messages, record.steps)
 
 
-def test_nothing_that_the_oracle_refuses_is_kept():
-    record = NAMED["byzantine2-n8-49-at-3"]
-    protocol = parse(record.source, record.models[0])
-    assert tidy(protocol, lambda _: False) == tidy(protocol)
+def test_a_text_that_cannot_be_shortened_is_left_alone(ticks):
+    text = "protocol eager\non broadcast: send A to all\non A from all: send A to all, deliver\n"
+    assert shortened(text, [Model(7, crashes=3)], 1000) is None
+
+
+def test_a_sweep_too_long_to_finish_ends_with_the_time(ticks):
+    model = Model(28, 1)
+    protocol = parse(source("bracha"), model)
+    assert length(polish(protocol, [model], 20)) == length(protocol)
+
+
+@pytest.mark.parametrize("name", ["byzantine2-n8-49-at-3", "crash3-uniform-n8-40-at-6"])
+def test_the_oracle_accepts_only_what_the_checker_passes(name):
+    record, dice, answers = NAMED[name], random.Random(name), []
+    protocol = with_roles(record.models[0].n, parse(record.source, record.models[0]).rules)
+    lines, judge = lines_of(protocol.rules), oracle.Oracle(protocol, record.models, float("inf"))
+    assert most_messages(lines) >= record.messages
+    for _ in range(400):
+        roles = roles_of(lines, protocol.classes())
+        assert roles[0] == ORIGIN and sum(roles) == protocol.everyone
+        edited = Editor(dice, lines, roles).edited()
+        answers.append(judge.accepts(edited))
+        if answers[-1]:
+            assert is_as_good(with_roles(protocol.n, rules_of(edited)), *record[2:])
+            lines = edited
+    assert 20 < sum(answers) < 300

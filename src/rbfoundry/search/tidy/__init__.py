@@ -8,11 +8,38 @@ import time
 from collections.abc import Callable, Sequence
 from functools import cache
 from random import Random
+from typing import NamedTuple
 
+from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol, Rule
-from rbfoundry.language.roles import with_roles
+from rbfoundry.language.cost import cost
+from rbfoundry.language.parse import parse
+from rbfoundry.language.roles import with_roles, written
+from rbfoundry.search.tidy.annealing import polish
 from rbfoundry.search.tidy.guesses import guesses, lines_of, nudged
 from rbfoundry.search.tidy.restate import restated
+
+__all__ = ["Shorter", "polish", "shortened"]
+
+
+class Shorter(NamedTuple):
+    """Not proven. `steps` is the worst under the models."""
+
+    source: str
+    messages: int
+    steps: int
+
+
+def shortened(source: str, models: Sequence[Model], seconds: float, seed: int = 0) -> Shorter | None:
+    """A text with fewer lines that is no dearer or slower, if `polish` finds one in about `seconds`."""
+    worst = max(models, key=lambda model: model.f)
+    protocol = polish(parse(source, worst), models, seconds, seed)
+    messages, steps = reckoned = cost(protocol, worst)
+    text = written(protocol, reckoned)
+    if steps is None or len(text.splitlines()) >= len(source.splitlines()):
+        return None
+    return Shorter(text, messages, steps)
+
 
 Accept = Callable[[Protocol], bool]
 """Whether a protocol is right, and no dearer or slower than the one being tidied."""
