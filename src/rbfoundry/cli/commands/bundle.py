@@ -5,7 +5,10 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.options import faults_option, n_option
+from rbfoundry.cli.options import faults_option, file_option, n_option
+from rbfoundry.cli.proofs import Unproven, prove_bundle
+from rbfoundry.cli.terminal import printable
+from rbfoundry.controller.bundle import public_path, save_bundle, signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 
@@ -16,12 +19,10 @@ FAILED, INCONCLUSIVE = 10, 20
 @click.argument("file", type=click.Path(path_type=Path))
 @n_option
 @faults_option
-@click.option(
+@file_option(
     "--key",
     "key_file",
-    metavar="FILE",
     required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
     help="The foundry's signing key. If there is none, it is made, with its public half in FILE.pub.",
 )
 @click.option("--out", metavar="FILE", required=True, type=click.Path(path_type=Path), help="The new bundle.")
@@ -40,10 +41,6 @@ def command(file: Path, n: int, faults: tuple[str, ...], key_file: Path, out: Pa
     Writes nothing unless the checker and the re-checker both verify FILE under every --fault. Exits with 10
     if it fails, and with 20 if a check is inconclusive.
     """
-    from rbfoundry.cli.proofs import Unproven, prove_bundle
-    from rbfoundry.cli.terminal import printable
-    from rbfoundry.controller.bundle import public_path, save_bundle, signing_key
-
     if out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
     try:

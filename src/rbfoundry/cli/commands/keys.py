@@ -4,20 +4,23 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.cli.options import FILE, FOLDER
+from rbfoundry.cli.terminal import printable
+from rbfoundry.controller.files import read_bytes
+from rbfoundry.controller.group import Group, Member, make_group, save_group
 from rbfoundry.core.errors import InputError
-
-_FILE = click.Path(dir_okay=False, path_type=Path)
+from rbfoundry.language.theorems import impossible_together
 
 
 @click.command()
-@click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("folder", type=FOLDER)
 @click.argument("members", metavar="[NAME=HOST:PORT]...", nargs=-1)
 @click.option(
     "--fault", "faults", metavar="MODEL", multiple=True, help="What the group must survive. May be repeated."
 )
-@click.option("--foundry", metavar="FILE.pub", type=_FILE, help="The public key that signs its bundles.")
+@click.option("--foundry", metavar="FILE.pub", type=FILE, help="The public key that signs its bundles.")
 @click.option("--name", help="The group's name.  [default: group]")
-@click.option("--after", metavar="GROUP.json", type=_FILE, help="Make the epoch that follows this one.")
+@click.option("--after", metavar="GROUP.json", type=FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
 def command(
     folder: Path,
@@ -33,11 +36,6 @@ def command(
     Writes FOLDER/group.json, which every member gets, and FOLDER/NAME.keys, which only NAME may see. With
     --after, what is not given is taken over, members listed are added or moved, and every key is replaced.
     """
-    from rbfoundry.cli.terminal import printable
-    from rbfoundry.controller.files import read_bytes
-    from rbfoundry.controller.group import Group, Member, make_group, save_group
-    from rbfoundry.language.theorems import impossible_together
-
     last = Group.load(after) if after else None
     roster = {member.name: member for member in last.members} if last else {}
     for gone in remove:

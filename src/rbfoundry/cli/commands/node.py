@@ -1,31 +1,28 @@
 """`rbfoundry node`: run one controller."""
 
+import gc
 import os
 import sys
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
+import uvloop
 
-if TYPE_CHECKING:
-    from rbfoundry.live import Bundle, Group, Keys
-
-_FILE = click.Path(dir_okay=False, path_type=Path)
+from rbfoundry.cli.options import FILE, file_option, folder_option
+from rbfoundry.cli.terminal import printable
+from rbfoundry.controller.bundle import Bundle, load_bundle
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.daemon import Daemon
+from rbfoundry.controller.group import Group, Keys
 
 
 @click.command()
-@click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=_FILE)
-@click.argument("group_file", metavar="GROUP.json", type=_FILE)
-@click.option(
-    "--keys", "keys_file", metavar="FILE", required=True, type=_FILE, help="This member's key file."
-)
-@click.option(
-    "--data",
-    metavar="DIR",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    help="This member's own folder.",
-)
+@click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE)
+@click.argument("group_file", metavar="GROUP.json", type=FILE)
+@file_option("--keys", "keys_file", required=True, help="This member's key file.")
+@folder_option("--data", required=True, help="This member's own folder.")
 @click.option("--first-start", is_flag=True, help="This member has never run before. Not for a lost disk.")
 @click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file.")
 @click.option(
@@ -62,15 +59,6 @@ def command(
     A bundle's signature is checked, and a .rbp file is proven first. SIGHUP reads the three files again, to
     move to a new epoch.
     """
-    import gc
-    from functools import partial
-
-    import uvloop
-
-    from rbfoundry.cli.terminal import printable
-    from rbfoundry.controller.daemon import Daemon
-    from rbfoundry.live import Controller, ControllerStopped, Limits
-
     load = partial(load_member, protocol, group_file, keys_file)
     controller = Controller(
         *load(),
@@ -90,12 +78,10 @@ def command(
         sys.exit(1)
 
 
-def load_member(protocol: Path, group_file: Path, keys_file: Path) -> "tuple[Bundle, Group, Keys]":
-    from rbfoundry.live import Group, Keys, load_bundle
-
+def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bundle, Group, Keys]:
     group, keys = Group.load(group_file), Keys.load(keys_file)
     if protocol.suffix.lower() != ".rbp":
         return load_bundle(protocol, group), group, keys
-    from rbfoundry.cli.proofs import prove_bundle
+    from rbfoundry.cli.proofs import prove_bundle  # A controller with a bundle never loads the checkers.
 
     return prove_bundle(protocol, group.models), group, keys
