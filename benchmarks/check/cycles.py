@@ -2,7 +2,8 @@
 
     python -m benchmarks.check.cycles [--walks 4000] [--jobs 8]
 
-The re-checker and the exported CNF are compared with the earlier encoding. Exits with 1 on any difference.
+The re-checker, its SAT solver alone and the exported CNF are compared with the earlier encoding, and the
+branch and bound with the solver on each placement of the faults. Exits with 1 on any difference.
 """
 
 import sys
@@ -16,6 +17,7 @@ from benchmarks.alternatives.recheck_lazy.decide import recheck_lazy
 from rbfoundry.recheck import build_id, recheck
 from rbfoundry.recheck.export.cnf import claim
 from testbed import cyclic
+from testbed.engines import FALSE_PASS, MISSED, compare_engines
 
 WALK_LENGTH = 50
 CASES_FOR_EACH_CNF = 25
@@ -27,6 +29,10 @@ def _walk(seed: str) -> Counter[str]:
     for number, (text, n, faults) in enumerate(cyclic.walk(seed, WALK_LENGTH)):
         expected = recheck_lazy(text, n, faults, SECONDS)
         outcomes = {"re-checker": recheck(text, n, *faults, seconds=SECONDS).outcome}
+        outcomes["solver"], placements = compare_engines(text, n, faults)
+        tally.update(placements)
+        if placements[FALSE_PASS] or placements[MISSED]:
+            outcomes["branch and bound"] = "something else"
         if (number + 1) % CASES_FOR_EACH_CNF == 0:
             with Cadical195(bootstrap_with=claim(text, n, faults)) as solver:
                 outcomes["CNF"] = "failed" if solver.solve() else "verified"
@@ -48,7 +54,7 @@ def main(seed: str, walks: int, jobs: int) -> None:
         for counts in pool.imap_unordered(_walk, [f"{seed}/{number}" for number in range(walks)]):
             tally.update(counts)
     for name, number in sorted(tally.items()):
-        click.echo(f"{name:35} {number:>9,}")
+        click.echo(f"{name:60} {number:>9,}")
     click.echo(build_id())
     sys.exit(1 if tally["differences"] else 0)
 

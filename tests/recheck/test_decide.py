@@ -10,11 +10,11 @@ import pytest
 import rbfoundry
 from rbfoundry.core.model import Model
 from rbfoundry.recheck import build_id, recheck
-from rbfoundry.recheck.decide import TRUSTED_MODULES, find_violation
 from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.reader import Faults, read
 from rbfoundry.recheck.run import Adversary, Run
 from rbfoundry.recheck.solver import Solver
+from rbfoundry.recheck.violations import find_violation
 from rbfoundry.recheck.wiring import Wiring
 from testbed import per_node
 from testbed.known import ANSWERS, source
@@ -231,13 +231,13 @@ def test_what_cannot_be_read_is_inconclusive(text, n):
     assert recheck(text, n, 1, 0, False).outcome == "inconclusive"
 
 
-def test_the_build_covers_every_deciding_module(tmp_path):
-    assert {path.stem for path in (PACKAGE / "recheck").glob("*.py")} == {"__init__", *TRUSTED_MODULES}
+@pytest.mark.parametrize("name", ["encoding.py", "bounds.py", "native/bounds.c", "native/bounds.h"])
+def test_the_build_covers_every_deciding_module(tmp_path, name):
     shutil.copytree(PACKAGE / "recheck", tmp_path / "rbfoundry" / "recheck")
     shutil.copy(PACKAGE / "__init__.py", tmp_path / "rbfoundry")
     command = [sys.executable, "-c", "from rbfoundry.recheck import build_id; print(build_id())"]
     assert subprocess.check_output(command, cwd=tmp_path, text=True).strip() == build_id()
-    with (tmp_path / "rbfoundry" / "recheck" / "encoding.py").open("a") as module:
+    with (tmp_path / "rbfoundry" / "recheck" / name).open("a") as module:
         module.write("# changed\n")
     assert subprocess.check_output(command, cwd=tmp_path, text=True).strip() != build_id()
 

@@ -1,23 +1,20 @@
-"""The re-checker's entry point. A pass is a program with no solution, and a failure is a played run."""
+"""The re-checker's entry point. A pass has ruled out every violation, and a failure is a played run."""
 
 import functools
 import hashlib
 import math
-import os
 import time
+from pathlib import Path
 from typing import Literal, NamedTuple
 
 from rbfoundry.recheck.cost import count_messages, count_steps
-from rbfoundry.recheck.encoding import Encoding
-from rbfoundry.recheck.placement import nodes_in
 from rbfoundry.recheck.reader import Faults, UnreadableError, read
-from rbfoundry.recheck.run import Adversary, Run
-from rbfoundry.recheck.solver import SOLVER, NoAnswerError, Solver
+from rbfoundry.recheck.solver import SOLVER, NoAnswerError
+from rbfoundry.recheck.violations import find_violation
 from rbfoundry.recheck.wiring import Wiring
 
 DEFAULT_SECONDS = 600.0
-TRUSTED_MODULES = ("circles", "clauses", "cost", "decide", "encoding", "placement",
-                   "program", "reader", "run", "solver", "wiring")  # fmt: skip
+TRUSTED_FILES = ("*.py", "native/*.[ch]")
 
 
 class Recheck(NamedTuple):
@@ -35,39 +32,10 @@ class Recheck(NamedTuple):
 def build_id() -> str:
     """A hash of the sources that decide a verdict and of the solver's version."""
     digest = hashlib.sha256(SOLVER.encode())
-    for module in TRUSTED_MODULES:
-        with open(os.path.join(os.path.dirname(__file__), f"{module}.py"), "rb") as source:
-            digest.update(hashlib.sha256(source.read()).digest())
+    for pattern in TRUSTED_FILES:
+        for path in sorted(Path(__file__).parent.glob(pattern)):
+            digest.update(hashlib.sha256(path.read_bytes()).digest())
     return f"recheck-{digest.hexdigest()[:16]}"
-
-
-def _adversary(encoding: Encoding, solution: set[int]) -> Adversary:
-    takes = {}
-    for (node, kind, cell), number in encoding.takes.items():
-        takes[node, kind, 0, cell] = len(solution.intersection(number))
-        takes[node, kind, 1, cell] = encoding.faults.total
-    return Adversary(
-        liars=nodes_in(solution, encoding.liar),
-        faulty=nodes_in(solution, encoding.faulty),
-        takes=takes,
-        locks={lock: int(choice in solution) for lock, choice in encoding.locks.items()},
-    )
-
-
-def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | None:
-    """A property that a run violates, or None when the solver has shown that there is no such run."""
-    encoding = Encoding(wiring, faults)
-    solver = Solver(encoding.program, deadline, [[*group.values()] for group in encoding.families])
-    for goal in (encoding.unsafe, encoding.stuck):
-        solution = solver.solve(goal)
-        if solution is not None:
-            run = Run(wiring, _adversary(encoding, solution))
-            run.finish(patient=True)
-            run.finish()
-            if violation := run.violation(faults):
-                return violation
-            raise NoAnswerError("a solution did not play to a violation")
-    return None
 
 
 def recheck(

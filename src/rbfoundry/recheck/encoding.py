@@ -8,13 +8,10 @@ there are no rounds and no bound on them. The numbered steps are those of the pr
 
 from itertools import pairwise
 
-from rbfoundry.recheck.placement import choose_nodes
+from rbfoundry.recheck.placement import Placement, choose_nodes, needs_every_fault
 from rbfoundry.recheck.program import FALSE, Program
 from rbfoundry.recheck.reader import Faults, Test, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
-
-# A violation speaks of the origin and of at most two nodes' deliveries.
-NODES_IN_A_VIOLATION = 3
 
 Lock = tuple[int, str]
 """A node and a type."""
@@ -56,9 +53,14 @@ class Encoding:
                 program.forbid(liar, -faulty)
                 self.crasher[node] = program.all([faulty, -liar])
             program.forbid(program.at_least(self.crasher, faults.crashes + 1))
-        if self.wiring.n >= faults.total + NODES_IN_A_VIOLATION:  # step 10
+        if needs_every_fault(self.wiring, faults):
             program.forbid(-program.at_least(self.faulty, faults.total))
             program.forbid(-program.at_least(self.liar, faults.liars))
+
+    def placed(self, placement: Placement) -> int:
+        """Whether these nodes are the liars and the faulty ones, for a placement that uses every fault."""
+        liars, faulty = ranks(placement.liars), ranks(placement.faulty)
+        return self.program.all([*(self.liar[n] for n in liars), *(self.faulty[n] for n in faulty)])
 
     def acted(self, index: int, node: int, value: int) -> int:
         """Whether the node has made this rule's sends, or may deliver. Rules with one effect share it."""

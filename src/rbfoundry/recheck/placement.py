@@ -1,8 +1,25 @@
-"""Which nodes are faulty, as choices in a logic program."""
+"""Which nodes are faulty, as choices in a logic program or as a list."""
+
+from itertools import combinations_with_replacement
+from math import comb
+from typing import NamedTuple
 
 from rbfoundry.recheck.program import FALSE, TRUE, Program
-from rbfoundry.recheck.reader import ranks
+from rbfoundry.recheck.reader import Faults, ranks
 from rbfoundry.recheck.wiring import Wiring
+
+# A violation speaks of the origin and of at most two nodes' deliveries.
+NODES_IN_A_VIOLATION = 3
+
+
+class Placement(NamedTuple):
+    liars: int
+    faulty: int
+
+
+def needs_every_fault(wiring: Wiring, faults: Faults) -> bool:
+    """Whether it is enough to look at runs that use every allowed fault (step 10 of the proof)."""
+    return wiring.n >= faults.total + NODES_IN_A_VIOLATION
 
 
 def choose_nodes(program: Program, wiring: Wiring, most: int) -> list[int]:
@@ -18,6 +35,36 @@ def choose_nodes(program: Program, wiring: Wiring, most: int) -> list[int]:
             earlier = chosen[node] = program.choice(earlier)
     program.forbid(program.at_least(chosen, most + 1))
     return chosen
+
+
+def _with_more(wiring: Wiring, chosen: int, count: int) -> list[int]:
+    """Each way to add `count` nodes to `chosen`, every one the first of its class that is not yet in it."""
+    ways = []
+    for classes in combinations_with_replacement(wiring.classes, count):
+        nodes = chosen
+        for members in classes:
+            free = members & ~nodes
+            nodes |= free & -free
+        if nodes.bit_count() == chosen.bit_count() + count:
+            ways.append(nodes)
+    return ways
+
+
+def full_placements(wiring: Wiring, faults: Faults, most: int) -> list[Placement] | None:
+    """Those that use every fault, in the order within classes that `choose_nodes` keeps.
+
+    It is None if they are not enough to look at, or might be more than `most`.
+    """
+    liars, crashes, classes = faults.liars, faults.crashes, len(wiring.classes)
+    if not needs_every_fault(wiring, faults):
+        return None
+    if comb(classes + liars - 1, liars) * comb(classes + crashes - 1, crashes) > most:
+        return None
+    return [
+        Placement(lying, faulty)
+        for lying in _with_more(wiring, 0, liars)
+        for faulty in _with_more(wiring, lying, crashes)
+    ]
 
 
 def nodes_in(solution: set[int], by_node: list[int]) -> int:

@@ -23,26 +23,34 @@ class NoAnswerError(Exception):
     """The re-check cannot go on: its time is up, or a solution did not play as it should."""
 
 
+class OutOfTimeError(NoAnswerError):
+    """The deadline has passed."""
+
+
 def check_clock(deadline: float) -> None:
     if time.monotonic() >= deadline:
-        raise NoAnswerError("it reached its time limit")
+        raise OutOfTimeError("it reached its time limit")
 
 
 class Solver:
-    """The program may gain gates and constraints between questions, but no facts or reasons."""
+    """The program may gain gates and constraints between questions, but no facts or reasons.
+
+    A question that ran out of time may be asked again with a later `deadline`, and goes on where it stopped.
+    """
 
     def __init__(self, program: Program, deadline: float, families: Families = ()) -> None:
-        self._program, self._deadline = program, deadline
+        self._program, self.deadline = program, deadline
         self._clauses, self._circles = Clauses(program), Circles(program, families)
+        self._asking: dict[int, int] = {}  # for each unanswered goal, the choice that stands for it
         self._sat = Cadical195()
         self._sat.configure(OPTIONS)
 
     def _satisfy(self, assumed: int) -> set[int] | None:
         for clause in self._clauses.new():
-            check_clock(self._deadline)
             self._sat.add_clause(clause)
+            check_clock(self.deadline)
         while True:
-            check_clock(self._deadline)
+            check_clock(self.deadline)
             self._sat.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
             answer = self._sat.solve_limited([assumed])
             if answer is False:
@@ -55,16 +63,16 @@ class Solver:
 
         Read only choices and facts from it. No answer by the deadline raises: it is never reported as None.
         """
-        check_clock(self._deadline)
+        check_clock(self.deadline)
         if goal == FALSE:
             return None
-        asked = self._program.choice(goal)
-        while (true := self._satisfy(asked)) is not None:
+        if goal not in self._asking:
+            self._asking[goal] = self._program.choice(goal)
+        while (true := self._satisfy(self._asking[goal])) is not None:
             circles = self._circles.within(true)
             if not circles:
                 break
             for circle in circles:
-                check_clock(self._deadline)
                 self._program.forbid_circle(circle)
-        self._program.forbid(asked)
+        self._program.forbid(self._asking.pop(goal))
         return true

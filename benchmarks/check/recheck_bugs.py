@@ -1,0 +1,124 @@
+"""Plants bugs in a copy of the re-checker's branch and bound, one at a time. The tests must catch each.
+
+    python -m benchmarks.check.recheck_bugs [--jobs 4]
+
+Every bug here can rule out a placement that has a violation.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import click
+
+ROOT = Path(__file__).parents[2]
+KERNEL = "native/bounds.c"
+BUILD = """
+import runpy, shutil
+built = runpy.run_path("src/rbfoundry/recheck/native/build.py")["ffibuilder"].compile(tmpdir="build")
+shutil.copy(built, "src/rbfoundry/recheck/_native.abi3.so")
+"""
+
+# What goes wrong, the file, the right text and the wrong one.
+BUGS = [
+    ("a lock with 0 stops a relay of 1", KERNEL, "~(q->obeys_lock[row] ? locked : 0)", "~locked"),
+    ("crashers' messages with 1 are lost", KERNEL, "value ? EVERYONE : q->correct", "q->correct"),
+    ("crashers' messages with 0 must arrive", KERNEL, "value ? EVERYONE : q->correct", "EVERYONE"),
+    (
+        "1 spreads for one round only",
+        KERNEL,
+        "one[row] |= ONLY(node), again = true",
+        "one[row] |= ONLY(node)",
+    ),
+    (
+        "0 spreads for one round only",
+        KERNEL,
+        "zero[row] |= ONLY(node), again = true",
+        "zero[row] |= ONLY(node)",
+    ),
+    (
+        "only a send can lock 1",
+        KERNEL,
+        "|= one[row] & ~locked",
+        "|= one[row] & ~locked & -q->obeys_lock[row]",
+    ),
+    ("a lock with 1 stops no send", KERNEL, "~b->taken[row] & ~excused(q, b, row)", "~b->taken[row]"),
+    ("a lock with 1 excuses no help", KERNEL, "b->untaken[row] & ~excused(q, b, row)", "b->untaken[row]"),
+    ("a relay locks 0", KERNEL, "if (excused(q, &b, row) & ONLY(node))", "if (row != DELIVER)"),
+    ("help is judged against possible steps", KERNEL, "0, b->taken, help)", "0, b->zero, help)"),
+    (
+        "only one choice of help is tried",
+        KERNEL,
+        "some && !found &&",
+        "some && !found && some & offered & -offered &&",
+    ),
+    ("help is never given back", KERNEL, "    help[test->type] = before;\n", ""),
+    ("crashers give no help", KERNEL, "(sent | (q->liars & test->senders))", "(q->liars & test->senders)"),
+    ("twins may differ in their faults", KERNEL, " & (q->faulty & me ? q->faulty : q->correct)", ""),
+    (
+        "twins may differ in taken steps",
+        KERNEL,
+        "b->taken[row] & me ? b->taken[row] : ~b->taken[row]",
+        "EVERYONE",
+    ),
+    (
+        "twins may be in other classes",
+        "bounds.py",
+        "class_of[node] = members",
+        "class_of[node] = wiring.everyone",
+    ),
+    ("consistency is forgotten", KERNEL, "left_out | b.one[DELIVER]", "left_out"),
+    ("integrity is forgotten", KERNEL, "!invalid && !forged && !split", "!invalid && !split"),
+    ("validity is forgotten", KERNEL, "!invalid && !forged && !split", "!forged && !split"),
+    ("a violation needs three nodes", KERNEL, "wronged) >= 2", "wronged) >= 3"),
+    ("effort that ran out is not noticed", KERNEL, "if (q->effort <= 0) return TOO_HARD;", ""),
+    ("a branch that is too hard is dropped", KERNEL, "if (answer != RULED_OUT)", "if (answer == OPEN)"),
+    ("uniform is ignored", "bounds.py", "placement.liars if self._uniform else ", ""),
+    ("two sets of targets share a row", "bounds.py", "rule.type, number)", "rule.type, 0)"),
+    ("a class holds one fault at most", "placement.py", "free = members & ~nodes", "free = members"),
+    ("small groups use every fault", "placement.py", "+ NODES_IN_A_VIOLATION", ""),
+    (
+        "the solver is asked about the wrong nodes",
+        "encoding.py",
+        "self.liar[n] for n in liars",
+        "self.liar[n] for n in faulty",
+    ),
+]
+
+
+def _caught(bug: tuple[str, str, str, str]) -> bool:
+    _, name, right, wrong = bug
+    with tempfile.TemporaryDirectory() as folder:
+        for part in ("src", "testbed", "tests/recheck"):
+            shutil.copytree(ROOT / part, Path(folder, part), ignore=shutil.ignore_patterns("__pycache__"))
+        path = Path(folder, "src/rbfoundry/recheck", name)
+        if path.read_text().count(right) != 1:
+            raise click.ClickException(f"{name} does not hold {right!r} exactly once")
+        path.write_text(path.read_text().replace(right, wrong))
+        subprocess.run([sys.executable, "-c", BUILD], cwd=folder, check=True, capture_output=True)
+        tests = ["-m", "pytest", "-x", "tests/recheck/test_bounds.py", "tests/recheck/test_decide.py"]
+        paths = os.environ | {"PYTHONPATH": f"{folder}/src{os.pathsep}{folder}"}
+        return (
+            subprocess.run([sys.executable, *tests], cwd=folder, env=paths, capture_output=True).returncode
+            == 1
+        )
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--jobs", default=4, help="Bugs to try at once.")
+def main(jobs: int) -> None:
+    """Plant each bug, and say whether the tests catch it."""
+    missed = 0
+    with ThreadPoolExecutor(jobs) as pool:
+        for bug, caught in zip(BUGS, pool.map(_caught, BUGS), strict=True):
+            click.echo(f"{'caught' if caught else 'MISSED'}: {bug[0]}")
+            missed += not caught
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
