@@ -73,8 +73,14 @@ in turn with the unchanged code, 10 to 14 runs each at n=16, under a load of two
 | Filling the allocator's holes before the fork | 0 | Dropped |
 
 In a burst of 200 requests, about 45 runs took half of the cluster's CPU time. A worker is a larger parent than the benchmark, with 70 MB and 485
-mappings, and that adds about 0.25 CPU seconds to a run. A small process on each machine that forks for all its workers would save that, which is 7% of a burst.
-Reusing node processes there would save about a fifth, but only if runs also took turns. Both add a process whose loss stops every run on the machine, and neither was built.
+mappings, and that adds about 0.25 CPU seconds to a run.
+
+| Option | Gain | Outcome |
+|---|---|---|
+| **One small template process on each machine, which forks a forker for each run** | From a parent of a worker's size, medians of 16 alternating runs: 0.56 s and 2.29 CPU s became 0.43 s and 2.05 | Chosen, for clusters that last. A run that cannot reach it forks its own, and one under way outlives it, so its loss costs only speed |
+| A new interpreter for each run | None: the imports cost what the forks save | Not built |
+| Running a small group in the parent first, so that nodes inherit specialised bytecode | 6% of the CPU time, for 0.16 s once | Dropped. It needs a second way to run nodes |
+| Reusing node processes from run to run | Perhaps a third, by the profile, but only if runs take turns | Not built. A run would no longer start from nothing |
 
 ## What went wrong
 

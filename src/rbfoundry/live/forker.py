@@ -1,12 +1,18 @@
 """The process that forks a host's nodes, and signals them. They end when it does.
 
 A host with threads may not fork. One without gains too, since each fork would slow its next writes to memory.
+
+A fork costs more the larger the process, and a worker is three times the size that a node needs. So the
+workers of a machine get their forkers from one small process, the template. Without it, a run makes its own.
 """
 
 import asyncio
 import os
+import secrets
 import signal
 import socket
+import struct
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -23,6 +29,9 @@ _MESSAGE_BYTES = 8192
 _START = 0  # in place of a signal's number
 
 _decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's folder, and a signal for it
+_PEER = struct.Struct("iII")  # a process, its user and its group
+
+_template_name: str | None = None  # of its socket, in the process that starts it and in all its descendants
 
 
 class Forker:
@@ -33,16 +42,17 @@ class Forker:
     """
 
     def __init__(self) -> None:
-        self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._wait: Callable[[], object]
-        with theirs:
-            keep = [theirs.fileno()]
-            if threading.active_count() == 1:  # saves importing everything again: 0.2 s
-                pid = fork(Child("live forker", partial(serve, str(keep[0])), keep))
-                self._wait = partial(os.waitpid, pid, 0)
-            else:
-                self._wait = spawn(serve, str(keep[0]), keep=keep).wait
         self.ended = False
+        self._wait: Callable[[], object] = lambda: None
+        if line := _call_template():
+            self._line = line
+            return
+        self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            if threading.active_count() == 1:  # saves importing everything again: 0.2 s
+                self._wait = partial(os.waitpid, fork(_forker_on(theirs)), 0)
+            else:
+                self._wait = spawn(serve, str(theirs.fileno()), keep=[theirs.fileno()]).wait
 
     def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
         self._send(folder, _START, [control.fileno(), listening.fileno()])
@@ -72,7 +82,55 @@ class Forker:
             raise ConnectionError("the process that starts nodes has ended") from None
 
 
-def serve(descriptor: str) -> None:
+def template() -> Child:
+    """To be kept running beside the workers that this process will fork."""
+    global _template_name
+    _template_name = f"rbfoundry-live-{secrets.token_hex(8)}"
+    program = f"import sys; sys.path[:] = {sys.path!r}; import {__name__} as m; m.serve_template(sys.argv[1])"
+    command = [sys.executable, "-P", "-c", program, _template_name]
+    return Child("live-template", partial(os.execv, sys.executable, command), needed=False)
+
+
+def serve_template(name: str) -> None:
+    """Fork a forker for each caller, with the caller's priority. It lasts until the caller hangs up."""
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    listener.bind(f"\0{name}")
+    listener.listen(socket.SOMAXCONN)
+    warm_up()
+    while True:
+        with suppress(OSError), listener.accept()[0] as line:
+            priority = os.getpriority(os.PRIO_PROCESS, _own_peer(line))
+            fork(_forker_on(line, priority - os.nice(0)), outlives_parent=True)
+
+
+def _call_template() -> socket.socket | None:
+    if _template_name is None:
+        return None
+    line = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    try:
+        line.connect(f"\0{_template_name}")
+        _own_peer(line)
+    except OSError:  # It is starting, or has died.
+        line.close()
+        return None
+    return line
+
+
+def _own_peer(line: socket.socket) -> int:
+    """The process at the other end. Any user can reach such a socket, or take its name."""
+    pid, user, _ = _PEER.unpack(line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size))
+    if user != os.geteuid():
+        raise PermissionError(f"process {pid} is another user's")
+    return int(pid)
+
+
+def _forker_on(line: socket.socket, niceness: int = 0) -> Child:
+    return Child("live forker", partial(serve, str(line.fileno()), niceness), [line.fileno()])
+
+
+def serve(descriptor: str, niceness: int = 0) -> None:
+    os.nice(max(niceness, 0))
     os.setpgid(0, 0)  # out of the reach of Ctrl-C, so that the run can close in good order
     # A node that is sent a frame then waits for its turn on a busy core, and finds several frames to answer.
     with suppress(OSError):  # Some sandboxes have one policy only.

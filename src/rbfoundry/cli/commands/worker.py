@@ -11,6 +11,7 @@ from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import keep_running
+from rbfoundry.live.forker import template
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.layout import Address, own_name
 from rbfoundry.net.telemetry import start_logging
@@ -68,7 +69,7 @@ def command(
         start_logging(worker)
         roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory)
 
-    children = []
+    children = [template()]
     for index in range(count):
         sockets = listen_at(listen, index), listen_at(metrics, index) if metrics else None
         keep = [sock.fileno() for sock in sockets if sock]
