@@ -3,14 +3,16 @@
 from collections import Counter
 from functools import cache
 
+from msgspec.structs import replace
+
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob, LiveJob, ProveJob, ResizeJob, scope_of
+from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob, scope_of
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import Find, JobReport, Orders, Poll, Work
-from rbfoundry.worker.jobs import _resize
+from rbfoundry.worker.jobs import _polish, _resize
 from tests.catalog.bench import LIAR, Bench, proved
 
 TICK = 0.25
@@ -79,7 +81,9 @@ class World(Bench):
             )
         if order not in self.done:
             version, finds = 0, _resize(job) if isinstance(job, ResizeJob) else ()
-            if isinstance(job, ProveJob):
+            if isinstance(job, PolishJob):
+                finds = _polish(replace(job, seconds=min(job.seconds, 0.3)))
+            elif isinstance(job, ProveJob):
                 version = self.offer(*(proved(job.source, m) for m in job.models), grown=job.grown).version
             elif isinstance(job, LiveJob):
                 self.live(job.key, "confirmed", job.attempt)

@@ -146,7 +146,8 @@ class Fronts:
                 messages, steps = (int(part, 16) for part in name.split("/")[2:4])
                 entry = Indexed(entry, messages, steps, len(self._tables.texts[entry].source.splitlines()))
             entries.append(entry)
-        return sorted(entries, key=lambda entry: (entry.messages, entry.steps, entry.number))
+        by_lines = self._tables.meta.upgraded  # An earlier release's entries must come out as they did.
+        return sorted(entries, key=lambda one: (one.messages, one.steps, by_lines * one.lines, one.number))
 
     def _front(self, scope: str) -> list[Indexed]:
         """Those that stand, and that no other beats on both messages and steps, cheapest first."""

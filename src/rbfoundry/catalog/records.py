@@ -124,7 +124,7 @@ class Text(Record, frozen=True):
 class Indexed(Record, frozen=True):
     """A proven text in a cell's index. It was `grown` if it was made from one for a smaller group.
 
-    Of two with the same cost, the one with the lower `number` came first, and keeps its place on the front.
+    Of two with the same cost and lines, the one with the lower `number` came first, and stays on the front.
     `savings` are the messages that each of its listeners is sent, most first, if that is how it shrinks.
     """
 
@@ -254,7 +254,16 @@ class ResizeJob(Job, frozen=True):
     models: Models
 
 
-AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProveJob | ResizeJob
+class PolishJob(Job, frozen=True):
+    """Spend `seconds` of CPU time on finding a text with fewer lines for a protocol. None is stored."""
+
+    source: str
+    models: Models
+    seconds: float
+
+
+CellJob = ProveJob | ResizeJob | PolishJob
+AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | CellJob
 
 
 def is_background(job: AnyJob | None) -> bool:

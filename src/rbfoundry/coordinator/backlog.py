@@ -9,7 +9,15 @@ from dataclasses import dataclass, field
 
 from rbfoundry.api import Audit
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyJob, AuditJob, CheckJob, LiveJob, is_background
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    AnyJob,
+    AuditJob,
+    CheckJob,
+    LiveJob,
+    PolishJob,
+    is_background,
+)
 from rbfoundry.net import timing
 
 AUDIT_RANGE = 64
@@ -119,13 +127,17 @@ class Backlog:
                 room -= 1
                 yield cut
 
-        # What nobody waits for: promised live runs, and the work of improving the atlas.
+        # What nobody waits for: promised live runs, the work of improving the atlas, and polish.
         wait = timing.CALM if calm else timing.OVERDUE
         due = [job for job in waiting if isinstance(job, LiveJob) and now >= self._since[job.id] + wait]
         room = max(1, workers // 16 if not calm else workers // 4 if searching else workers) - len(spare)
         yield from due[: max(0, room)]
-        carrying = [job for job in self.derived.values() if not (job.id in running or job.id in self.owners)]
-        yield from carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))] if calm else ()
+        derived = [job for job in self.derived.values() if not (job.id in running or job.id in self.owners)]
+        carrying = [job for job in derived if not isinstance(job, PolishJob)] if calm else []
+        yield from carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))]
+        room = (workers + 4) // 8 if searching or not calm else max(1, workers // 4)
+        polish = [job for job in derived if isinstance(job, PolishJob)]
+        yield from polish[: max(0, room - len(spare) - len(due) - len(carrying))]
         if calm and not (searching or self.jobs) and BACKGROUND_AUDIT in self._audits:
             for _ in range(max(1, workers // 4) - sum(map(is_background, held))):
                 if cut := self._audits[BACKGROUND_AUDIT].cut():

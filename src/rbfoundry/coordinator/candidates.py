@@ -38,7 +38,8 @@ class Candidate:
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
-        briefer = self.checked and own.lines * BRIEFER <= other.lines
+        same = (own.messages, own.steps) == (other.messages, other.steps)
+        briefer = self.checked and (own.lines < other.lines if same else own.lines * BRIEFER <= other.lines)
         return other.messages <= own.messages and other.steps <= own.steps and not briefer
 
 

@@ -9,6 +9,7 @@ A request waits for four things in turn, and `review` finds out where each stand
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -26,6 +27,7 @@ from rbfoundry.catalog.records import (
     CellRecord,
     Indexed,
     LiveJob,
+    PolishJob,
     RequestRecord,
     ResizeJob,
     aim_of,
@@ -35,10 +37,12 @@ from rbfoundry.catalog.requests import needs_live_run
 from rbfoundry.coordinator import stretches
 from rbfoundry.coordinator.candidates import Candidate, Candidates
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice
+from rbfoundry.net.messages import Advice, Find
 
 SLIGHT_GAIN = 0.05
 FAILURES_SHOWN = 5
+SHORT_LINES = 12
+"""A text that is no longer than this needs no polish, and is likely to be proved in a few milliseconds."""
 
 
 @dataclass(slots=True)
@@ -94,6 +98,8 @@ class Needs:
     """By digest, since when a candidate's proof has been awaited. For ever, under `--first` or `--time`."""
     sole: set[str] = field(default_factory=set)
     """The digests of those that would be some request's only protocol."""
+    ending: bool = False
+    """Some request is closing, or about to."""
     live: dict[str, LiveJob] = field(default_factory=dict)
 
 
@@ -107,6 +113,8 @@ class Cell:
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
         self.carrying: list[Carrying] = []
+        self.polished: Counter[tuple[int, int]] = Counter()
+        """By cost, the tries that have been made at shortening its text."""
         self.advice, self.advised_at = Advice(), -math.inf
         self.workers = self.streams = self.losses = 0
         self.running = False
@@ -141,7 +149,7 @@ class Cell:
         best: list[tuple[Indexed, str]] = []
         texts = [(proven.entry, proven.source) for proven in self.front]
         texts += [(one.entry, one.source) for one in self.candidates if one.checked]
-        for entry, source in sorted(texts, key=lambda text: (text[0].messages, text[0].steps)):
+        for entry, source in sorted(texts, key=lambda text: (text[0].messages, text[0].steps, text[0].lines)):
             if not best or entry.steps < best[-1][0].steps:
                 best.append((entry, source))
         return best
@@ -194,6 +202,7 @@ class Cell:
                 self._keep_searching(waiter, left, kin.leads.get(aim_of(question)))
             else:
                 needs.closing.append(waiter)
+            needs.ending |= left <= timing.HEAD_START
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
             self._note_awaited(waiter, winner, proofs, now)
             runs = list(self.runs(winner, attempts)) if winner and needs_live_run(question) else []
@@ -312,6 +321,28 @@ class Cell:
 
         waited = now - waiter.decided_at
         return [one.entry for one in self.candidates if one.owed and waited < grace(one.entry)]
+
+    def to_polish(self) -> Iterator[PolishJob]:
+        """Nobody waits for these. They stop before an answer, since a new text would need a new live run."""
+        wanted = self.record.aims and self.roomy and not self.needs.ending
+        texts = self.best_texts() if wanted else []
+        if self.waiters:  # The search needs the workers, so only what would win now is worth one.
+            questions = [waiter.record.question for waiter in self.waiters.values()]
+            winners = {next((point for point in self._best if one.admits(*point)), None) for one in questions}
+            texts = [text for text in texts if (text[0].messages, text[0].steps) in winners]
+        for entry, source in texts:
+            tries = self.polished[entry.messages, entry.steps]
+            if entry.lines > SHORT_LINES and tries < len(timing.POLISH):
+                job_id = f"polish/{self.scope}/{entry.digest}/{tries}"
+                yield PolishJob(job_id, source, self.models, timing.POLISH[tries])
+
+    def finish_polish(self, job: PolishJob, finds: Sequence[Find]) -> None:
+        for entry in [entry for entry, source in self.best_texts() if source == job.source]:
+            cost = entry.messages, entry.steps
+            self.polished[cost] += 1
+            for find in finds:
+                grown = entry.grown and (find.messages, find.steps) == cost
+                self.candidates.add(replace(find, grown=grown), self.entries)
 
     def runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
         for key, model in zip(winner.keys, self.models, strict=True):

@@ -19,7 +19,7 @@ from rbfoundry.catalog.records import (
     models_of,
     text_digest,
 )
-from rbfoundry.coordinator.cell import Carrying, Cell, Kin
+from rbfoundry.coordinator.cell import SHORT_LINES, Carrying, Cell, Kin
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.net import timing
@@ -29,8 +29,6 @@ MOST_CARRIED = 16
 """In one job."""
 MOST_SEEDS = 8
 """From other sizes."""
-QUICK_LINES = 12
-"""A find that is no longer than this is likely to be proved in a few milliseconds."""
 ADVICE_A_SECOND = 1000
 """How many workers of one cell are told of its new finds, at most."""
 
@@ -131,7 +129,7 @@ class Family:
                 f"prove/{cell.scope}/{one.entry.digest}",
                 timing.CARRY_CPU if one.carried else None,
             )
-            quick = one.checked and one.entry.lines <= QUICK_LINES
+            quick = one.checked and one.entry.lines <= SHORT_LINES
             jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds, quick))
         return [*jobs, *cell.needs.live.values()]
 

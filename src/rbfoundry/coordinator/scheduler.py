@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AnyJob, CheckJob, ProveJob, ResizeJob, Stamp, is_background
+from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Stamp, is_background
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
@@ -113,7 +113,7 @@ class Scheduler:
         if report.setback:
             self._retries.note(job_id, seat.stamp.worker, seat.machine, report.setback, self._now)
             self._take_job(seat, job_id)
-        elif report.done and isinstance(job, ProveJob | ResizeJob):
+        elif report.done and isinstance(job, CellJob):
             self.searches.finished(job, report)
             del seat.jobs[job_id]
         elif report.done and self.backlog.get(job_id) is None:

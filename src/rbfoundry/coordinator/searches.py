@@ -15,9 +15,9 @@ from rbfoundry.catalog.cells import RECENT_FAMILIES
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import (
     AnyJob,
+    CellJob,
     CellRecord,
-    LiveJob,
-    ProveJob,
+    PolishJob,
     RequestRecord,
     ResizeJob,
     aim_of,
@@ -154,11 +154,13 @@ class Searches:
         self.effort_is_due |= news > 0 and any(w.record.question.first for w in cell.needs.searching)
         return news > 0
 
-    def finished(self, job: ProveJob | ResizeJob, report: JobReport) -> None:
+    def finished(self, job: CellJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):
             cell.reviewed_at = -math.inf
             if isinstance(job, ResizeJob):
                 self._families[cell.scope[:-3]].resized(cell, job, report.finds)
+            elif isinstance(job, PolishJob):
+                cell.finish_polish(job, report.finds)
             else:
                 cell.candidates.saved(text_digest(job.source), report.version)
 
@@ -193,7 +195,9 @@ class Searches:
             cell.running = bool(cell.workers or (cell.running and cell.needs.searching))
             if cell.unsaved:
                 self._unsaved[cell.scope] = cell
-            if not (cell.waiters or cell.workers or cell.candidates or cell.carrying or self._unrun(cell)):
+            if not (
+                cell.waiters or cell.workers or cell.candidates or cell.carrying or self._spare_jobs(cell)
+            ):
                 del self.active[cell.scope]
                 if family.name not in self._recent:
                     self._forget(family.name)
@@ -207,16 +211,16 @@ class Searches:
             owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
             if (family := self._families[cell.scope[:-3]]).loaded:
                 yield from ((job, owner) for job in family.jobs(cell, self.clock))
-        yield from ((job, None) for cell in self.active.values() for job in self._unrun(cell))
+        yield from ((job, None) for cell in self.active.values() for job in self._spare_jobs(cell))
 
-    def _unrun(self, cell: Cell) -> list[LiveJob]:
-        """The runs that the next request would wait for, in a cell that engineers have asked about.
+    def _spare_jobs(self, cell: Cell) -> list[AnyJob]:
+        """For a cell that engineers have asked about: the runs that the next would wait for, and polish.
 
-        They have the lowest priority and may starve, so the later tries are left for a request.
+        Such a run has the lowest priority and may starve, so the later tries are left for a request.
         """
         at_rest = cell.front and cell.record.aims and not (cell.waiters or cell.candidates or cell.carrying)
         runs = cell.runs(cell.front[0], self.attempts) if at_rest else ()
-        return [run for run in runs if run.attempt == 1]
+        return [*(run for run in runs if run.attempt == 1), *cell.to_polish()]
 
     def claims(self) -> list[Claim]:
         """Those of the cells that requests need searched, for themselves or for another size."""
@@ -243,7 +247,7 @@ class Searches:
                 cells += [cell for cell in asked if not cell.is_optimal and _is_awake(cell, now)]
                 for cell in [*asked, *family.larger_cells()]:
                     family.carry_unasked(cell)
-                    self.active |= {cell.scope: cell} if cell.carrying or self._unrun(cell) else {}
+                    self.active |= {cell.scope: cell} if cell.carrying or self._spare_jobs(cell) else {}
             cells.sort(key=lambda cell: (not cell.workers, cell.barren_seconds))
             self._improving = cells[:MOST_IMPROVED]
         self._improving = [cell for cell in self._improving if self._families.get(cell.scope[:-3])]

@@ -66,7 +66,7 @@ class JobOrder(Struct, array_like=True, frozen=True):
 class JobReport(Struct, array_like=True, frozen=True):
     """How the try that was called `handed` stands. `setback` says why the worker gave it up.
 
-    A proof ends with the `version` of the catalog that holds it, and a resizing with its `finds`.
+    A proof ends with the `version` of the catalog that holds it, and a resizing or polish with `finds`.
     """
 
     handed: int

@@ -70,6 +70,8 @@ CALM = 1.0
 """It starts once nobody has waited for this long, so that it never slows a command that is about to exit."""
 OVERDUE = 10.0
 """A live run that was promised starts after this even if there is no calm."""
+POLISH = 0.3, 1.0, 8.0
+"""The CPU time of each try at shortening a protocol. The first ones end within a request's stretch."""
 FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
 """Idle workers search a cell until it has gone this long without a gain, and then leave it for a rest. Each
 further round doubles the time without a gain, and is followed by four times the rest."""

@@ -1,10 +1,11 @@
-"""A worker's jobs: proofs, resizing, live runs, engineers' checks and audits.
+"""A worker's jobs: proofs, resizing, polish, live runs, engineers' checks and audits.
 
 Each saves its result, or is handed back so that another worker may try.
 """
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
 import time
@@ -19,9 +20,11 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     AuditJob,
+    CellJob,
     CheckJob,
     Evidence,
     LiveJob,
+    PolishJob,
     ProveJob,
     ReproveJob,
     ResizeJob,
@@ -42,6 +45,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
+from rbfoundry.search.tidy import shortened
 from rbfoundry.worker.offload import ChildFailed, Offload, Unable
 from rbfoundry.worker.proving import Prover, recheck_of
 from rbfoundry.worker.session import LeaseOver, Session
@@ -66,10 +70,10 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         match job:
             case ProveJob():
                 return structs.replace(done, version=await _prove(job, nice, session, prover))
-            case ResizeJob():
-                finds = await prover.offload.in_child(
-                    "resizing", partial(_resize, job), tuple[Find, ...], nice, timing.CARRY_CPU
-                )
+            case ResizeJob() | PolishJob():
+                write = partial(_resize, job) if isinstance(job, ResizeJob) else partial(_polish, job)
+                cpu_seconds = timing.CARRY_CPU + math.ceil(job.seconds if isinstance(job, PolishJob) else 0)
+                finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice, cpu_seconds)
                 return structs.replace(done, finds=finds)
             case LiveJob():
                 await _run_live(job, order.final, nice, session, prover.offload, folder)
@@ -87,9 +91,9 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
     except Exception as error:
         _log.exception("a job failed", extra={"job": job.id})
         # One that has used up its CPU time would only do so again.
-        limited = isinstance(job, ResizeJob) or (isinstance(job, ProveJob) and job.cpu_seconds)
+        limited = isinstance(job, ResizeJob | PolishJob) or (isinstance(job, ProveJob) and job.cpu_seconds)
         final = (*order.final, "crashed") if limited else order.final
-        if not (isinstance(job, ProveJob | ResizeJob) and _setback(error) in final):
+        if not (isinstance(job, CellJob) and _setback(error) in final):
             return structs.replace(done, setback=_setback(error))
     return done
 
@@ -126,6 +130,11 @@ def _resize(job: ResizeJob) -> tuple[Find, ...]:
     size = job.models[0].n
     ways = ((way, n) for source, n in job.sources for way in resized(source, n, job.models))
     return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
+
+
+def _polish(job: PolishJob) -> tuple[Find, ...]:
+    text = shortened(job.source, job.models, job.seconds, secrets.randbits(32))
+    return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
 async def _run_live(

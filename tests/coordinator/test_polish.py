@@ -1,0 +1,48 @@
+"""Long texts are shortened on spare workers, and no request waits for that."""
+
+from rbfoundry.catalog.records import LiveJob, PolishJob
+from rbfoundry.net import timing
+from tests.coordinator.test_closing import EVERYTHING, FAIR, asked
+from tests.coordinator.test_stretches import seconds_until_closed
+from tests.coordinator.world import TICK
+
+LONG = FAIR + "".join(
+    f"at core on INIT from origin and X{i} from origin: send ECHO to others\n" for i in range(9)
+)
+
+
+def winner(world, request_id):
+    return world.request(request_id).answer.protocols[0]
+
+
+def test_a_find_is_shortened_during_the_stretch_and_only_the_short_text_is_run():
+    world = asked(8, (*EVERYTHING, PolishJob))
+    world.find(LONG)
+    seconds_until_closed(world)
+    assert len(winner(world, "r").source.splitlines()) < len(LONG.splitlines()) / 2
+    assert [job.source for job in world.finished(LiveJob)] == [winner(world, "r").source]
+
+
+def test_a_slow_polish_holds_up_no_answer_and_serves_the_next():
+    world = asked(8)
+    world.find(LONG)
+    world.run(timing.LONG_STRETCH - timing.HEAD_START - TICK)
+    assert len(world.holders(PolishJob)) == 1
+    world.run(TICK)
+    assert not world.holders(PolishJob)
+    assert seconds_until_closed(world) == timing.LONG_STRETCH
+
+    world.quick = (*EVERYTHING, PolishJob)
+    world.run(3 * timing.CALM + timing.SAVE)
+    assert world.submit("next").closed
+    assert (winner(world, "r").source, world.request("r").cheaper) == (LONG, None)
+    assert len(winner(world, "next").source) < len(LONG)
+    assert winner(world, "next").proofs[0].live.outcome == "confirmed"
+
+
+def test_a_text_that_cannot_be_shortened_is_tried_only_a_few_times(monkeypatch):
+    monkeypatch.setattr("tests.coordinator.world._polish", lambda job: ())
+    world = asked(8, (*EVERYTHING, PolishJob))
+    world.find(LONG)
+    world.run(20)
+    assert [job.seconds for job in world.finished(PolishJob)] == list(timing.POLISH)
