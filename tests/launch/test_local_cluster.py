@@ -225,6 +225,21 @@ def test_tokens_name_their_engineer_and_can_be_revoked(site):
             client.whoami()
 
 
+def test_a_token_is_said_to_be_revoked_only_if_it_is_and_in_the_cluster_that_was_named(site):
+    site.up(workers=0).close()
+    token = site.run("token", "ada", "--data", site.data).strip()
+    mistyped = token.replace(token.split("~")[3], "0" * 12)
+    assert "not one of this cluster's" in site.run("token", "--revoke", mistyped, "--data", site.data, code=2)
+    site.environment |= {
+        "RBFOUNDRY_CREDENTIALS": str(site.root / "other"),
+        "RBFOUNDRY_REPLICAS": "127.0.0.1:0",
+    }
+    with Client(site.info["address"], site.run("token", "bob", "--data", site.data)) as client:
+        site.run("token", "--revoke", client.token, "--data", site.data)
+        with pytest.raises(api.Unauthorized, match="revoked"):
+            client.whoami()
+
+
 def test_a_coordinator_that_missed_a_revocation_does_not_serve_the_token(site):
     site.up(workers=0).close()
     token = site.run("token", "ada", "--data", site.data).strip()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 import uvloop
+from click.core import ParameterSource
 
 from rbfoundry.api import Engineer, Unavailable
 from rbfoundry.catalog.commands import Revoke
@@ -58,6 +59,10 @@ def command(
 
     if (name is None) == (revoke is None):
         raise InputError("expected an engineer's NAME, or --revoke TOKEN, and not both")
+    if data is not None:  # The environment may name another cluster.
+        source = click.get_current_context().get_parameter_source
+        credentials = credentials if source("credentials") is ParameterSource.COMMANDLINE else None
+        replicas = replicas if source("replicas") is ParameterSource.COMMANDLINE else None
     folder = credentials or local.data_folder(data) / "credentials"
     if name is not None:
         tokens, origin = Tokens(folder), ""
@@ -68,6 +73,8 @@ def command(
         click.echo(tokens.issue(Engineer(name, operator), origin))
     elif revoke is not None:
         identity = token_id(revoke)
+        if identity != revoke:
+            Tokens(folder).holder(revoke)  # A mistyped one must not be called revoked.
         if replicas is None:
             if (running := local.find(data)) is None:
                 raise InputError("revoking needs the ledger: start the local cluster, or give --replicas")
