@@ -135,6 +135,10 @@ def _parent(plan: Plan, role: Role, gate: int, lock: int) -> None:
     """The roles start once the pipe `gate` closes, and they all hold `lock`."""
     roles.preload(role, lasting=plan.lasting)
     children = []
+    if plan.lasting and role is Role.WORKER:
+        from rbfoundry.live.forker import template  # `preload` has loaded it, and only for these.
+
+        children.append(template())
     for name, run, *ports in _roles(plan, role):
         sockets = [plan.sockets.get(port) for port in ports]
         keep = [lock, *(sock.fileno() for sock in sockets if sock)]
