@@ -11,7 +11,7 @@ import msgspec
 from rbfoundry.api import Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import read_protocol
-from rbfoundry.cli.options import json_option
+from rbfoundry.cli.options import folder_option, json_option, time_option
 from rbfoundry.cli.terminal import print_json, printable
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -47,16 +47,8 @@ class _Proven(NamedTuple):
     metavar="ID",
     help="Export this request's winner, or its protocol with KEY, under all of its fault models.",
 )
-@click.option(
-    "--out",
-    metavar="DIR",
-    type=click.Path(file_okay=False, path_type=Path),
-    help="A new or empty folder.  [default: evidence-KEY]",
-)
-@click.option(
-    "--time",
-    "seconds",
-    metavar="SECONDS",
+@folder_option("--out", help="A new or empty folder.  [default: evidence-KEY]")
+@time_option(
     type=click.FloatRange(min=0),
     default=600.0,
     show_default=True,
