@@ -24,7 +24,6 @@ from typing import NamedTuple
 
 import click
 
-from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
@@ -32,9 +31,8 @@ from rbfoundry.language.roles import written
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.proof.prove import prove
 from rbfoundry.search.goal import Found, Goal
-from rbfoundry.search.referee import no_worse_than
 from rbfoundry.search.searcher import Searcher
-from rbfoundry.search.tidy import tidy
+from rbfoundry.search.tidy import polish
 from testbed.records import RECORDS, Record, read_records
 
 cores_option = click.option("--cores", default=os.cpu_count())
@@ -173,7 +171,7 @@ def save(folder: Path, request: Request, found: Found) -> None:
 
 def save_polished(folder: Path, seconds: float, record: Record) -> None:
     protocol = parse(record.source, record.models[0])
-    protocol = tidy(protocol, no_worse_than(protocol, record.models, check), seconds)
+    protocol = polish(protocol, record.models, seconds)
     messages, steps = reckoned = cost(protocol, max(record.models, key=lambda model: model.f))
     save(folder, Request.of(record.models, None, 0), Found(written(protocol, reckoned), messages, steps, ()))
 
@@ -182,7 +180,7 @@ def save_polished(folder: Path, seconds: float, record: Record) -> None:
 def main() -> None: ...
 
 
-@main.command()
+@main.command("polish")
 @click.option("--seeds", default=10)
 @cores_option
 def optima(seeds: int, cores: int) -> None:
@@ -284,7 +282,7 @@ def hunt(
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--seconds", default=10.0, help="For each file.")
 @cores_option
-def polish(source: Path, folder: Path, seconds: float, cores: int) -> None:
+def polish_folder(source: Path, folder: Path, seconds: float, cores: int) -> None:
     with ProcessPoolExecutor(cores) as pool:
         list(pool.map(partial(save_polished, folder, seconds), read_records(source)))
 

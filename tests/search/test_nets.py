@@ -1,5 +1,6 @@
 """The per-node search against the checker: its nets, their texts, and the walk's own verdicts."""
 
+import math
 import threading
 import time
 from random import Random
@@ -13,8 +14,9 @@ from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
+from rbfoundry.search.nodes.net import delivery, reads
 from rbfoundry.search.nodes.tactics import Tactics
-from rbfoundry.search.nodes.walk import Group, Walk
+from rbfoundry.search.nodes.walk import Group, Symmetry, Walk
 from rbfoundry.search.searcher import Searcher
 from testbed.records import RECORDS
 from tests.search.support import first_found, gather, goal_for
@@ -60,12 +62,16 @@ def test_a_record_is_the_same_protocol_after_being_a_net(record):
 @pytest.mark.parametrize(("n", "faults", "counts"), STARTS, ids=str)
 def test_what_a_walk_proves_the_checker_verifies_at_that_cost(n, faults, counts, extra, limit):
     group = Group(goal_for(n + extra, faults, 0).models, n)
-    walk, proved, random = Walk(group, Tactics(calm=0), limit, 1), [], Random(1)
+    walk, proved, random = (
+        Walk(group, Tactics(calm=0, full_calm=0, late_price=math.inf), limit, 1),
+        [],
+        Random(1),
+    )
     for _ in range(200):
         if not walk.lows[0]:
             assert walk.start(two_rounds(n, counts).resized(group.size, group.degree, group.liars, random))
         walk.run(2000)
-        proved += walk.take_cheapest()
+        proved += [one for one in walk.take_cheapest() if not one.brief]
     assert len(proved) > 8
     for one in proved[:: len(proved) // 8 + 1]:
         for verdict in verdicts(one.net().with_copies(group.copies), group.models):
@@ -87,6 +93,61 @@ def test_what_a_walk_refutes_the_checker_nearly_always_fails(n, faults, counts):
         if len(failed) == 30:
             break
     assert sum(failed) >= 24
+
+
+def proved_by(walk, slices):
+    found = []
+    for _ in range(slices):
+        walk.run(2000)
+        found += [one for one in walk.take_cheapest() if not one.brief]
+    assert found
+    return found
+
+
+@pytest.mark.parametrize(("length", "cycles"), [(2, 3), (3, 2), (3, 1), (6, 1)])
+def test_a_symmetric_walk_keeps_its_rotation(length, cycles):
+    start, tactics = two_rounds(7, (5, 3, 5)), Tactics(full_calm=0)
+    assert start.like_nodes(7) == [[1, 2, 3, 4, 5, 6]]
+    walk = Walk(Group((Model(7, liars=2),), 7), tactics, None, 4)
+    walk.steer(tactics, Symmetry(length, cycles))
+    walk.start(start)
+    net = proved_by(walk, 40)[-1].net()
+    turned = [node - length + 1 if node % length == 0 else node + 1 for node in range(1, length * cycles + 1)]
+    rotated = net.among([0, *turned, *range(len(turned) + 1, 7)])
+    assert net != start
+    assert {slot: {*gate} for slot, gate in rotated.gates.items()} == {
+        slot: {*gate} for slot, gate in net.gates.items()
+    }
+
+
+@pytest.mark.parametrize(("core", "imagined"), [(5, 8), (7, 2), (7, 10)])
+def test_a_net_with_imagined_nodes_is_right_without_them(core, imagined):
+    models = goal_for(5, "crash:2,uniform", 0).models
+    group = Group(models, core, imagined)
+    walk = Walk(group, Tactics(full_calm=0), None, 5)
+    walk.start(two_rounds(5, (1, 1, 3)).resized(group.size, group.degree, 0, Random(1), told=1))
+    fitting = [one for one in proved_by(walk, 60) if one.fits]
+    assert fitting
+    for one in fitting[:: len(fitting) // 8 + 1]:
+        [verdict] = verdicts(one.whole_net(), models)
+        assert verdict.outcome == "verified"
+        assert verdict.messages <= one.messages
+        assert verdict.steps <= one.steps
+
+
+def test_a_start_over_the_limit_on_steps_is_brought_within_it():
+    group = Group((Model(9, liars=2),), 7)
+    start = two_rounds(7, (5, 3, 5)).resized(group.size, group.degree, 2, Random(1), told=1)
+    [verdict] = verdicts(start.with_copies(group.copies), group.models)
+    assert (verdict.outcome, verdict.steps) == ("verified", 4)
+    assert reads(start.gates[delivery(7)]).bit_count() == group.degree
+    timely = []
+    for seed in range(12):
+        walk = Walk(group, Tactics(full_calm=0), 3, seed)
+        walk.start(start)
+        walk.run(150_000)
+        timely += [one for one in walk.take_cheapest() if one.steps <= 3]
+    assert timely
 
 
 def test_other_threads_run_during_a_walk():

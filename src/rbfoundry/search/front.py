@@ -23,6 +23,11 @@ class Front:
             fewest <= messages and fastest <= (steps or fastest) for fewest, fastest in self.points.values()
         )
 
+    def fewest(self, limit: int | None) -> float:
+        """The least messages that have been reached within a limit on steps."""
+        timely = (messages for messages, steps in self.points.values() if steps <= (limit or steps))
+        return min(timely, default=math.inf)
+
     def wants(self, messages: int, steps: int) -> bool:
         """Whether a right protocol of this cost would be a new answer."""
         return self._goal.admits(messages, steps) and not self.reaches(messages, steps)

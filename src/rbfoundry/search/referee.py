@@ -5,7 +5,7 @@ to the ledger. So an improvement that nobody awaits is held back for a moment, i
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from random import Random
@@ -22,13 +22,12 @@ from rbfoundry.language.roles import written
 from rbfoundry.search.front import Front
 from rbfoundry.search.goal import Checked, Found, Goal, Harvest
 from rbfoundry.search.lessons import MOST_RACES, Note, Race, family_of
-from rbfoundry.search.tidy import Accept, tidy
+from rbfoundry.search.tidy import polish
 
 HOLD_SECONDS = 0.15
 """The longest that an improvement waits. Like all times here, it is in seconds of search."""
 FAILURE_SECONDS = 60.0
 """One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
-_TIDY_SHARE, _LEAST_TIDY_SECONDS, _MOST_TIDY_SECONDS = 0.05, 0.05, 0.5
 _CHECK_SECONDS = 0.25
 _CHECK_STATES = 1_000_000
 _SHORT_CHECK_STATES = 20_000
@@ -114,7 +113,7 @@ class Referee:
         """False if it is wrong, or cannot be served."""
         models = self._goal.models
         try:
-            protocol = self._tidied(candidate.build())
+            protocol = polish(candidate.build(), models, 0)
             messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
             source = written(protocol, reckoned)
             form = canonical(parse(source, models[0]))
@@ -133,14 +132,6 @@ class Referee:
             self._oversized[source] = candidate.messages, candidate.steps
             self.harvest.oversized.append(found)
         return True
-
-    def _tidied(self, protocol: Protocol) -> Protocol:
-        """A find is likelier to last the longer the search has run, so more time goes to making it short."""
-        protocol, models = tidy(protocol), self._goal.models
-        seconds = min(_TIDY_SHARE * self.clock, _MOST_TIDY_SECONDS)
-        if seconds < _LEAST_TIDY_SECONDS:
-            return protocol
-        return tidy(protocol, no_worse_than(protocol, models, self._check), seconds)
 
     def _verdicts(self, form: Canonical, states: int) -> list[Verdict]:
         """Under each model, up to the first that is not a pass."""
@@ -162,20 +153,3 @@ class Referee:
         note = Note(3, family_of(self._goal.models), verdict.model.uniform, self.races[-MOST_RACES:])
         self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict, note.to_bytes()))
         self.races.clear()
-
-
-def no_worse_than(protocol: Protocol, models: Sequence[Model], check: Callable[..., Verdict]) -> Accept:
-    """For `tidy`: whether another protocol is right and fit to serve, and no dearer or slower."""
-    worst = max(models, key=lambda model: model.f)
-    messages, steps = cost(protocol, worst)
-
-    def accept(other: Protocol) -> bool:
-        reckoned = cost(other, worst)
-        if reckoned.steps is None or reckoned.steps > (steps or 0) or reckoned.messages > messages:
-            return False
-        return not any(floodable(other, model) for model in models) and all(
-            check(other, model, seconds=_CHECK_SECONDS, key="unsaved").outcome is Outcome.VERIFIED
-            for model in models
-        )
-
-    return accept

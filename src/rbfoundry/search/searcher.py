@@ -7,6 +7,7 @@ ones. Time is counted in work and not read from a clock, so a seed gives the sam
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from random import Random
 
 from rbfoundry.check import check
@@ -23,6 +24,7 @@ from rbfoundry.search.referee import Referee
 from rbfoundry.search.roles.scout import Scout
 from rbfoundry.search.roles.search import RoleSearch
 from rbfoundry.search.roles.settings import Settings
+from rbfoundry.search.roles.workshop import Workshop
 
 UNTRAINED_SHARE = 1 / 8
 """Of searches, which ignore the weights, so that bad lessons cannot trap a cluster."""
@@ -63,12 +65,12 @@ class Searcher:
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
         self._tactics, self._random = tactics, random
         self._is_for_rings = not any(model.liars or model.uniform for model in goal.models)
-        scout = Scout(
-            self._roles.shop, self._referee.front, random, self._nodes.add_start, self._nodes.draw_start_size
-        )
+        self._settings = settings or Settings()
         self._parts = [
             _Part(self._roles.step, _ROLE_SECONDS, self._role_share, tactics.role_start),
-            _Part(scout.step, _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start),
+            _Part(
+                lambda: self._scout.step(), _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start
+            ),
             _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
         self._seeds: dict[tuple[str, int], None] = {}
@@ -133,6 +135,13 @@ class Searcher:
         harvest = self._referee.harvest = Harvest()
         self._referee.hand_over(everything=True)
         return harvest
+
+    @cached_property
+    def _scout(self) -> Scout:
+        """It may climb in a group larger than the request's, for a start that then loses some senders."""
+        nodes, goal = self._nodes, self._goal.for_group(self._nodes.largest_core)
+        shop = Workshop(goal, self._random.getrandbits(63), self._settings)
+        return Scout(shop, self._referee.front, self._random, nodes.add_start, nodes.draw_start_size)
 
     def _step(self) -> int:
         """Once the walks have a start, the part that is furthest behind goes on.

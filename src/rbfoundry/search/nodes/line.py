@@ -26,6 +26,7 @@ class Line:
         self._symmetry = symmetry
         self.best: Proved | None = None  # within the limit on steps
         self.bar = LATE  # the fewest messages of any line with this limit
+        self.ceiling = LATE  # the most messages that an answer could have, and be news
         self.idle = 0  # excursions since it last gained
         self.dropped = False  # the checker has failed one of its nets, or too many of its nodes send
 
@@ -50,7 +51,7 @@ class Line:
                 best, tactics.symmetric_keep, tactics.symmetric_kick, tactics.symmetric_drift
             )
             yield from self._descend(tactics.symmetric_stall)
-            idle = idle + 1 if self.best.messages == best.messages else idle % 1
+            idle = idle + 1 if self.best.messages >= best.messages else idle % 1
         if self.best:
             self._symmetry = ASYMMETRIC
             self.walk.steer(tactics, ASYMMETRIC)
@@ -77,6 +78,13 @@ class Line:
             yield self._slice()
             if walk.lows != lows:
                 lows, gained = walk.lows, walk.progress.moves
+        if (
+            self.best
+            and self.best.brief
+            and self.best.messages < self.ceiling
+            and self._is_timely(last := walk.last())
+        ):
+            self.best = last  # It was news, and no full proof came of it, so it is probably wrong.
 
     def _patience(self, rank: int, stall: float) -> float:
         """A descent that is far above the bar is given up sooner."""
@@ -84,14 +92,14 @@ class Line:
         if not rank:
             return tactics.repair
         if rank > LATE:
-            return stall * tactics.late_stall
+            return tactics.late_stall
         return stall * max(math.exp(-max(rank / self.bar - 1, 0) / tactics.hope), min(tactics.least_stall, 1))
 
     def _is_timely(self, proved: Proved) -> bool:
         return proved.steps <= (self.steps or proved.steps)
 
     def _slice(self) -> list[Proved]:
-        self.walk.run(SLICE, self.bar)
+        self.walk.run(SLICE, self.ceiling)
         found = self.walk.take_cheapest()
         for proved in filter(self._is_timely, found):
             if self.best is None or proved.messages < self.best.messages:
@@ -99,5 +107,6 @@ class Line:
             elif proved.messages == self.best.messages and proved.fits >= self.best.fits:
                 self.best = proved
             if proved.fits:
+                self.ceiling = min(self.ceiling, LATE if proved.brief else proved.messages - 1)
                 self.bar = min(self.bar, proved.messages)
         return [proved for proved in found if proved.fits and not proved.brief]

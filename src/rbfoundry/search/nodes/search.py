@@ -30,6 +30,7 @@ _YOUTH = 2.0  # seconds in which only what is asked for counts; the role search 
 _MATURITY = 5.0  # seconds after which larger cores are tried too: they are slower, and sometimes cheaper
 _SHORTENING_RATE, _MOST_SHORTENING = 8, 40  # slices for each second of search, and in all
 _LISTENERS = 8  # real and imagined, in a group that has imagined ones
+_EQUAL_SHARE = 0.3  # of excursions, which also prove a net as cheap as the best, as it may take fewer steps
 _LINES = 16  # kept, at a third of a megabyte each
 
 
@@ -59,6 +60,10 @@ class NodeSearch:
         return bool(self._groups(None, False))
 
     @property
+    def largest_core(self) -> int:
+        return self._groups(None, True)[-1].core if self.possible else 0
+
+    @property
     def ready(self) -> bool:
         return self.possible and bool(self._starts or self._arrivals)
 
@@ -78,8 +83,11 @@ class NodeSearch:
     def draw_start_size(self, limit: int | None) -> int:
         """A group in which it would be worth finding another start."""
         cores = [group.core for group in self._groups_now(limit) or self._groups_now(None)]
-        cores = [core for core in cores if core <= self._goal.n]
-        return self._random.choices(cores, [self._tactics.scout_spare**core for core in cores])[0]
+        odds = [
+            self._tactics.scout_spare**core * self._tactics.outsize_scout_odds ** max(core - self._goal.n, 0)
+            for core in cores
+        ]
+        return self._random.choices(cores, odds)[0]
 
     def step(self) -> int:
         """One slice of one walk, or one try at a start. Returns its work."""
@@ -107,6 +115,8 @@ class NodeSearch:
 
     def _follow(self, line: Line, *, in_trial: bool) -> Iterator[None]:
         line.bar = self._best(line.steps) or LATE
+        known = min(self.reach.within(line.steps), self._referee.front.fewest(line.steps), LATE)
+        line.ceiling = int(known) - (self._random.random() > _EQUAL_SHARE)
         for found in line.excursion():
             self._slices[line.steps, in_trial] += 1
             for proved in found:
@@ -170,7 +180,7 @@ class NodeSearch:
 
     def _stock(self, protocol: Protocol, steps: int) -> None:
         if net := to_net(protocol):
-            self._starts.add(shape_of(net, self._smallest(None)), Start(steps, lambda: net))
+            self._starts.add(shape_of(net, self._smallest(None), self._goal.n), Start(steps, lambda: net))
 
     def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
         """No one way of walking finds every cheap net, so each line draws its own."""
@@ -181,10 +191,17 @@ class NodeSearch:
         if random.random() < tactics.strict_share:
             tactics = replace(tactics, late_price=math.inf)
         group = self._draw_group(limit, senders)
+        if group.core > self._goal.n:
+            tactics = replace(
+                tactics,
+                values=replace(tactics.values, senders=tactics.values.senders + tactics.outsize_price),
+            )
         if senders > group.core:
             net = net.resized(group.core, whole.degree, whole.liars, random)
         net, symmetry = (
-            net.resized(group.size, whole.degree, whole.liars, random, tactics.told_share),
+            net.resized(
+                group.size, whole.degree, whole.liars, random, tactics.told_share * self._leeway(limit)
+            ),
             ASYMMETRIC,
         )
         if random.random() < tactics.symmetric_share:
@@ -206,14 +223,24 @@ class NodeSearch:
         ]
         [group] = self._random.choices(roomy, odds)
         larger = group._replace(imagined=max(group.core + _LISTENERS - n, 0))
-        return larger if larger.walkable and self._random.random() < tactics.imagined_share else group
+        return (
+            larger
+            if larger.walkable and self._random.random() < tactics.imagined_share * self._leeway(limit)
+            else group
+        )
+
+    def _leeway(self, limit: int | None) -> float:
+        """A listener that hears the fewest messages often needs a step more."""
+        return self._tactics.limited_share if limit else 1
 
     def _draw_symmetry(self, net: Net, core: int) -> tuple[Net, Symmetry]:
         """Cycles of like nodes, and the net with those nodes first."""
         tactics, random, classes = self._tactics, self._random, net.like_nodes(core)
         if not (lengths := range(2, max(map(len, classes)) + 1)):
             return net, ASYMMETRIC
-        [length] = random.choices(lengths, [tactics.cycle_odds**length for length in lengths])
+        [length] = random.choices(
+            lengths, [tactics.cycle_odds ** abs(length - tactics.cycle_length) for length in lengths]
+        )
         runs = [
             alike[end - length : end] for alike in classes for end in range(length, len(alike) + 1, length)
         ]

@@ -28,14 +28,15 @@ class Shape(NamedTuple):
 
     layers: int  # signals for each node
     large: bool  # its group is not one of the two smallest
+    outsize: int  # how many more of its nodes send than the request has
 
 
 Kind = Shape | str
 
 
-def shape_of(net: Net, smallest: int) -> Shape:
+def shape_of(net: Net, smallest: int, n: int) -> Shape:
     layers = round((len(net.gates) - net.size) / max(net.size - 1, 1))
-    return Shape(max(1, min(layers, 3)), net.size > smallest + 1)
+    return Shape(max(1, min(layers, 3)), net.size > smallest + 1, max(len(net.senders()) - n, 0))
 
 
 class Starts:
@@ -75,6 +76,7 @@ class Starts:
         ]
         if isinstance(kind, Shape):
             first = tactics.layer_odds ** (kind.layers - 2) * tactics.large_odds**kind.large
+            first *= tactics.outsize_start_odds**kind.outsize
         else:
             first = tactics.reuse if kind == OWN else tactics.seeded
         return first * (1 + sum(merits)) / math.pow(1 + len(ends), 1.3)

@@ -271,6 +271,9 @@ _WHOLE_TACTICS = [
     "calm",
     "proof_gap",
     "brief_states",
+    "full_calm",
+    "audits",
+    "audit_states",
     "doubts",
     "memory",
 ]

@@ -36,8 +36,8 @@ class RoleSearch:
         """`on_start` is given each protocol, and its steps, at which a descent begins or ends."""
         self._goal, self._referee, self._settings = goal, referee, settings
         self._front, self._random, self._on_start = referee.front, random, on_start
-        self.shop = Workshop(goal, random.getrandbits(63), settings)
-        self._planner = Planner(self.shop)
+        self._shop = Workshop(goal, random.getrandbits(63), settings)
+        self._planner = Planner(self._shop)
         self.reach = Reach()
         self._climb: Climb | None = None
         self._descent: Descent | None = None
@@ -59,7 +59,7 @@ class RoleSearch:
             self._end_descent(self._descent)
         else:
             self._consider(self._descent.step())
-        return self.shop.batch
+        return self._shop.batch
 
     @property
     def _points(self) -> list[tuple[int, int]]:
@@ -71,7 +71,7 @@ class RoleSearch:
     def _new_climb(self, attempt: int) -> Climb:
         course = self._planner.fresh(self._points, self._limit())
         ceiling = lower_bound(self._goal.models, course.step_limit) or self._goal.n
-        return Climb(self.shop, course, round(ceiling * self._settings.first_ceiling), attempt)
+        return Climb(self._shop, course, round(ceiling * self._settings.first_ceiling), attempt)
 
     def _step_climb(self, climb: Climb) -> None:
         """A climb seeks out the screens' blind spots, so the first to arrive must also pass the checker."""
@@ -83,12 +83,12 @@ class RoleSearch:
             return
         self._on_start(codec.decode(cheapest), rows.cost(cheapest)[1])
         course = self._planner.after(climb.course, self._points, self._limit())
-        self._begin_descent(rows.join(cheapest, self.shop.survivors(arrived, 2)), course)
+        self._begin_descent(rows.join(cheapest, self._shop.survivors(arrived, 2)), course)
 
     def _plant_seeds(self) -> None:
         seeds, self._seeds = self._seeds, rows.blank(0)
-        self.shop.screens.cost(seeds)
-        passed = rows.join(*(self.shop.survivors(self.shop.grow(seed), 2, 2) for seed in seeds[:, None]))
+        self._shop.screens.cost(seeds)
+        passed = rows.join(*(self._shop.survivors(self._shop.grow(seed), 2, 2) for seed in seeds[:, None]))
         passed = rows.take(passed, passed["messages"].argsort())
         for entry in passed[:, None]:
             self._planner.shelf.add(entry, *rows.cost(entry))
@@ -100,12 +100,12 @@ class RoleSearch:
 
     def _begin_descent(self, start: Entries, course: Course) -> None:
         if len(start):
-            self._descent, self._descended = Descent(self.shop, start, course), True
+            self._descent, self._descended = Descent(self._shop, start, course), True
             self._consider(rows.take(start, start["messages"].argsort()))
 
     def _end_descent(self, descent: Descent) -> None:
         self._descent = self._climb = None
-        self.shop.batch = min(self.shop.batch + self._settings.batch_growth, self._settings.largest_batch)
+        self._shop.batch = min(self._shop.batch + self._settings.batch_growth, self._settings.largest_batch)
         if len(leader := descent.leader):
             self._on_start(codec.decode(leader), rows.cost(leader)[1])
             if rows.absent(leader):
@@ -114,15 +114,15 @@ class RoleSearch:
                 self._planner.shelf.add(leader, *rows.cost(leader))
         if self._descent is None and (revisit := self._planner.revisit(self._points, self._limit())):
             earlier, course = revisit
-            if len(passed := self.shop.survivors(earlier.copy(), 2)):
+            if len(passed := self._shop.survivors(earlier.copy(), 2)):
                 # Spare rules and roles would dilute the edits.
-                self._begin_descent(polish(self.shop, passed), course)
+                self._begin_descent(polish(self._shop, passed), course)
             else:
                 self._planner.shelf.remove(earlier)
 
     def _move_to_whole_group(self, descent: Descent) -> None:
         """Grow a smaller group's best, and descend from there. Ways within the limit on steps come first."""
-        shop, limit = self.shop, descent.course.step_limit
+        shop, limit = self._shop, descent.course.step_limit
         ways = shop.grow(descent.parents[:_GROWN])
         timely = rows.take(ways, np.flatnonzero(ways["steps"] <= (limit or 0)))
         rows.set_deadline(timely, limit or 0)
@@ -144,7 +144,7 @@ class RoleSearch:
 
     def _grow_answer(self, leader: Entries) -> None:
         """A smaller group's new leader may grow into an answer at once. Each node must hear from f+1."""
-        shop, wants, (messages, steps) = self.shop, self._front.wants, rows.cost(leader)
+        shop, wants, (messages, steps) = self._shop, self._front.wants, rows.cost(leader)
         if wants(messages + rows.absent(leader) * (shop.faults + 1), steps):
             ways = shop.grow(leader)
             hopeful = np.flatnonzero([wants(*cost) for cost in ways[["messages", "steps"]].tolist()])
@@ -152,12 +152,12 @@ class RoleSearch:
                 self._offer(grown)
 
     def _offer(self, entry: Entries) -> None:
-        if not len(self.shop.survivors(entry, self._settings.leader_effort)):
+        if not len(self._shop.survivors(entry, self._settings.leader_effort)):
             return self._disown(entry)
         tried = [entry.copy()]
 
         def build() -> Protocol:
-            tried.append(polish(self.shop, tried[0]))
+            tried.append(polish(self._shop, tried[0]))
             return codec.decode(tried[-1])
 
         return self._referee.offer(Candidate(*rows.cost(entry), build, partial(self._failed, tried)))
@@ -165,14 +165,18 @@ class RoleSearch:
     def _failed(self, tried: list[Entries]) -> None:
         """The screens learn from the failure. If the polish was at fault, the next avoids its mistake."""
         entry, polished = tried
-        if self._is_refuted(polished) and not len(self.shop.survivors(polished, 2)) and polished is not entry:
+        if (
+            self._is_refuted(polished)
+            and not len(self._shop.survivors(polished, 2))
+            and polished is not entry
+        ):
             self._offer(entry)
         else:
             self._disown(entry)
 
     def _is_refuted(self, entry: Entries) -> bool:
         if refutation := self._referee.refutation(codec.decode(entry)):
-            self.shop.screens.learn(*refutation, codec.TYPE_NUMBERS)
+            self._shop.screens.learn(*refutation, codec.TYPE_NUMBERS)
         return bool(refutation)
 
     def _disown(self, entry: Entries) -> None:

@@ -60,7 +60,8 @@ struct Walk {
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
-    int64_t clock, probed, proof_began, proof_ended, anchored, gained, trusted; /* the clock counts work */
+    int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
+        trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */
@@ -346,7 +347,8 @@ static void record_proof(Walk *walk) {
     last->messages = walk->messages, last->steps = walk->steps, last->worth = shape_value(&walk->net);
     last->senders = how_many(one_of_each(&walk->net, signals_of(&walk->net))), last->brief = walk->brief;
     if (!cheapest->messages || last->messages < cheapest->messages ||
-        (last->messages == cheapest->messages && last->worth <= cheapest->worth))
+        (last->messages == cheapest->messages &&
+         (last->brief == cheapest->brief ? last->worth <= cheapest->worth : cheapest->brief)))
         *cheapest = *last;
     if (!progress->fewest || rank_of(walk) < progress->fewest) progress->fewest = rank_of(walk);
     walk->anchors[0] = walk->anchors[walk->depth], walk->depth = walk->doubts = 0, progress->proofs++;
@@ -378,47 +380,61 @@ static void go_back(Walk *walk) {
     walk->anchored = walk->clock, walk->unprobed = false;
 }
 
-/* Tries the next placement. One that refutes a net moves to the front, since it is likely to refute more. */
-static void continue_proof(Walk *walk) {
+/* Searches one placement for an attack. One that has any moves to the front, since it is likely to have more.
+ */
+static bool is_refuted(Walk *walk, int index, int states) {
     Refuter *refuter = &walk->refuter;
-    Placement *placements = walk->placements, placement = placements[walk->proving];
-    if (!walk->proving) index_readers(refuter);
-    int states = refuter->states = walk->brief ? walk->net.tactics->brief_states : MOST_STATES;
+    Placement *placements = walk->placements, placement = placements[index];
+    refuter->states = states;
     bool refuted = refute(refuter, placement, walk->late ? 0 : walk->net.tactics->steps, &walk->steps);
     walk->progress->states += states - refuter->states;
     walk->clock += 1 + (states - refuter->states) / STATES_A_MOVE;
-    if (!refuted && ++walk->proving < walk->net.group.placement_count) return;
-    if (refuted) {
-        if (walk->proving < walk->hostile)
-            memmove(placements + 1, placements, walk->proving * sizeof placement), *placements = placement;
-        memcpy(walk->progress->refuted, walk->net.gate, sizeof walk->net.gate);
-        walk->progress->refutations++;
-        walk_remember(walk, &refuter->found);
-        reassess(walk);
-        if (++walk->doubts > walk->net.tactics->doubts) walk->depth /= 2, walk->doubts = 0, go_back(walk);
+    if (!refuted) return false;
+    if (index < walk->hostile)
+        memmove(placements + 1, placements, index * sizeof placement), *placements = placement;
+    memcpy(walk->progress->refuted, walk->net.gate, sizeof walk->net.gate);
+    walk->progress->refutations++;
+    walk_remember(walk, &refuter->found);
+    reassess(walk);
+    return true;
+}
+
+static void continue_proof(Walk *walk) {
+    const Tactics *tactics = walk->net.tactics;
+    if (is_refuted(walk, walk->proving, walk->brief ? tactics->brief_states : MOST_STATES)) {
+        if (++walk->doubts > tactics->doubts) walk->depth /= 2, walk->doubts = 0, go_back(walk);
+    } else if (++walk->proving < walk->net.group.placement_count) {
+        return;
     } else {
         record_proof(walk);
     }
     walk->proving = NOT_PROVING, walk->anchored = walk->proof_ended = walk->clock;
+    if (!walk->brief)
+        walk->rested = walk->clock + tactics->calm + tactics->proof_rest * (walk->clock - walk->proof_began);
 }
 
-/* An anchor is proved only once the descent has
-   paused, since a proof of a dense net takes longer than the whole descent from it. */
+/* An anchor is proved briefly when the descent pauses, and in full when it has stopped, since a full proof of
+   a dense net takes longer than the whole descent from it. */
 static void try_anchor(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     Progress *progress = walk->progress;
     if (!survives(walk, tactics->mutants)) return;
+    index_readers(&walk->refuter);
+    for (int tries = tactics->audits; tries--;)
+        if (is_refuted(walk, roll_below(&walk->dice, 1 + roll_below(&walk->dice, walk->hostile)),
+                       tactics->audit_states))
+            return;
     drop_anchor(walk);
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
     if (!progress->lowest || rank_of(walk) < progress->lowest)
         progress->lowest = rank_of(walk), walk->gained = walk->clock;
+    int64_t calm = walk->clock - walk->gained;
     bool is_best = !progress->fewest || rank_of(walk) < progress->fewest;
-    int64_t rest =
-        tactics->proof_rest * (walk->proof_ended - walk->proof_began) + (is_best ? 0 : tactics->proof_gap);
-    if (walk->clock - walk->gained >= tactics->calm && walk->clock - walk->proof_ended >= rest)
-        walk->proving = walk->steps = 0, walk->proof_began = walk->clock,
-        walk->brief = rank_of(walk) > tactics->ceiling;
+    bool full =
+        rank_of(walk) <= tactics->ceiling && calm >= tactics->full_calm && walk->clock >= walk->rested;
+    if (full || (calm >= tactics->calm && (is_best || walk->clock - walk->proof_ended >= tactics->proof_gap)))
+        walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = !full;
 }
 
 void walk_run(Walk *walk, int work) {
@@ -438,7 +454,7 @@ void walk_run(Walk *walk, int work) {
             try_anchor(walk);
         } else if (hopeful && walk->clock - walk->probed > tactics->probe_gap) {
             probe(walk), walk->probed = walk->clock;
-        } else if (progress->lowest &&
+        } else if ((progress->lowest || progress->proofs) &&
                    walk->clock - walk->anchored > tactics->anchor_gap + tactics->patience) {
             go_back(walk);
         } else {
@@ -452,8 +468,7 @@ void walk_run(Walk *walk, int work) {
 void walk_start(Walk *walk, const Gate *gates) {
     load(walk, gates);
     memcpy(walk->anchors->gate, walk->net.gate, sizeof walk->net.gate);
-    walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING,
-    walk->proof_began = walk->proof_ended;
+    walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING;
     walk->late_price = fminf(walk->net.tactics->late_price / walk->pinned, walk->net.tactics->weight);
     walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }

@@ -53,10 +53,11 @@ typedef struct {
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
     int mutants;                /* that an anchor must survive */
     int patience;               /* more work without a new anchor, before going back to the last */
-    int calm, proof_gap;        /* work before a proof: since the last gain, and since the last proof */
-    float proof_rest;           /* and more work since that proof, as a multiple of its own */
-    int ceiling;                /* a net that ranks higher cannot be an answer, so its proof is brief: */
-    int brief_states;           /* this many states for each placement */
+    int calm, proof_gap;        /* work before a brief proof: since the last gain, and since the last proof */
+    int brief_states;           /* that such a proof may visit, for each placement */
+    int ceiling, full_calm;     /* a full proof is for a net that ranks no higher, after this much calm */
+    float proof_rest;           /* and after this multiple of the last one's work */
+    int audits, audit_states;   /* placements that are searched a little before each anchor, and how far */
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
     int steps;                  /* the limit, or 0 */
