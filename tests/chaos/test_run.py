@@ -223,7 +223,7 @@ def a_silent_conflict(history: h.History) -> None:
 
 @shows_as(12, "never came back")
 def a_cluster_that_stays_down(history: h.History) -> None:
-    history.events.append(h.Stuck(0.0, "it never came back"))
+    history.events.append(h.Stuck("it never came back"))
 
 
 @shows_as(13, "and is served")

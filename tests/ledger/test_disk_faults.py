@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from rbfoundry.chaos.conditions import Conditions, set_conditions
-from rbfoundry.chaos.disks import Disk, note_syncs
+from rbfoundry.chaos.conditions import set_conditions, watch
+from rbfoundry.chaos.disks import Disk
 from rbfoundry.ledger.storage import table
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
@@ -26,10 +26,6 @@ from tests.ledger.test_processes import (
 
 __all__ = ["rig"]
 MIB = 1 << 20
-
-
-def watch(notes: Path, conditions: Path) -> None:
-    note_syncs(notes, Conditions(conditions))
 
 
 @pytest.mark.parametrize("restarted", [False, True])

@@ -3,16 +3,20 @@
 It is all that the recorder and the judge share. Times are seconds on one machine's monotonic clock.
 """
 
+import asyncio
 import contextlib
 import hashlib
+import os
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from functools import reduce
+from operator import or_
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
@@ -24,7 +28,6 @@ FORMAT = 3
 """A history is judged by the release that recorded it."""
 Action = Literal["submit", "read", "cancel"]
 DiskState = Literal["new", "kept", "old", "empty"]
-Target = Literal["replica", "coordinator", "worker", "learner", "node"]
 
 
 class Mark(Struct, array_like=True, frozen=True):
@@ -55,18 +58,17 @@ class Began(Event):
 class Struck(Event):
     """`during` are the sharded checks that were running at that moment."""
 
-    at: float
     fault: str
-    roles: tuple[Target, ...]
-    victims: tuple[str, ...]
-    during: tuple[str, ...] = ()
+    victims: Sequence[str]
+    during: Sequence[str] = ()
+    at: float = field(default_factory=time.monotonic)
 
 
 class Stuck(Event):
     """The cluster did not recover by itself, though every fault had been healed, or a role met a bug."""
 
-    at: float
     problem: str
+    at: float = field(default_factory=time.monotonic)
 
 
 class Stored(Event):
@@ -94,16 +96,14 @@ class SentAgain(Event):
     unknown: list[str]
 
 
-class BackedUp(Event):
-    """A backup that was asked for at `since` was whole by `until`. A survivor's disk counts as one."""
+class Restored(Event):
+    """What a new ledger that was made from a backup, or a survivor's disk, holds before it has a worker.
+
+    The backup was asked for at `since`, and was whole by `until`.
+    """
 
     since: float
     until: float
-
-
-class Restored(Event):
-    """What a new ledger that was made from a backup holds before it has a worker, in the backups' order."""
-
     verdicts: list[tuple[int, Mark]]
     requests: list[api.Request]
 
@@ -219,33 +219,7 @@ class PageCall(Call):
     got: list[tuple[int, Mark]] | None = None
 
 
-_decode = msgspec.json.Decoder(
-    Began
-    | Struck
-    | Stuck
-    | Stored
-    | Ended
-    | BackedUp
-    | Restored
-    | NodeStarted
-    | NodeInput
-    | NodeOutput
-    | GroupSettled
-    | RequestCall
-    | CheckCall
-    | AuditCall
-    | ShowCall
-    | AtlasCall
-    | WithdrawCall
-    | StatusCall
-    | HealthCall
-    | JoinCall
-    | WriteCall
-    | BarredCall
-    | SentAgain
-    | CountCall
-    | PageCall
-).decode
+_decode = msgspec.json.Decoder(reduce(or_, [*Event.__subclasses__(), *Call.__subclasses__()])).decode
 
 E = TypeVar("E", bound=Event)
 C = TypeVar("C", bound=Call)
@@ -286,21 +260,19 @@ class Recorder:
         self._file.close()
 
 
-class Tail:
-    """Follows a history that another process is writing, from now on."""
-
-    def __init__(self, path: Path) -> None:
-        self._path, self._read = path, path.stat().st_size if path.exists() else 0
-
-    def writes(self) -> list[WriteCall]:
-        """Those that have ended since it was last asked."""
-        if not self._path.exists():
-            return []
-        with self._path.open("rb") as file:
-            file.seek(self._read)
-            *whole, begun = file.read().split(b"\n")
-            self._read = file.tell() - len(begun)
-        return [_decode(line) for line in whole if line.startswith(b'{"type":"WriteCall"')]
+async def follow_writes(path: Path) -> AsyncIterator[WriteCall]:
+    """Those that end from now on, in a history that another process is writing or is about to begin."""
+    while not path.exists():
+        await asyncio.sleep(0.05)
+    with path.open("rb") as file:
+        file.seek(0, os.SEEK_END)
+        begun = b""
+        while True:
+            await asyncio.sleep(0.002)
+            *whole, begun = (begun + file.read()).split(b"\n")
+            for line in whole:
+                if line.startswith(b'{"type":"WriteCall"'):
+                    yield msgspec.json.decode(line, type=WriteCall)
 
 
 class History:

@@ -14,7 +14,7 @@ from rbfoundry.catalog.commands import GetTotals, Join, Revoke, SaveVerdicts, Wi
 from rbfoundry.catalog.records import encode
 from rbfoundry.chaos import samples
 from rbfoundry.chaos.history import BarredCall, Recorder
-from rbfoundry.chaos.writers import BUILD, WATCH_SECONDS
+from rbfoundry.chaos.writers import BUILD, WATCH_SECONDS, connect
 from rbfoundry.client import Client
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
@@ -41,10 +41,7 @@ class Outsider:
         self._random = Random(f"{seed}/{NAME}")
         self._verdict = verdicts.new(BUILD)
         self._token, self._lost = (Tokens(layout.credentials).issue(api.Engineer(NAME)) for _ in range(2))
-        self._worker, self._coordinator = (
-            CatalogClient(layout, Credentials(layout.credentials, role))
-            for role in (Role.WORKER, Role.COORDINATOR)
-        )
+        self._worker, self._coordinator = connect(layout), connect(layout, Role.COORDINATOR)
 
     async def lose_a_token(self) -> None:
         await self._coordinator.submit(Revoke(token_id(self._lost)))

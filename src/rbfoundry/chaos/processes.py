@@ -1,5 +1,6 @@
 """Named `rbfoundry` processes on this machine, and the levers that faults pull. Knows nothing of roles."""
 
+import abc
 import asyncio
 import contextlib
 import os
@@ -8,10 +9,10 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from pathlib import Path
 from random import Random
-from typing import IO, Any
+from typing import IO, Any, cast
 
 import psutil
 
@@ -22,9 +23,14 @@ from rbfoundry.chaos.network import LOOPBACK, Network, holder_of
 from rbfoundry.net.layout import Address
 
 ROOM_LEFT = (0, 0, 1 << 20, 32 << 20)
+CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
 
 
-class Processes:
+class NotRecovering(Exception):
+    """A cluster or a group stays down, though it is owed a recovery."""
+
+
+class Processes(abc.ABC):
     """Each has a log and a disk under `folder`. With `images`, each disk is a file system of its own."""
 
     def __init__(
@@ -45,6 +51,44 @@ class Processes:
 
     def log(self, name: str) -> Path:
         return self.folder / "logs" / f"{name}.log"
+
+    def start(self, names: Iterable[str]) -> None:
+        for name in names:
+            if name not in self._processes:
+                self._start(name)
+
+    @abc.abstractmethod
+    def _start(self, name: str) -> None: ...
+
+    @contextlib.asynccontextmanager
+    async def suffering(self, fault: str, victims: Sequence[str], random: Random) -> AsyncIterator[None]:
+        """Strike a fault that any process can have, and heal it on leaving."""
+        async with contextlib.AsyncExitStack() as undo:
+            if fault == "pause":
+                undo.enter_context(self.paused(victims))
+            elif fault.startswith("cut off"):
+                kind = victims[0].partition("-")[0] if fault.endswith("its kind") else ""
+                others = [name for name in self.disks if name not in victims and name.startswith(kind)]
+                sides = random.sample([victims, others], 2)
+                await undo.enter_async_context(self.network.cut(*sides, one_way=fault.endswith("one way")))
+            elif fault == "clock jump":
+                undo.enter_context(self.under(victims, clock_ahead=random.choice(CLOCK_JUMPS)))
+            elif fault == "full disk" and self.images:
+                for disk in map(self.disks.get, victims):
+                    undo.enter_context(cast(ImageDisk, disk).full(random.choice(ROOM_LEFT)))
+            elif fault == "full disk":  # Every write to a file fails, even to the process's log.
+                self._limit_files(victims, 0)
+                undo.callback(self._limit_files, victims, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+            else:
+                await self.stop(fault, victims, random)
+                undo.callback(self.start, victims)
+            yield
+
+    async def stop(self, fault: str, victims: Sequence[str], random: Random) -> None:
+        """Strike a fault that ends processes, and may harm their disks."""
+        await self.kill(victims, signal.SIGTERM if fault == "stop" else signal.SIGKILL)
+        for name in victims:
+            self.disks[name].suffer(fault, random)
 
     async def kill(self, names: Iterable[str], how: signal.Signals = signal.SIGKILL) -> None:
         """Signal them all before waiting for any, so that they go together."""
@@ -79,37 +123,22 @@ class Processes:
             for name in names:
                 set_conditions(self.disks[name].conditions)
 
-    @contextlib.contextmanager
-    def without_room(self, names: Sequence[str], random: Random) -> Iterator[None]:
-        """An image is filled, or nearly. Elsewhere every write to a file fails, even to the process's log."""
-        with contextlib.ExitStack() as undo:
-            for name in names:
-                if isinstance(disk := self.disks[name], ImageDisk):
-                    undo.enter_context(disk.full(random.choice(ROOM_LEFT)))
-            if not self.images:
-                self._limit_files(names, 0)
-                undo.callback(self._limit_files, names, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
-            yield
-
     def _limit_files(self, names: Sequence[str], size: int) -> None:
         limits = size, resource.getrlimit(resource.RLIMIT_FSIZE)[1]
         with self.paused(names):
-            for name in names:
-                for process in self._family(name):
-                    with contextlib.suppress(ProcessLookupError):
-                        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
+            for pid in self._groups(names):
+                with contextlib.suppress(psutil.Error):
+                    for process in (parent := psutil.Process(pid), *parent.children(recursive=True)):
+                        with contextlib.suppress(ProcessLookupError):
+                            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
 
     async def caller_at(self, names: Iterable[str], port: int) -> str:
         """Which of them has a connection from this port. It is nobody's if its process has just died."""
-        groups = {self._processes[name].pid: name for name in names if name in self._processes}
-        return await asyncio.to_thread(holder_of, port, groups)
+        return await asyncio.to_thread(holder_of, port, self._groups(names))
 
-    def _family(self, name: str) -> list[psutil.Process]:
-        if name in self._processes and not self.crashed([name]):
-            with contextlib.suppress(psutil.Error):
-                parent = psutil.Process(self._processes[name].pid)
-                return [parent, *parent.children(recursive=True)]
-        return []
+    def _groups(self, names: Iterable[str]) -> dict[int, str]:
+        """Each that runs leads a process group."""
+        return {self._processes[name].pid: name for name in names if name in self._processes}
 
     async def copy_disks(self, names: Sequence[str]) -> None:
         """Keep each disk as a crash would leave it now."""
@@ -117,11 +146,11 @@ class Processes:
             for name in names:
                 await asyncio.to_thread(self.disks[name].keep_copy)
 
-    def crashed(self, names: Iterable[str]) -> list[str]:
-        """Those that have ended without being killed."""
-        return [
-            name for name in names if name in self._processes and self._processes[name].poll() is not None
-        ]
+    def require_running(self) -> None:
+        if crashed := [name for name, process in self._processes.items() if process.poll() is not None]:
+            for name in crashed:
+                del self._processes[name]
+            raise NotRecovering(f"{', '.join(crashed)} ended without being killed: see its log")
 
     def _launch(
         self, name: str, command: Sequence[str], output: IO[bytes] | None = None
@@ -130,7 +159,7 @@ class Processes:
         disk = self.disks[name]
         with self.log(name).open("ab") as log:
             self._processes[name] = subprocess.Popen(
-                [sys.executable, "-m", "rbfoundry.chaos.launch", disk.notes, disk.conditions, *command],
+                [sys.executable, "-m", "rbfoundry.chaos.conditions", disk.notes, disk.conditions, *command],
                 stdin=subprocess.PIPE if output else subprocess.DEVNULL,
                 stdout=output or log,
                 stderr=log,

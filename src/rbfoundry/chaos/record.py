@@ -17,27 +17,17 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import (
-    GetTotals,
-    Join,
-    ListAlarms,
-    ListRequests,
-    Page,
-    ReadVerdicts,
-    Receipt,
-    SaveVerdicts,
-    ShowKey,
-)
+from rbfoundry.catalog.commands import GetTotals, Join, ListAlarms, ListRequests, ReadVerdicts, SaveVerdicts
 from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.chaos import samples, writers
 from rbfoundry.chaos.engineers import Engineer
-from rbfoundry.chaos.history import Ended, Recorder, SentAgain, ShowCall, Stored, Stuck
+from rbfoundry.chaos.history import Ended, Recorder, SentAgain, Stored, Stuck
 from rbfoundry.chaos.outsiders import Outsider
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.net.clients import CatalogClient
-from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role
+from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import Tokens
 
@@ -49,6 +39,7 @@ WRITERS = ("writer1", "writer2", "writer3")
 START_SECONDS = 60.0
 CALL_SECONDS = 5.0
 _PAGE, _READERS = 1000, 8
+_Verdicts = list[tuple[int, VerdictRecord]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +57,7 @@ class Load:
 
 async def record(layout: Layout, sites: Sequence[str], load: Load, file: Path) -> None:
     """`sites` are where the coordinators serve engineers."""
-    await _require_unused(CatalogClient(layout, Credentials(layout.credentials, Role.WORKER)))
+    await _require_unused(writers.connect(layout))
     with contextlib.closing(Recorder(file, load.seed)) as history:
         await _Recording(layout, sites, load, history).run()
 
@@ -85,33 +76,27 @@ async def _require_unused(catalog: CatalogClient) -> None:
         )
 
 
-async def read_verdicts(catalog: CatalogClient) -> AsyncIterator[Page]:
-    position, end = 0, 1
-    while position < end:
-        page = await catalog.query(ReadVerdicts(position, _PAGE, "trusted"))
-        position, end = page.next, page.end
-        yield page
+async def read_ledger(catalog: CatalogClient) -> tuple[int, _Verdicts, list[api.Request]]:
+    """How many positions it has, the verdicts that stand in them, and its requests."""
+    pages = [await catalog.query(ReadVerdicts(0, _PAGE, "trusted"))]
+    while pages[-1].next < pages[-1].end:
+        pages.append(await catalog.query(ReadVerdicts(pages[-1].next, _PAGE, "trusted")))
+    lists = [await catalog.query(ListRequests(None, False, _PAGE, None))]
+    while lists[-1].next is not None:
+        lists.append(await catalog.query(ListRequests(None, False, _PAGE, lists[-1].next)))
+    verdicts = [verdict for page in pages for verdict in page.verdicts]
+    return pages[-1].end, verdicts, [request for listing in lists for request in listing.requests]
 
 
-async def send_again(catalog: CatalogClient, ledger: str, records: Sequence[VerdictRecord]) -> SentAgain:
+async def send_again(catalog: CatalogClient, ledger: str, verdicts: _Verdicts) -> SentAgain:
     """Tests the index of keys: each verdict that can be read must be known for a repeat."""
     unknown: list[str] = []
-    for start in range(0, len(records), _PAGE):
-        batch, receipt = tuple(records[start : start + _PAGE]), Receipt(stale=True)
-        while receipt.stale:
+    for start in range(0, len(verdicts), _PAGE):
+        batch, receipt = tuple(record for _, record in verdicts[start : start + _PAGE]), None
+        while receipt is None or receipt.stale:
             receipt = await catalog.submit(SaveVerdicts(await catalog.submit(Join("reader", "life")), batch))
         unknown += Counter(record.key for record in batch) - Counter(receipt.repeated)
-    return SentAgain(ledger, len(records), unknown)
-
-
-async def read_requests(catalog: CatalogClient) -> list[api.Request]:
-    requests: list[api.Request] = []
-    before = None
-    while True:
-        page = await catalog.query(ListRequests(None, False, _PAGE, before))
-        requests += page.requests
-        if (before := page.next) is None:
-            return requests
+    return SentAgain(ledger, len(verdicts), unknown)
 
 
 class _Recording:
@@ -119,10 +104,6 @@ class _Recording:
         self._load, self._history = load, history
         self._stop, self._stop_threads, self._give_up = asyncio.Event(), threading.Event(), threading.Event()
         self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(PLANNERS) + len(CROWD) + 4)
-
-        def catalog() -> CatalogClient:
-            return CatalogClient(layout, Credentials(layout.credentials, Role.WORKER))
-
         authority = layout.credentials / AUTHORITY_FILE if sites[0].startswith("https:") else None
 
         def engineer(name: str, turn: int, wait: float = 0.0) -> Engineer:
@@ -132,19 +113,20 @@ class _Recording:
             return Engineer(name, client, history, load.seed, wait)
 
         verdicts = samples.Verdicts(Random(load.seed))
-        self._catalog = catalog()
+        self._catalog = writers.connect(layout)
         self._operator = engineer("operator", 0)
         self._engineers: dict[Engineer, Callable[[threading.Event], None]] = {}
         """Each with what they do until the load ends."""
         for turn, name in enumerate(ENGINEERS):
             one = engineer(name, turn)
-            self._engineers[one] = partial(one.work, sharded=name == ENGINEERS[-1])
+            self._engineers[one] = one.examine if name == ENGINEERS[-1] else one.work
         for turn, name in enumerate((*PLANNERS, SURVEYOR)):
             one = engineer(name, turn, CROWD_WAIT_SECONDS)
             self._engineers[one] = one.survey if name == SURVEYOR else one.plan
         self._crowd = [engineer(name, turn, CROWD_WAIT_SECONDS) for turn, name in enumerate(CROWD)]
         self._writers = [
-            writers.Writer(name, catalog(), self._catalog, history, verdicts, load.seed) for name in WRITERS
+            writers.Writer(name, writers.connect(layout), self._catalog, history, verdicts, load.seed)
+            for name in WRITERS
         ]
         self._outsider = Outsider(layout, sites, authority, history, verdicts, load.seed)
 
@@ -197,7 +179,7 @@ class _Recording:
             self._give_up.set()
             health = await self._catalog.ledger.health()
             problem = f"after {self._load.patience} s without load, {otherwise} ({health.summary})"
-            self._history.add(Stuck(time.monotonic(), problem))
+            self._history.add(Stuck(problem))
 
     async def _on_thread(self, work: Callable[[], object]) -> None:
         await asyncio.get_running_loop().run_in_executor(self._threads, work)
@@ -222,7 +204,7 @@ class _Recording:
         await asyncio.sleep(SECONDS_BETWEEN_BURSTS)
         while not self._stop.is_set():
             for engineer, question in zip(self._crowd, samples.burst(random, len(CROWD)), strict=True):
-                engineer.ask(question)
+                engineer.begin(question, doom=0.2)
             await asyncio.gather(*(self._on_thread(partial(self._until, one.follow)) for one in self._crowd))
             await asyncio.sleep(SECONDS_BETWEEN_BURSTS)
 
@@ -237,25 +219,17 @@ class _Recording:
     async def _read_back(self, learner: api.LearnerStatus | None) -> None:
         """The clients read side by side. Across a network, one after another would take minutes."""
         since, engineers = time.monotonic(), (*self._engineers, *self._crowd)
+        catalog, history = self._catalog, self._history
         doubtful = [key for writer in self._writers for key in writer.doubtful]
         await asyncio.gather(
             *(self._on_thread(partial(self._until, engineer.read_everything)) for engineer in engineers),
-            *(self._look_up(doubtful[first::_READERS]) for first in range(_READERS)),
+            *(writers.look_up(doubtful[first::_READERS], catalog, history) for first in range(_READERS)),
         )
-        end, records = 0, []
-        async for page in read_verdicts(self._catalog):
-            end = page.end
-            for place, verdict in page.verdicts:
-                self._history.add(Stored(place, verdict))
-                records.append(verdict)
-        requests = await read_requests(self._catalog)
-        self._history.add(Ended(since, end, requests, await self._catalog.query(ListAlarms(_PAGE)), learner))
-        self._history.add(await send_again(self._catalog, "the ledger", records))
-
-    async def _look_up(self, keys: Sequence[str]) -> None:
-        for key in keys:
-            with self._history.call(ShowCall(key)) as call:
-                call.got = await self._catalog.query(ShowKey(key))
+        end, verdicts, requests = await read_ledger(catalog)
+        for verdict in verdicts:
+            history.add(Stored(*verdict))
+        history.add(Ended(since, end, requests, await catalog.query(ListAlarms(_PAGE)), learner))
+        history.add(await send_again(catalog, "the ledger", verdicts))
 
     async def _at_rest(self) -> api.LearnerStatus:
         """Wait until no job is left and the learner has read the whole ledger."""

@@ -10,7 +10,6 @@ from rbfoundry.api import Engineer
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.client import Client
 from rbfoundry.ledger.storage.folder import format_ledger
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient
@@ -33,20 +32,16 @@ class Rig(Processes):
         self._commands: dict[str, list[str]] = {}
         self._addresses = {name: self._reserve() for name in (*REPLICAS, *COORDINATORS)}
         self._sites = {name: self._reserve() for name in COORDINATORS}
-        self.backups: list[Path] = []
+        self.backups: list[tuple[Path, float, float]] = []
+        """Each with when it was asked for, and when it was whole."""
         self._credentials = folder / "credentials"
         ensure_credentials(self._credentials)
-        self.ledger = LedgerClient(
-            [self._addresses[name] for name in REPLICAS], Credentials(self._credentials, Role.OPERATOR)
-        )
+        self.layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
+        self.ledger = LedgerClient(self.layout.replicas, Credentials(self._credentials, Role.OPERATOR))
         token = Tokens(self._credentials).issue(Engineer("rig"))
         self.client = cleanup.enter_context(
             Client([f"http://{site}" for site in self._sites.values()], token, patience=1)
         )
-
-    def catalog(self) -> CatalogClient:
-        layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
-        return CatalogClient(layout, Credentials(self._credentials, Role.WORKER))
 
     async def wire(self) -> None:
         for name in self.everyone:
@@ -65,16 +60,14 @@ class Rig(Processes):
             self._commands[name] = [role, *own, "--replicas", await self._links(name, REPLICAS)]
 
     def start_recorder(self, *options: str) -> subprocess.Popen[bytes]:
-        replicas = ",".join(str(self._addresses[name]) for name in REPLICAS)
+        replicas = ",".join(map(str, self.layout.replicas))
         sites = ",".join(f"http://{site}" for site in self._sites.values())
         self._commands[RECORDER] = ["chaos", "record", *options, "--replicas", replicas, "--cluster", sites]
         self.start([RECORDER])
         return self._processes[RECORDER]
 
-    def start(self, names: Iterable[str]) -> None:
-        for name in names:
-            if name not in self._processes:
-                self._launch(name, [*self._commands[name], "--credentials", str(self._credentials)])
+    def _start(self, name: str) -> None:
+        self._launch(name, [*self._commands[name], "--credentials", str(self._credentials)])
 
     async def _links(self, caller: str, servers: Iterable[str]) -> str:
         return ",".join([str(await self.network.link(caller, to, self._addresses[to])) for to in servers])

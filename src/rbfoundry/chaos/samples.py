@@ -34,6 +34,8 @@ _SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
 _SHAPES_IN_A_BURST = 3
 _HOPELESS_BUDGET = 45
 """For ten nodes and two liars. No theorem refuses it, and no protocol is known that meets it."""
+ENDLESS = api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
+"""It stays open until it is cancelled."""
 _SMALLEST_GROUPS = {
     ("byzantine:2",): 7,
     ("crash:3,uniform",): 7,
@@ -108,11 +110,6 @@ def burst(random: Random, size: int) -> list[api.Question]:
         for _ in range(size // 2)
     ]
     return random.sample(hopeless + random.choices(tight, k=size - len(hopeless)), size)
-
-
-def endless_question() -> api.Question:
-    """One that stays open until it is cancelled."""
-    return api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
 
 
 def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:

@@ -2,16 +2,16 @@
 
 import asyncio
 import contextlib
-import signal
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from random import Random
-from typing import TypeVar, cast
+from typing import TypeVar
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
-from rbfoundry.chaos.history import BackedUp, Recorder, Struck, Tail, Target
+from rbfoundry.chaos.history import Recorder, Struck, follow_writes
+from rbfoundry.chaos.processes import NotRecovering
 from rbfoundry.chaos.rig import REPLICAS, Rig
 from rbfoundry.chaos.writers import BUILD
 from rbfoundry.core.errors import InputError
@@ -20,60 +20,33 @@ from rbfoundry.replica import admin as ledger_admin
 
 OUTAGE_SECONDS = (2.0, 4.0)
 """Longer than an election or a coordinator's takeover."""
-CLOCK_JUMPS = (-86_400, -30, 30, 86_400)
-TORN_BYTES = 600
 ENTRIES = 40
 """How far the log must grow before a fault goes on, so that there is always something new to lose."""
 
 Answer = TypeVar("Answer")
 
 
-class NotRecovering(Exception):
-    """The cluster stays down though it is owed a recovery."""
-
-
 class Steps:
-    def __init__(self, rig: Rig, calls: Path, log: Recorder, random: Random, patience: float) -> None:
+    def __init__(self, rig: Rig, calls: Path, log: Recorder, seed: str, patience: float) -> None:
         """`calls` is the history that the clients are writing."""
         self._rig, self._calls, self._log, self._patience = rig, calls, log, patience
-        self._random = random
+        self._random = Random(seed)
 
-    def _struck(self, fault: str, victims: list[str], during: tuple[str, ...] = ()) -> list[str]:
-        if crashed := self._rig.crashed(self._rig.everyone):
-            raise NotRecovering(f"{', '.join(crashed)} ended without being killed: see its log")
-        roles = cast(tuple[Target, ...], tuple({name.partition("-")[0] for name in victims}))
-        self._log.add(Struck(time.monotonic(), fault, roles, tuple(victims), during))
+    def _struck(self, fault: str, victims: list[str], during: Sequence[str] = ()) -> list[str]:
+        self._rig.require_running()
+        self._log.add(Struck(fault, victims, during))
         return victims
 
-    async def _inflict(self, kind: str, victims: list[str], seconds: float, random: Random) -> None:
-        """Strike a fault that any role can have, and heal it after `seconds`."""
-        rig = self._rig
-        async with contextlib.AsyncExitStack() as undo:
-            if kind == "pause":
-                undo.enter_context(rig.paused(victims))
-            elif kind.startswith("cut off"):
-                role = victims[0].partition("-")[0] if kind.endswith("its kind") else ""
-                others = [name for name in rig.everyone if name not in victims and name.startswith(role)]
-                sides = random.sample([victims, others], 2)
-                await undo.enter_async_context(rig.network.cut(*sides, one_way=kind.endswith("one way")))
-            elif kind == "full disk":
-                undo.enter_context(rig.without_room(victims, random))
-            elif kind == "clock jump":
-                undo.enter_context(rig.under(victims, clock_ahead=random.choice(CLOCK_JUMPS)))
-            else:
-                await rig.kill(victims)
-                undo.callback(rig.start, victims)
-                for name in victims if kind == "power loss" else ():
-                    rig.disks[name].lose_unsynced(random.randrange(TORN_BYTES))
-            await asyncio.sleep(seconds)
+    async def _inflict(
+        self, fault: str, victims: list[str], seconds: tuple[float, float] = OUTAGE_SECONDS, *during: str
+    ) -> None:
+        """Strike a fault that any role can have, and heal it after a time within `seconds`."""
+        async with self._rig.suffering(fault, self._struck(fault, victims, during), self._random):
+            await asyncio.sleep(self._random.uniform(*seconds))
 
-    async def _stop(self, fault: str, victims: list[str], how: signal.Signals = signal.SIGKILL) -> list[str]:
-        await self._rig.kill(self._struck(fault, victims), how)
+    async def _stop(self, fault: str, victims: list[str]) -> list[str]:
+        await self._rig.stop(fault, self._struck(fault, victims), self._random)
         return victims
-
-    async def _lose_power(self, victims: list[str]) -> None:
-        for name in await self._stop("power loss", victims):
-            self._rig.disks[name].lose_unsynced()
 
     async def _outage(self) -> None:
         await asyncio.sleep(self._random.uniform(*OUTAGE_SECONDS))
@@ -100,11 +73,12 @@ class Steps:
                 await asyncio.sleep(0.05)
 
     async def _acknowledged(self) -> None:
-        tail = Tail(self._calls)
-        while not any(write.got == Receipt() and write.verdicts[0].build == BUILD for write in tail.writes()):
-            await asyncio.sleep(0.002)
+        async for write in follow_writes(self._calls):
+            if write.got == Receipt() and write.verdicts[0].build == BUILD:
+                return
 
-    async def _running(self, names: Sequence[str]) -> None:
+    async def _start(self, names: Sequence[str]) -> None:
+        self._rig.start(names)
         async with self._owed(f"{', '.join(names)} did not start"):
             while True:
                 health = await self._rig.ledger.health()
@@ -112,7 +86,8 @@ class Steps:
                     return
                 await asyncio.sleep(0.05)
 
-    async def _recovered(self) -> None:
+    async def recovered(self) -> None:
+        self._rig.start(REPLICAS)
         async with self._owed("the five replicas had not all caught up"):
             while not await self._rig.ledger.settle(1.0):
                 await asyncio.sleep(0.05)
@@ -133,8 +108,7 @@ class Steps:
             while not backup.exists():
                 with contextlib.suppress(LedgerUnavailable):
                     await ledger_admin.back_up(self._rig.ledger, backup)
-        self._rig.backups.append(backup)
-        self._log.add(BackedUp(since, time.monotonic()))
+        self._rig.backups.append((backup, since, time.monotonic()))
 
     async def _answered(self, call: Callable[..., Answer], *arguments: object) -> Answer:
         """Make an engineer's call until a coordinator answers it."""

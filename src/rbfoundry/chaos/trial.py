@@ -1,19 +1,23 @@
-"""One whole run on this machine: a rig, a recorder in a process of its own, and the faults."""
+"""One whole run on this machine: a rig, a recorder in a process of its own, the faults, and the restores."""
 
 import asyncio
 import contextlib
+import shutil
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from rbfoundry.chaos import rig as rigs
-from rbfoundry.chaos.faults import Striker
-from rbfoundry.chaos.history import Recorder, Stuck
+from rbfoundry.chaos.faults import LedgerStriker
+from rbfoundry.chaos.history import Mark, Recorder, Restored, Stuck
 from rbfoundry.chaos.logs import bugs_in
-from rbfoundry.chaos.record import Load
-from rbfoundry.chaos.restore import keep_survivors, restore_and_read
-from rbfoundry.chaos.steps import NotRecovering
+from rbfoundry.chaos.processes import NotRecovering
+from rbfoundry.chaos.record import Load, read_ledger, send_again
+from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
+from rbfoundry.chaos.role_faults import RoleStriker
+from rbfoundry.chaos.writers import connect
 from rbfoundry.core.errors import InputError
+from rbfoundry.replica.admin import restore
 
 
 class RecorderFailed(Exception):
@@ -30,20 +34,64 @@ async def run_trial(
             options = f"--seed={load.seed}", f"--rate={load.rate}", f"--patience={load.patience}"
             recorder = rig.start_recorder(str(calls), *options)
             try:
-                await Striker(rig, calls, log, load.seed, load.patience).strike(faults, rounds)
+                await _strike(rig, calls, log, load, faults, rounds)
             except* NotRecovering as errors:
-                log.add(Stuck(time.monotonic(), str(errors.exceptions[0])))
-                await rig.kill(rig.crashed(rig.everyone))
+                log.add(Stuck(str(errors.exceptions[0])))
+                with contextlib.suppress(NotRecovering):
+                    rig.require_running()
                 rig.start(rig.everyone)
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
-            for backup in [*rig.backups, *await keep_survivors(rig, log)]:
+            await _keep_survivors(rig)
+            for backup, since, until in rig.backups:
                 try:
-                    await asyncio.wait_for(restore_and_read(rig, backup, log), load.patience)
+                    await asyncio.wait_for(_restore_and_read(rig, backup, since, until, log), load.patience)
                 except (InputError, TimeoutError) as error:
-                    log.add(Stuck(time.monotonic(), f"{backup.name} could not be restored: {error!r}"))
+                    log.add(Stuck(f"{backup.name} could not be restored: {error!r}"))
             for name in rig.everyone:
                 for bug in sorted(bugs_in(rig.log(name))):
-                    log.add(Stuck(time.monotonic(), f"{name} logged {bug}"))
+                    log.add(Stuck(f"{name} logged {bug}"))
     return [calls, strikes]
+
+
+async def _strike(
+    rig: Rig, calls: Path, log: Recorder, load: Load, faults: Sequence[str], rounds: int
+) -> None:
+    ledger, enough = LedgerStriker(rig, calls, log, f"{load.seed}/ledger", load.patience), asyncio.Event()
+    await ledger.recovered()
+    async with asyncio.TaskGroup() as tasks:
+        for role in (COORDINATORS, rig.workers, (LEARNER,)):
+            striker = RoleStriker(rig, calls, log, f"{load.seed}/{role[0]}", load.patience)
+            tasks.create_task(striker.harass(role, enough))
+        for _ in range(rounds):
+            await ledger.strike(faults)
+        enough.set()
+    await striker.restart_learner()
+    await ledger.destroy_two()
+
+
+async def _keep_survivors(rig: Rig) -> None:
+    """With two replicas destroyed, each of the other three disks must serve as a backup.
+
+    Only a leader answers clients, so nothing else would show a follower whose state has gone its own way.
+    """
+    since, survivors = time.monotonic(), [name for name in REPLICAS if rig.disks[name].folder.exists()]
+    await rig.kill(rig.everyone)
+    for name in survivors if len(survivors) == len(REPLICAS) - 2 else ():
+        copy = shutil.copytree(rig.disks[name].folder, rig.folder / f"survivor-{name}")
+        rig.backups.append((copy, since, time.monotonic()))
+
+
+async def _restore_and_read(rig: Rig, backup: Path, since: float, until: float, log: Recorder) -> None:
+    """One replica keeps its disk of another ledger, which must not count."""
+    await rig.kill(rig.everyone)
+    restore(backup, restored := backup.with_suffix(".restored"))
+    stray = next(name for name in REPLICAS if rig.disks[name].folder.exists())
+    for name in set(REPLICAS) - {stray}:
+        rig.disks[name].swap_for(restored / name)
+    rig.start(REPLICAS)
+    with contextlib.closing((catalog := connect(rig.layout)).ledger):
+        _, verdicts, requests = await read_ledger(catalog)
+        log.add(Restored(since, until, [(place, Mark.of(record)) for place, record in verdicts], requests))
+        log.add(await send_again(catalog, backup.name, verdicts))

@@ -25,6 +25,8 @@ from rbfoundry.chaos.history import (
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Unreachable
 
 BUILD, SECOND_BUILD, FAULTY_BUILD, WITHDRAWN_BUILD = (
@@ -38,6 +40,10 @@ MIXED_BATCHES = (3, 60)
 WATCH_SECONDS = 0.2
 DISPUTING_SECONDS = 10.0
 """A dispute makes the learner start again, which would hide its earlier slips. So they all come early."""
+
+
+def connect(layout: Layout, role: Role = Role.WORKER) -> CatalogClient:
+    return CatalogClient(layout, Credentials(layout.credentials, role))
 
 
 class Writer:
@@ -178,9 +184,13 @@ class Writer:
         await self._save([samples.by_another_build(record, BUILD)])
 
     async def _read_back(self) -> None:
-        for record in self._earlier(1):
-            with self._history.call(ShowCall(record.key)) as call:
-                call.got = await self._catalog.query(ShowKey(call.key))
+        await look_up([record.key for record in self._earlier(1)], self._catalog, self._history)
+
+
+async def look_up(keys: Sequence[str], catalog: CatalogClient, history: Recorder) -> None:
+    for key in keys:
+        with history.call(ShowCall(key)) as call:
+            call.got = await catalog.query(ShowKey(key))
 
 
 async def count_at(index: int, catalog: CatalogClient, history: Recorder) -> None:

@@ -12,18 +12,9 @@ from rbfoundry.chaos.controllers.trial import run_group
 from rbfoundry.chaos.history import DiskState
 from rbfoundry.chaos.record import Load
 from rbfoundry.cli.commands.node import load_member
-from rbfoundry.cli.connect import Command
-from rbfoundry.cli.options import fault_option, json_option, n_option
+from rbfoundry.cli.options import fault_option, n_option
 from rbfoundry.cli.proofs import prove_bundle
-from rbfoundry.cli.trials import (
-    FILE,
-    folder_option,
-    images_option,
-    load_options,
-    report_on,
-    rounds_option,
-    run_folder,
-)
+from rbfoundry.cli.trials import FILE, load_options, run_and_report, seed_option, trial_options, with_options
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.live import Group, Keys
@@ -33,49 +24,25 @@ from rbfoundry.live import Group, Keys
 @click.argument("file", type=FILE)
 @n_option
 @fault_option
-@load_options
-@rounds_option
-@folder_option
-@images_option
-@json_option
+@trial_options
 def controllers(
-    file: Path,
-    n: int,
-    fault: str,
-    seed: int,
-    rate: int,
-    patience: int,
-    rounds: int,
-    folder: Path | None,
-    images: bool,
-    as_json: bool,
+    file: Path, n: int, fault: str, load: Load, rounds: int, folder: Path | None, images: bool, as_json: bool
 ) -> None:
     """Test the promises of a group of `rbfoundry node` processes that run the protocol in FILE."""
-
     model = Model.parse(n, fault)
     if model.f == 0:
         raise InputError(f"--fault is {fault!r}: expected a model with at least one faulty node")
     prove_bundle(file, [model])
-    with run_folder(folder) as place:
-        report_on(
-            [uvloop.run(run_group(place, file, model, Load(seed, None, rate, patience), rounds, images))],
-            as_json,
-        )
+    run_and_report(lambda place: run_group(place, file, model, load, rounds, images), folder, as_json)
 
 
-def _member_options(command: Command) -> Command:
-    options = (
-        click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE),
-        click.argument("group", metavar="GROUP.json", type=FILE),
-        click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file."),
-        click.option("--data", metavar="DIR", required=True, help="This member's own folder."),
-        click.option(
-            "--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file."
-        ),
-    )
-    for option in reversed(options):
-        command = option(command)
-    return command
+_member_options = with_options(
+    click.argument("protocol", metavar="BUNDLE|FILE.rbp", type=FILE),
+    click.argument("group", metavar="GROUP.json", type=FILE),
+    click.option("--keys", metavar="FILE", required=True, type=FILE, help="This member's key file."),
+    click.option("--data", metavar="DIR", required=True, help="This member's own folder."),
+    click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file."),
+)
 
 
 @click.command()
@@ -101,33 +68,29 @@ def member(
     listen: str | None,
     disk: DiskState,
     liars: tuple[str, ...],
-    seed: int,
-    rate: int,
-    patience: int,
+    load: Load,
 ) -> None:
     """Run one controller under load, and add its history to FILE. Strike the faults yourself.
 
     Run one on each machine of a group, with FILE on a disk that is not struck. SIGHUP is passed on. When all
     are up, send each a SIGTERM, the liars first: they stop the load, wait for each other's lines, and exit.
     """
-
     name, names = Keys.load(keys).member, Group.load(group).names
     if unknown := set(liars) - set(names):
         raise InputError(f"--liar is {min(unknown)!r}: expected one of {', '.join(names)}")
     arguments = [str(protocol), str(group), f"--keys={keys}", f"--data={data}"]
     arguments += [f"--listen={listen}"] if listen else []
-    arguments += [f"--seed={seed}"] if name in liars else []
-    honest, load = len(names) - len(set(liars)), Load(seed, None, rate, patience)
-    uvloop.run(record_member(file, name, name in liars, honest, arguments, disk, load))
+    arguments += [f"--seed={load.seed}"] if name in liars else []
+    record_member(file, name, name in liars, len(names) - len(set(liars)), arguments, disk, load)
 
 
 @click.command()
 @_member_options
 @click.option("--first-start", is_flag=True, help="This member has never run before.")
 @click.option(
-    "--attack", "attacks", type=click.Choice(list(ATTACKS)), multiple=True, help="[default: each in turn]"
+    "--attack", "attacks", type=click.Choice(ATTACKS), multiple=True, help="[default: each in turn]"
 )
-@click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, show_default=True)
+@seed_option
 def liar(
     protocol: Path,
     group: Path,
@@ -144,7 +107,7 @@ def liar(
     """
     load = partial(load_member, protocol, group, keys)
     controller = LyingController(*load(), Path(data), first_start=first_start, listening=listen)
-    uvloop.run(lie(controller, load, attacks or list(ATTACKS), seed))
+    uvloop.run(lie(controller, load, attacks or ATTACKS, seed))
 
 
 COMMANDS = (controllers, member, liar)

@@ -3,16 +3,19 @@
 import shutil
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Coroutine, Sequence
+from functools import reduce, wraps
 from pathlib import Path
+from typing import Any
 
 import click
+import uvloop
 
 from rbfoundry.chaos.history import History
 from rbfoundry.chaos.judge import judge
 from rbfoundry.chaos.judge.findings import Report
-from rbfoundry.cli.connect import Command
+from rbfoundry.chaos.record import Load
+from rbfoundry.cli.options import json_option
 from rbfoundry.cli.roles import made_folder
 from rbfoundry.cli.terminal import paragraph, print_json
 from rbfoundry.core.errors import InputError
@@ -22,56 +25,73 @@ SHOWN_BREACHES = 5
 FILE = click.Path(path_type=Path, dir_okay=False)
 
 
-_seed_option = click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, show_default=True)
-_patience_option = click.option(
-    "--patience",
-    metavar="SECONDS",
-    type=click.IntRange(1, 86_400),
-    default=180,
-    show_default=True,
-    help="How long a recovery, or the work left after the load, may take before it counts as lost.",
-)
-rounds_option = click.option(
-    "--rounds", type=click.IntRange(1), default=1, show_default=True, help="Times for each fault."
-)
-folder_option = click.option(
-    "--folder",
-    type=click.Path(path_type=Path, file_okay=False),
-    help="A new folder for the history, logs and disks.  [default: a temporary one, kept unless all holds]",
-)
-images_option = click.option(
-    "--images",
-    is_flag=True,
-    help="Give each process an ext4 image, so that the kernel loses power and fills up. Needs root.",
-)
+def with_options(*options: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    return lambda command: reduce(lambda inner, option: option(inner), reversed(options), command)
 
 
-def load_options(command: Command) -> Command:
-    rate = click.option(
+def _as_load(command: Callable[..., None]) -> Callable[..., None]:
+    @wraps(command)
+    def with_load(seed: int, rate: int, patience: int, seconds: int | None = None, **others: object) -> None:
+        command(load=Load(seed, seconds, rate, patience), **others)
+
+    return with_load
+
+
+seed_option = click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, show_default=True)
+load_options = with_options(
+    seed_option,
+    click.option(
         "--rate",
         type=click.IntRange(30, 100_000),
         default=300,
         show_default=True,
         help="New verdicts a second that the writers aim at, or broadcasts that the controllers are given.",
-    )
-    return _seed_option(rate(_patience_option(command)))
+    ),
+    click.option(
+        "--patience",
+        metavar="SECONDS",
+        type=click.IntRange(1, 86_400),
+        default=180,
+        show_default=True,
+        help="How long a recovery, or the work left after the load, may take before it counts as lost.",
+    ),
+    _as_load,
+)
+"""The command gets them as one `load`."""
+trial_options = with_options(
+    load_options,
+    click.option(
+        "--rounds", type=click.IntRange(1), default=1, show_default=True, help="Times for each fault."
+    ),
+    click.option(
+        "--folder",
+        type=click.Path(path_type=Path, file_okay=False),
+        help="A new folder for the history, logs and disks.  [default: temporary, but kept unless all holds]",
+    ),
+    click.option(
+        "--images",
+        is_flag=True,
+        help="Give each process an ext4 image, so that the kernel loses power and fills up. Needs root.",
+    ),
+    json_option,
+)
 
 
-@contextmanager
-def run_folder(folder: Path | None) -> Iterator[Path]:
-
+def run_and_report(
+    trial: Callable[[Path], Coroutine[None, None, list[Path]]], folder: Path | None, as_json: bool
+) -> None:
+    """`trial` records a history in a new folder, and returns its files."""
     place = made_folder(folder or Path(tempfile.mkdtemp(prefix="rbfoundry-chaos-")))
     if any(place.iterdir()):
         raise InputError(f"{place} is not empty: expected a new folder, because its disks will be destroyed")
     click.echo(f"Recording in {place}. A round of all the faults takes a minute or two.", err=True)
-    yield place
+    report_on(uvloop.run(trial(place)), as_json)
     if folder is None:
         shutil.rmtree(place)
 
 
 def report_on(files: Sequence[Path], as_json: bool) -> None:
     """Returns only if every promise held."""
-
     report = judge(History.read(files))
     if as_json:
         print_json(report)

@@ -155,8 +155,8 @@ class DisturbedMachine(Machine):
         return super().accept(payload, urgent)
 
     def on_section(self, peer: Peer, section: Section) -> None:
-        if self.liar is not None and self.liar.hear(peer, section):
-            return
+        if self.liar is not None:
+            self.liar.hear(peer, section)
         if not isinstance(section, Votes):
             super().on_section(peer, section)
         elif not self.withholds_votes:

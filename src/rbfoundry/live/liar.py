@@ -3,7 +3,6 @@
 Each attack is one burst, and may be repeated. Liars collude: all draw the same plan for a slot from the seed.
 """
 
-import hashlib
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import cycle
@@ -15,14 +14,12 @@ from rbfoundry.controller.config import MAX_PAYLOAD, Config
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.wire import (
-    GENERATIONS,
     LANES,
     ORDINARY,
     PAGE,
     TAG,
     Again,
     Ask,
-    Chunk,
     Report,
     Section,
     StreamName,
@@ -35,8 +32,7 @@ from rbfoundry.controller.machine.wire import (
 
 # Each attack has generations of its own, so that one that leaves a stream stuck does not spoil the others.
 FORKED = 1, 2
-_DIVIDED, _HOLED, _SPAMMED, _JUNK = (3, 4), 5, 6, 7
-_CHUNK_BYTES = 8 << 10
+DIVIDED, HOLED, SPAMMED, JUNK = (3, 4), 5, 6, 7
 
 
 class Liar:
@@ -47,8 +43,6 @@ class Liar:
         self._rng = Random(f"{seed} {self._config.name}")
         self._used: Counter[bytes] = Counter()  # slots, by stream
         self._open: dict[tuple[bytes, int], Value] = {}  # what it wants decided, by stream and slot
-        self._holes: list[tuple[bytes, int]] = []
-        self._payloads: dict[bytes, bytes] = {}  # the large ones that it will serve, by digest
         self._seen: dict[bytes, tuple[int, bytes]] = {}  # in each honest stream: the latest slot, and a value
 
     @property
@@ -59,20 +53,13 @@ class Liar:
     def _victims(self) -> list[str]:
         return [name for name in self._config.names if name not in self._liars]
 
-    def hear(self, peer: Peer, section: Section) -> bool:
-        """Returns whether it has dealt with the section."""
-        if isinstance(section, Votes) and peer.name not in self._liars:
-            if StreamName.read(section.stream).origin not in self._liars:
-                for slot, _, value, _ in section.items:
-                    if slot > self._seen.get(section.stream, (-1,))[0]:
-                        self._seen[section.stream] = slot, value
-        elif isinstance(section, Want) and (payload := self._payloads.get(section.digest)):
-            starts = range(0, len(payload), _CHUNK_BYTES)
-            chunks = (Chunk(section.request, payload[start : start + _CHUNK_BYTES]) for start in starts)
-            if peer.outbox is not None:
-                peer.outbox.serve(section.stream, section.digest, chunks)
-            return True
-        return False
+    def hear(self, peer: Peer, section: Section) -> None:
+        if isinstance(section, Votes) and {peer.name, StreamName.read(section.stream).origin}.isdisjoint(
+            self._liars
+        ):
+            for slot, _, value, _ in section.items:
+                if slot > self._seen.get(section.stream, (-1,))[0]:
+                    self._seen[section.stream] = slot, value
 
     def attack(self) -> None:
         """A little of most attacks, for a live run."""
@@ -87,7 +74,7 @@ class Liar:
         """Be an origin that tells two camps different things, and back each camp up in some way."""
         protocol = self._config.protocol
         first_types = {rule.type for rule in protocol.rules if not rule.tests}
-        for origin, generation in zip(cycle(self._liars), _DIVIDED):
+        for origin, generation in zip(cycle(self._liars), DIVIDED):
             stream, slot, plan = self._next_slot(generation, origin=origin)
             zero, one = (self._value(plan, b"valve%d=%b" % (slot, state)) for state in (b"OPEN", b"CLOSED"))
             camp = self._some(plan)
@@ -121,14 +108,14 @@ class Liar:
             votes = [(slot + 1, kind, forged, b"") for kind in range(len(self._config.protocol.types))]
             self._say(self._victims, *[Votes(stream, votes)] * 2, Witness(stream, slot + 1, [forged]))
         plan = self._plan(b"pose", self._config.group.epoch)
-        unused = StreamName(self._config.group.epoch, _JUNK, ORDINARY, plan.choice(self._victims)).id
+        unused = StreamName(self._config.group.epoch, JUNK, ORDINARY, plan.choice(self._victims)).id
         for _ in range(self._config.f + 1):
             self._vote_for(unused, 0, self._value(self._plan(unused, 0), b"forged"), self._victims)
 
     def flood(self, pages: int) -> None:
         """Values that can never be decided, some with payloads that do not exist, and requests for all."""
         rng, kinds = self._rng, len(self._config.protocol.types)
-        own = StreamName(self._config.group.epoch, _JUNK, ORDINARY, self._config.name).id
+        own = StreamName(self._config.group.epoch, JUNK, ORDINARY, self._config.name).id
         streams = [(own, 1), *((stream, slot) for stream, (slot, _) in self._seen.items())]
         for _ in range(pages if kinds else 0):
             stream, slot = rng.choice(streams)
@@ -145,50 +132,14 @@ class Liar:
         """Tell some that it has every broadcast that there will ever be."""
         self._say(self._some(self._rng), Report([(stream, 0, 1 << 40) for stream in self._seen][-PAGE:]))
 
-    def leave_a_hole(self, behind: int, size: int) -> None:
-        """Have `behind` values decided after a slot that stays empty, and fill the hole of the last time."""
-        while self._holes:
-            stream, slot = self._holes.pop()
-            self._propose(stream, slot, self._value(self._plan(stream, slot), b"hole"))
-        self._holes.append(self._next_slot(_HOLED)[:2])
-        for _ in range(behind):
-            self._broadcast(_HOLED, b"waiting", size=size)
-
-    def spam(self, size: int) -> None:
-        """A broadcast that is valid and large."""
-        self._broadcast(_SPAMMED, b"spam", size=size)
-
-    def open_streams(self) -> None:
-        """Broadcast in every stream that it may have, and in some that cannot exist."""
-        for generation in (*FORKED, *_DIVIDED, _HOLED, _JUNK):
-            self._broadcast(generation, b"stream", lane=LANES[-1])
-        rng, config = self._rng, self._config
-        for _ in range(PAGE):
-            epoch, generation = rng.randrange(config.group.epoch + 2), rng.randrange(GENERATIONS, 1 << 60)
-            stream, value = StreamName(epoch, generation, ORDINARY, config.name).id, self._value(rng, b"none")
-            self._vote_for(stream, 0, value, self._victims)
-            self._say(self._victims, Report([(stream, 0, 1)]), Witness(stream, 0, [encode(value)]))
-
     def straddle_epochs(self) -> None:
         """Broadcast in the present epoch and in the one before, to only some members until it repeats."""
         present = self._machine.epochs.newest.number
         for epoch in range(max(present - 1, 1), present + 1):
-            stream, slot, plan = self._next_slot(_SPAMMED, lane=LANES[-1], epoch=epoch)
+            stream, slot, plan = self._next_slot(SPAMMED, lane=LANES[-1], epoch=epoch)
             value = self._value(plan, b"epoch%d=%d" % (epoch, slot))
             self._vote_for(stream, slot, value, self._some(plan))
             self._open[stream, slot] = value
-
-    def repeat(self) -> int:
-        """Say again what a reset connection may have lost. Returns how many broadcasts some member lacks."""
-        for (stream, slot), value in list(self._open.items()):
-            if slot < min(self._reported(stream), default=0) or self._is_stale(stream):
-                del self._open[stream, slot]
-            else:
-                self._vote_for(stream, slot, value, self._victims)
-        return len(self._open)
-
-    def _is_stale(self, stream: bytes) -> bool:
-        return self._machine.epochs.find(StreamName.read(stream).epoch) not in self._machine.epochs.open
 
     def _reported(self, stream: bytes) -> list[int]:
         return [peer.taken(stream) for peer in self._machine.peers.connected() if peer.name in self._victims]
@@ -201,15 +152,6 @@ class Liar:
         slot = max(self._used[stream], *self._reported(stream), 0)  # an earlier start may have used some
         self._used[stream] = slot + 1
         return stream, slot, self._plan(stream, slot)
-
-    def _broadcast(self, generation: int, word: bytes, *, lane: int = ORDINARY, size: int = 0) -> None:
-        stream, slot, plan = self._next_slot(generation, lane=lane)
-        payload = (b"%b %d" % (word, slot)).ljust(size)
-        if size:
-            self._payloads[hashlib.sha256(payload).digest()] = payload
-            while len(self._payloads) > PAGE:
-                del self._payloads[next(iter(self._payloads))]
-        self._propose(stream, slot, self._value(plan, payload))
 
     def _propose(self, stream: bytes, slot: int, value: Value) -> None:
         self._open[stream, slot] = value

@@ -1,30 +1,33 @@
-"""What the program beside one controller remembers: the lines that it gave, and the events that it got.
+"""The program beside one controller: it gives lines, reads events, and adds both to the history.
 
-It does no I/O. All that it knows comes from the history's events, so a later start can work it out again.
+All that it remembers comes from the history's events, so a later start can work it out again.
 """
 
+import contextlib
 import hashlib
 from dataclasses import dataclass, field
-from typing import Any
+from pathlib import Path
+from typing import IO, Any
 
 import msgspec
 
-from rbfoundry.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted
+from rbfoundry.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted, Recorder
 
 TICK_SECONDS = 0.02
 QUIET_SECONDS = 1.0
 """The last wait, in which a stray delivery would still be seen."""
-MAX_UNACCEPTED = 500
-MAX_BURST = 100
-"""Lines in one write. A pipe takes a small write whole."""
+MAX_UNACCEPTED, MAX_BURST = 500, 100
+"""Lines, in all and in one write. They fit in a pipe, so no write waits."""
 _LONGEST_TEXT = 200
 
 
 @dataclass(slots=True)
 class Program:
-    """One that `keeps_position` asks for each event exactly once."""
+    """One that `keeps_position` asks for each event exactly once. The controller prints to a file."""
 
     name: str
+    history: Recorder
+    output: Path
     keeps_position: bool
     lies: bool = False
     attacking: bool = False
@@ -37,17 +40,46 @@ class Program:
     got: set[str] = field(default_factory=set)
     """From this disk."""
     health: dict[str, Any] = field(default_factory=dict)
+    pipe: IO[bytes] | None = None
+    _read: int = 0
 
-    def next_start(self, disk: DiskState) -> NodeStarted:
-        resumes = self.keeps_position and disk == "kept" and not self.lies
-        return NodeStarted(self.name, disk, self.position if resumes else None, self.lies)
+    def begin(self, disk: DiskState) -> list[str]:
+        """Returns the `rbfoundry` command for the controller's next start, without its files."""
+        after = self.position if self.keeps_position and disk == "kept" and not self.lies else None
+        self._add(NodeStarted(self.name, disk, after, self.lies))
+        self.output.write_bytes(b"")
+        self._read = 0
+        command = ["chaos", "liar"] if self.lies else ["node"]
+        return command + ["--first-start"] * (disk == "new") + [f"--after={after}"] * (after is not None)
 
-    def next_input(self, rate: float) -> NodeInput | None:
-        """One tick's lines, unless too many wait to be accepted."""
-        if self.lies or len(self.sent) - len(self.accepted) >= MAX_UNACCEPTED:
-            return None
-        count = min(max(round(rate * TICK_SECONDS), 1), MAX_BURST)
-        return NodeInput(self.name, [f"{self.name}/{self.given + offset}" for offset in range(count)])
+    def feed(self, rate: float) -> None:
+        """Give one tick's lines, unless too many wait to be accepted."""
+        if not self.lies and len(self.sent) - len(self.accepted) < MAX_UNACCEPTED:
+            count = min(max(round(rate * TICK_SECONDS), 1), MAX_BURST)
+            self.give([f"{self.name}/{self.given + offset}" for offset in range(count)])
+
+    def give(self, lines: list[str]) -> None:
+        """They are recorded first, so that no line is delivered that the history lacks."""
+        if self.pipe:
+            self._add(NodeInput(self.name, lines))
+            with contextlib.suppress(BrokenPipeError):
+                self.pipe.write("".join(f"{line}\n" for line in lines).encode())
+
+    def listen(self) -> None:
+        """Of a liar's long text, the history keeps the size and a hash."""
+        with self.output.open("rb") as file:
+            file.seek(self._read)
+            *lines, _ = file.read().split(b"\n")
+        for line in lines:
+            self._read += len(line) + 1
+            printed = msgspec.json.decode(line)
+            if len(text := printed.get("text", "")) > _LONGEST_TEXT:
+                printed |= {"text": hashlib.sha256(text.encode()).hexdigest(), "size": len(text)}
+            self._add(NodeOutput(self.name, printed))
+
+    def _add(self, event: Event) -> None:
+        self.history.add(event)
+        self.note(event)
 
     def note(self, event: Event) -> None:
         if isinstance(event, NodeStarted):
@@ -69,23 +101,3 @@ class Program:
             elif "text" in printed:
                 self.got.add(printed["text"])
                 self.large_bytes += printed.get("size", 0)
-
-
-def read_output(name: str, line: bytes) -> NodeOutput:
-    """Of a liar's long text, the history keeps the size and a hash."""
-    printed = msgspec.json.decode(line)
-    if len(text := printed.get("text", "")) > _LONGEST_TEXT:
-        printed |= {"text": hashlib.sha256(text.encode()).hexdigest(), "size": len(text)}
-    return NodeOutput(name, printed)
-
-
-def start_command(start: NodeStarted) -> list[str]:
-    """The `rbfoundry` command for this start, without its files."""
-    command = ["chaos", "liar"] if start.lies else ["node"]
-    if start.disk == "new":
-        return [*command, "--first-start"]
-    return command if start.after is None else [*command, f"--after={start.after}"]
-
-
-def as_bytes(given: NodeInput) -> bytes:
-    return "".join(f"{line}\n" for line in given.lines).encode()

@@ -7,7 +7,6 @@ while the others are struck.
 
 import asyncio
 import contextlib
-import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -17,8 +16,8 @@ from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.liar import ATTACKS
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS, Program
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
+from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
-from rbfoundry.chaos.steps import CLOCK_JUMPS, NotRecovering
 from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
 
@@ -27,7 +26,12 @@ FAULTS = (
     *("empty disk", "old disk", "barely old disk", "full disk"),
     *("clock set back, empty disk", "clock set back, old disk"),
 )
-POWER_LOSSES = ("power loss", "power loss of all")
+POWER_LOSSES = (
+    "power loss",
+    "power loss, torn writes",
+    "power loss of all",
+    "power loss of all, torn writes",
+)
 """These need images: a controller overwrites its files in place, and syncs them in native code."""
 STORM_FAULTS = 6
 LAST_QUIET_SECONDS = Timing().stall + 2 * Timing().ask_again
@@ -40,7 +44,7 @@ _MIB_PER_LINE_A_SECOND = 0.06
 
 async def run_group(
     folder: Path, protocol: Path, model: Model, load: Load, rounds: int, images: bool
-) -> Path:
+) -> list[Path]:
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
@@ -53,16 +57,16 @@ async def run_group(
             await _Striker(group, history, model, load).run(rounds)
         finally:
             await group.kill(group.names)
-    return file
+    return [file]
 
 
 class _Striker:
     def __init__(self, group: Group, history: Recorder, model: Model, load: Load) -> None:
         self._group, self._history, self._model, self._load = group, history, model, load
-        self._random = Random(load.seed)
+        self._random, self._power_losses = Random(load.seed), POWER_LOSSES if group.images else ()
 
     async def run(self, rounds: int) -> None:
-        faults = (*FAULTS, *(POWER_LOSSES if self._group.images else ()))
+        faults = (*FAULTS, *self._power_losses)
         async with asyncio.TaskGroup() as tasks:
             listening = tasks.create_task(self._group.listen())
             feeding = tasks.create_task(self._group.feed(self._load.rate))
@@ -77,7 +81,7 @@ class _Striker:
                 feeding.cancel()
                 await self._finish()
             except NotRecovering as error:
-                self._history.add(Stuck(time.monotonic(), str(error)))
+                self._history.add(Stuck(str(error)))
             feeding.cancel()
             listening.cancel()
         self._history.add(GroupSettled())
@@ -96,26 +100,17 @@ class _Striker:
     async def _let_liars_attack(self, rounds: int) -> None:
         group, random = self._group, self._random
         liars = random.sample(group.names[1:], self._model.liars)
-        others = [
-            "kill",
-            "stop",
-            "pause",
-            "cut off",
-            "cut off one way",
-            *(POWER_LOSSES if group.images else ()),
-        ]
+        others = ["kill", "stop", "pause", "cut off", "cut off one way", *self._power_losses]
         for name in liars:
             group.programs[name].lies = True
-        for attack in [
-            attack for _ in range(rounds) for attack in random.sample(list(ATTACKS), len(ATTACKS))
-        ]:
+        for attack in [attack for _ in range(rounds) for attack in random.sample(ATTACKS, len(ATTACKS))]:
             await group.kill(liars)
             group.lying_options = [f"--attack={attack}", f"--seed={self._load.seed}"]
             group.start(liars)
             await self._until(
                 "no attack began", lambda: all(group.programs[name].attacking for name in liars)
             )
-            self._history.add(Struck(time.monotonic(), f"liars: {attack}", ("node",), tuple(liars)))
+            self._history.add(Struck(f"liars: {attack}", liars))
             await asyncio.sleep(QUIET_SECONDS)
             await self._caught_up(STALL_SHARE)
             if attack == "spam":
@@ -137,26 +132,16 @@ class _Striker:
         group, random = self._group, self._random
         if fault == "storm":
             for _ in range(STORM_FAULTS):
-                await self._strike(
-                    random.choice(["kill", "power loss" if group.images else "kill", "pause", "cut off"])
-                )
+                stop = random.choice(self._power_losses[:2] or ["kill"])
+                await self._strike(random.choice(["kill", stop, "pause", "cut off"]))
                 await asyncio.sleep(random.uniform(0.0, 1.5))
             return
         most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
-        everyone = fault in ("kill all", "power loss of all", "new epoch")
         candidates = group.names if fault == "new epoch" else group.honest
-        victims = random.sample(candidates, len(candidates) if everyone else random.randint(1, most))
-        seconds = random.uniform(0.0, 2.0)
-        self._history.add(Struck(time.monotonic(), fault, ("node",), tuple(victims)))
-        if fault == "pause":
-            with group.paused(victims):
-                await asyncio.sleep(seconds)
-        elif fault.startswith("cut off"):
-            async with group.network.cut(
-                victims, set(group.names) - set(victims), one_way=fault != "cut off"
-            ):
-                await asyncio.sleep(seconds)
-        elif fault == "new epoch":
+        count = len(candidates) if " all" in fault or fault == "new epoch" else random.randint(1, most)
+        victims, seconds = random.sample(candidates, count), random.uniform(0.0, 2.0)
+        self._history.add(Struck(fault, victims))
+        if fault == "new epoch":
             group.make_epoch()
             for name in victims:
                 group.reload(name)
@@ -164,34 +149,24 @@ class _Striker:
         elif fault.startswith("clock"):
             jump = random.choice(CLOCK_JUMPS)
             with group.under(victims, clock_ahead=-abs(jump) if "back" in fault else jump):
-                await self._restart(fault.rpartition(", ")[2], victims, seconds)
+                await self._inflict(fault.partition(", ")[2] or "kill", victims, seconds)
                 await self._caught_up()
-        elif fault == "full disk":
-            with group.without_room(victims, random):
-                await asyncio.sleep(seconds)
-                await group.kill(victims)  # Those that needed room have stopped by themselves.
-            group.start(victims)
         else:
-            await self._restart(fault, victims, seconds)
+            await self._inflict(fault, victims, seconds)
 
-    async def _restart(self, fault: str, victims: list[str], seconds: float) -> None:
+    async def _inflict(self, fault: str, victims: list[str], seconds: float) -> None:
         group = self._group
         if fault.endswith("old disk"):
             await group.copy_disks(victims)
             if fault == "old disk":
                 await self._caught_up()
             await asyncio.sleep(QUIET_SECONDS if fault == "old disk" else self._random.uniform(0.0, 0.05))
-        await group.kill(victims, signal.SIGTERM if fault == "stop" else signal.SIGKILL)
-        for name in victims:
-            if fault.endswith("old disk"):
-                group.disks[name].put_copy_back()
-                group.next_disks[name] = "old"
-            elif fault == "empty disk":
-                group.disks[name].empty()
-                group.next_disks[name] = "empty"
-            elif fault in POWER_LOSSES:
-                group.disks[name].lose_unsynced(self._random.randrange(2))
-        await asyncio.sleep(seconds)
+        if fault.endswith(("old disk", "empty disk")):
+            group.next_disks |= dict.fromkeys(victims, "empty" if fault == "empty disk" else "old")
+        async with group.suffering(fault, victims, self._random):
+            await asyncio.sleep(seconds)
+            if fault == "full disk":
+                await group.kill(victims)  # Those that needed room have stopped by themselves.
         group.start(victims)
 
     async def _caught_up(self, share: float = 1.0) -> None:
@@ -216,8 +191,7 @@ class _Striker:
         seconds = self._load.patience * share
         deadline = time.monotonic() + seconds
         while not holds():
-            if crashed := self._group.crashed(self._group.names):
-                raise NotRecovering(f"{', '.join(crashed)} ended without being killed: see its log")
+            self._group.require_running()
             if time.monotonic() > deadline:
                 raise NotRecovering(f"after {seconds:g} s {otherwise}")
             await asyncio.sleep(0.05)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from typing import TypeVar
 
 from rbfoundry.chaos.history import Call, History, NodeStarted, Struck
-from rbfoundry.chaos.judge import access, answers, claims, controllers, costs, jobs, learner, ledger, proofs
+from rbfoundry.chaos.judge import answers, claims, controllers, costs, jobs, learner, ledger, proofs
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding, Outcome, Report
 
@@ -23,7 +23,7 @@ PROMISES = {
     "10. Stale and withdrawn writers change nothing": ledger.stale_writes_do_not_count,
     "11. A conflict opens a dispute, and nothing else does": ledger.conflicts_are_disputed,
     "12. The cluster recovers by itself": jobs.service_returns,
-    "13. Nobody is served beyond their token or certificate": access.outsiders_are_refused,
+    "13. Nobody is served beyond their token or certificate": jobs.outsiders_are_refused,
     "14. Answers and the atlas claim nothing false": claims.claims_are_true,
     "15. No answer is dearer than what the ledger held": costs.none_is_dearer,
 }

@@ -18,7 +18,6 @@ from rbfoundry.chaos.history import (
     StatusCall,
     Stored,
     Struck,
-    Target,
     WithdrawCall,
     WriteCall,
 )
@@ -99,9 +98,10 @@ class Facts:
     def check_verdicts(self, outcome: str) -> list[tuple[api.Check, dict[str, Any]]]:
         return [(c, c.verdict) for c in self.checks.values() if c.verdict and c.verdict["verdict"] == outcome]
 
-    def faults(self, role: Target) -> int:
+    def faults(self, role: str) -> int:
         """Those that are listed, or else those that clients noticed, which is all that is known elsewhere."""
-        return sum(role in strike.roles for strike in self.history.of(Struck)) or self._noticed(role)
+        listed = (any(name.startswith(role) for name in strike.victims) for strike in self.history.of(Struck))
+        return sum(listed) or self._noticed(role)
 
     def restarts(self) -> int:
         healths = [call.got for call in self.history.of(HealthCall) if call.got]
@@ -112,7 +112,7 @@ class Facts:
         leaders = [call.got.leader for call in self.history.of(HealthCall) if call.got and call.got.leader]
         return sum(one != other for one, other in pairwise(leaders))
 
-    def _noticed(self, role: Target) -> int:
+    def _noticed(self, role: str) -> int:
         if role == "replica":
             return self.restarts() + self.leader_changes()
         if role == "coordinator":

@@ -1,4 +1,4 @@
-"""The promises about work: nothing acknowledged is lost or changes its answer, and service returns."""
+"""The promises about work: none is lost or changes its answer, service returns, and outsiders get none."""
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -12,8 +12,9 @@ from rbfoundry.chaos.judge.facts import Facts, in_answer
 from rbfoundry.chaos.judge.findings import Finding
 
 _JobCall = RequestCall | CheckCall | AuditCall
-UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
+_UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
 _JUDGED_ELSEWHERE = ("NotFound", "Conflict")
+_REFUSALS = ("Unauthorized", "Forbidden", "InputError: a coordinator may not", "InputError: a worker may not")
 BURST = 16
 
 
@@ -106,7 +107,7 @@ def service_returns(facts: Facts, finding: Finding) -> None:
     for stuck in facts.history.of(Stuck):
         finding.breaches.append(stuck.problem)
     for call in facts.history.of(Call):
-        expected = call.error.startswith((*UNANSWERED, *_JUDGED_ELSEWHERE))
+        expected = call.error.startswith((*_UNANSWERED, *_JUDGED_ELSEWHERE))
         expected |= isinstance(call, BarredCall)
         finding.demand(expected or not call.error, f"a {type(call).__name__} ended in {call.error}")
     for status in facts.statuses:
@@ -118,3 +119,15 @@ def service_returns(facts: Facts, finding: Finding) -> None:
     finding.rests_on(facts.faults("replica"), "faults of replicas")
     finding.rests_on(round(1000 * longest), "ms in the longest wait for a write", 0)
     finding.rests_on(facts.end is not None, "final readings")
+
+
+def outsiders_are_refused(facts: Facts, finding: Finding) -> None:
+    calls = facts.history.of(BarredCall)
+    for call in calls:
+        finding.demand(not call.got, f"{call.attempt} at {call.started:.3f}, and is served")
+        expected = call.error.startswith((*_REFUSALS, *_UNANSWERED))
+        finding.demand(expected or not call.error, f"{call.attempt}, and gets {call.error}")
+    refused = [call.attempt for call in calls if call.error.startswith(_REFUSALS)]
+    finding.rests_on(len(refused), "calls refused", 10)
+    finding.rests_on(len(set(refused)), "kinds of them", 6)
+    finding.rests_on(facts.faults("coordinator"), "faults of coordinators")

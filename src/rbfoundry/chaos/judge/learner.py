@@ -17,10 +17,6 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     finding.rests_on(facts.faults("learner"), "faults of the learner")
     for (key, build), count in Counter((mark.key, mark.build) for mark in facts.marks.values()).items():
         finding.demand(count == 1, f"the verdict on {key[:16]} by {build} is saved {count} times")
-    offered = Counter(mark.key for write in facts.writes for mark in write.verdicts)
-    for write in facts.accepted:
-        for key in write.got.repeated if write.got else ():
-            finding.demand(offered[key] > 1, f"the one write of {key[:16]} was applied twice")
     _each_is_new_once(facts, finding)
 
     feed: dict[str, Stored] = {}

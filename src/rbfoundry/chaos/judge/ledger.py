@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 
 from rbfoundry import api
 from rbfoundry.chaos.history import (
-    BackedUp,
     CountCall,
     JoinCall,
     Mark,
@@ -56,10 +55,9 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
     keys = {mark.key for mark in facts.positions if mark.outcome == "verified"}
     for proof in (proof for shown in facts.handed_out().values() for _, proof in shown):
         finding.demand(proof.key in keys, f"the pass for {proof.key[:16]} was handed out, and is not saved")
-    backups, restores = facts.history.of(BackedUp), facts.history.of(Restored)
-    finding.rests_on(len(restores), "backups restored", len(backups))
-    for backup, restored in zip(backups, restores, strict=True) if len(backups) == len(restores) else ():
-        _backup_is_whole(facts, finding, backup, restored)
+    finding.rests_on(len(facts.history.of(Restored)), "backups restored", 0)
+    for backup in facts.history.of(Restored):
+        _backup_is_whole(facts, finding, backup)
 
 
 def _none_is_saved_again(facts: Facts, finding: Finding) -> None:
@@ -74,9 +72,9 @@ def _none_is_saved_again(facts: Facts, finding: Finding) -> None:
                 )
 
 
-def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored: Restored) -> None:
+def _backup_is_whole(facts: Facts, finding: Finding, backup: Restored) -> None:
     """It holds all that was saved before it was asked for, in the same places, and nothing from after it."""
-    held = {mark: position for position, mark in restored.verdicts}
+    held = {mark: position for position, mark in backup.verdicts}
     for mark, at in facts.saved_at.items():
         if at < backup.since and not facts.is_hidden(mark):
             finding.demand(mark in held, f"{_named(mark)} was saved before the backup, and is not in it")
@@ -91,15 +89,11 @@ def _backup_is_whole(facts: Facts, finding: Finding, backup: BackedUp, restored:
         finding.demand(
             mark.build not in out, f"the restored ledger has forgotten that {mark.build} is withdrawn"
         )
-    asked = {call.id for call in facts.history.of(RequestCall) if call.got and call.ended < backup.since}
-    for name in sorted(asked.difference(request.id for request in restored.requests)):
+    before = [call.got for call in facts.history.of(RequestCall) if call.got and call.ended < backup.since]
+    closed = {request.id for request in before if request.closed}
+    for name in sorted({request.id for request in before} - {request.id for request in backup.requests}):
         finding.breaches.append(f"request {name} was saved before the backup, and is not in it")
-    closed = {
-        call.id
-        for call in facts.history.of(RequestCall)
-        if call.got and call.got.closed and call.ended < backup.since
-    }
-    for request in restored.requests:
+    for request in backup.requests:
         finding.demand(not shown_in(request), f"request {request.id} is served unproved after a restore")
         if request.id in closed:
             same = _as_written(request) == _as_written(facts.answered[request.id])

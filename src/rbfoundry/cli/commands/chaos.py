@@ -12,35 +12,19 @@ from rbfoundry.chaos.trial import RecorderFailed, run_trial
 from rbfoundry.cli import chaos_controllers
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
-from rbfoundry.cli.trials import (
-    FILE,
-    folder_option,
-    images_option,
-    load_options,
-    report_on,
-    rounds_option,
-    run_folder,
-)
+from rbfoundry.cli.trials import FILE, load_options, report_on, run_and_report, trial_options
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.layout import Layout
 
 
 @click.group(invoke_without_command=True, commands=chaos_controllers.COMMANDS)
-@load_options
-@rounds_option
+@trial_options
 @click.option(
     "--only", metavar="FAULT", multiple=True, help="Of the ledger's faults, this one. May be repeated."
 )
 @click.option("--workers", type=click.IntRange(2, 64), default=3, show_default=True)
-@folder_option
-@images_option
-@json_option
-@click.pass_context
 def command(
-    context: click.Context,
-    seed: int,
-    rate: int,
-    patience: int,
+    load: Load,
     rounds: int,
     only: tuple[str, ...],
     workers: int,
@@ -52,18 +36,15 @@ def command(
 
     Exits with 0 if every promise held, 10 if one was broken, and 20 if the run did too little to test one.
     """
-    if context.invoked_subcommand is not None:
+    if click.get_current_context().invoked_subcommand is not None:
         return
-
     if unknown := [name for name in only if name not in LEDGER_FAULTS]:
         raise InputError(f"--only is {unknown[0]!r}: expected one of {', '.join(LEDGER_FAULTS)}")
-    load = Load(seed, None, rate, patience)
-    with run_folder(folder) as place:
-        try:
-            files = uvloop.run(run_trial(place, load, workers, only or list(LEDGER_FAULTS), rounds, images))
-        except RecorderFailed as error:
-            raise click.ClickException(str(error)) from error
-        report_on(files, as_json)
+    faults = only or list(LEDGER_FAULTS)
+    try:
+        run_and_report(lambda place: run_trial(place, load, workers, faults, rounds, images), folder, as_json)
+    except RecorderFailed as error:
+        raise click.ClickException(str(error)) from error
 
 
 @command.command()
@@ -73,23 +54,12 @@ def command(
 @click.option("--cluster", metavar="URL,...", required=True, help="Where the coordinators serve engineers.")
 @click.option("--seconds", type=click.IntRange(1), help="How long the load lasts.  [default: until SIGTERM]")
 @load_options
-def record(
-    file: Path,
-    replicas: str,
-    credentials: Path,
-    cluster: str,
-    seconds: int | None,
-    seed: int,
-    rate: int,
-    patience: int,
-) -> None:
+def record(file: Path, replicas: str, credentials: Path, cluster: str, load: Load) -> None:
     """Load a running cluster, and write its clients' history to FILE. Strike the faults yourself.
 
     The ledger must be new, and is of no use afterwards. It needs worker.pem and coordinator.pem.
     """
-
     layout = Layout(credentials, parse_addresses(replicas), ())
-    load = recording.Load(seed, seconds, rate, patience)
     uvloop.run(recording.record(layout, cluster.split(","), load, file))
 
 
