@@ -6,6 +6,9 @@ import itertools
 import json
 import signal
 from collections.abc import Sequence
+from random import Random
+
+from msgspec.structs import replace
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
@@ -117,6 +120,11 @@ class _Attacker(Liar):
             while len(self._payloads) > PAGE:
                 del self._payloads[next(iter(self._payloads))]
         self._propose(stream, slot, self._value(plan, payload))
+
+    def _value(self, plan: Random, payload: bytes) -> wire.Value:
+        """It names each member's present life. Otherwise, after restarts, all would come as `replayed`."""
+        lives = tuple(peer.life for peer in self._machine.peers.values() if peer.life)
+        return replace(super()._value(plan, payload), greets=lives)
 
     def _repeat(self) -> None:
         """Say again what a reset connection may have lost, until all have it or its epoch is over."""
