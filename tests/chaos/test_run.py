@@ -271,9 +271,51 @@ def a_smaller_groups_protocol_left_untried(history: h.History) -> None:
     shown_earlier(history, request, request.question.n - 1, better)
 
 
+@shows_as(15, "though the ledger held")
+def a_protocol_for_several_models_left_untried(history: h.History) -> None:
+    request = first_answer(
+        history,
+        lambda r: r.front and len(r.question.faults) > 1 and r.question.n > 7 and r.question.seconds != 0,
+    ).got
+    better = replace(request.front[0], messages=request.front[0].messages - 8, steps=1)
+    shown_earlier(history, request, request.question.n - 1, better)
+
+
 @shows_as(15, "the atlas lacks")
 def an_atlas_that_forgets(history: h.History) -> None:
     [call for call in history.of(h.AtlasCall) if call.got][-1].got = api.Atlas(())
+
+
+def last_retraction(history: h.History) -> h.RequestCall:
+    return [c for c in history.of(h.RequestCall) if c.got and c.got.answer and c.got.answer.retracted][-1]
+
+
+@shows_as(16, "was disputed at")
+def an_answer_from_before_its_dispute(history: h.History) -> None:
+    call = last_retraction(history)
+    call.got = Facts(history).answered[call.id]
+
+
+@shows_as(16, "needlessly")
+def a_sound_protocol_retracted(history: h.History) -> None:
+    call = last_answer(history)
+    change_answer(call, protocols=(), retracted=tuple(found.key for found in call.got.answer.protocols))
+
+
+@shows_as(16, "more than it calls retracted")
+def a_retraction_that_brings_another_protocol(history: h.History) -> None:
+    change_answer(last_retraction(history), protocols=last_answer(history).got.answer.protocols)
+
+
+@shows_as(16, "no alarm says")
+def a_retraction_that_nobody_is_told_of(history: h.History) -> None:
+    (end,) = history.of(h.Ended)
+    end.alarms = [replace(alarm, requests=()) for alarm in end.alarms]
+
+
+@shows_as(6, "had ended as")
+def a_protocol_that_leaves_unnamed(history: h.History) -> None:
+    change_answer(last_retraction(history), retracted=())
 
 
 @pytest.fixture

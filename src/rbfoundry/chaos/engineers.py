@@ -1,6 +1,7 @@
 """Engineers who use the HTTP API through the ordinary client, each on a thread. They judge nothing."""
 
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
@@ -88,6 +89,14 @@ class Engineer:
             with self._history.call(AtlasCall()) as call:
                 call.got = self.client.atlas()
             self._answer(samples.borderline_question(self._random), stop)
+
+    def doubt(self, stop: threading.Event, dispute: Callable[[api.Found], None]) -> None:
+        """Have a real winner disputed, and then keep reading its request and asking the same again."""
+        for winner in self._answer(samples.DOUBTED, stop)[:1]:
+            dispute(winner)
+        while not stop.wait(SURVEY_SECONDS):
+            self._call(self._jobs[0], "read")
+            self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])), stop)
 
     def begin(self, question: api.Question | api.CheckQuestion | None, doom: float = 0.0) -> _Job:
         """`doom` is the chance that it will be cancelled."""

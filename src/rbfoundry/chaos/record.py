@@ -32,7 +32,7 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import Tokens
 
 ENGINEERS = ("engineer1", "engineer2", "engineer3")
-PLANNERS, SURVEYOR = ("planner1", "planner2"), "surveyor"
+PLANNERS, SURVEYOR, DOUBTER = ("planner1", "planner2"), "surveyor", "doubter"
 CROWD = tuple(f"crowd{number}" for number in range(1, 33))
 CROWD_WAIT_SECONDS, SECONDS_BETWEEN_BURSTS = 0.2, 4.0
 WRITERS = ("writer1", "writer2", "writer3")
@@ -103,7 +103,7 @@ class _Recording:
     def __init__(self, layout: Layout, sites: Sequence[str], load: Load, history: Recorder) -> None:
         self._load, self._history = load, history
         self._stop, self._stop_threads, self._give_up = asyncio.Event(), threading.Event(), threading.Event()
-        self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(PLANNERS) + len(CROWD) + 4)
+        self._threads = ThreadPoolExecutor(len(ENGINEERS) + len(PLANNERS) + len(CROWD) + 5)
         authority = layout.credentials / AUTHORITY_FILE if sites[0].startswith("https:") else None
 
         def engineer(name: str, turn: int, wait: float = 0.0) -> Engineer:
@@ -128,6 +128,8 @@ class _Recording:
             writers.Writer(name, writers.connect(layout), self._catalog, history, verdicts, load.seed)
             for name in WRITERS
         ]
+        one = engineer(DOUBTER, 1)
+        self._engineers[one] = partial(one.doubt, dispute=self._writers[0].to_dispute.append)
         self._outsider = Outsider(layout, sites, authority, history, verdicts, load.seed)
 
     async def run(self) -> None:

@@ -1,7 +1,7 @@
 """What the clients send: questions, files to check, and real verdicts for the writers.
 
 Writers use only `crash:1,uniform` and `crash:2,uniform`, and engineers never do, so the keys that the writers
-dispute on purpose are in no engineer's answer.
+dispute on purpose are in no engineer's answer. The exception is the winner for `DOUBTED`.
 """
 
 from dataclasses import replace
@@ -11,6 +11,7 @@ import msgspec
 
 from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
+from rbfoundry.chaos.judge.bounds import cost_of_a_listener
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
@@ -36,19 +37,21 @@ _HOPELESS_BUDGET = 45
 """For ten nodes and two liars. No theorem refuses it, and no protocol is known that meets it."""
 ENDLESS = api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
 """It stays open until it is cancelled."""
+DOUBTED = api.Question(7, ("crash:5",), 100)
+"""No other question has its fault model."""
 _SMALLEST_GROUPS = {
     ("byzantine:2",): 7,
     ("crash:3,uniform",): 7,
     ("byzantine:1",): 4,
-    ("crash:2",): 4,
-    ("crash:3",): 5,
-    ("crash:4",): 6,
     ("crash:2", "byzantine:1"): 6,
     ("byzantine:1,crash:1",): 6,
     ("byzantine:2", "crash:3"): 9,
+    ("crash:2",): 4,
+    ("crash:3",): 5,
+    ("crash:4",): 6,
 }
-"""The shapes that are asked for with default options. The first three grow by Lemma 5 of docs/bounds.md."""
-_GROWING = 3
+"""The shapes that are asked for with default options. The first six are also grown."""
+_GROWING = 6
 _LARGEST_GROUP = 16
 
 
@@ -61,8 +64,8 @@ def default_question(random: Random, *, growing: bool = False) -> api.Question:
 
 def larger_question(random: Random, smaller: api.Question, winner: api.Found) -> api.Question:
     """Its budget is what adding nodes to `winner` costs, which a short search alone would seldom meet."""
-    model, n = smaller.models()[0], random.randint(smaller.n + 1, _LARGEST_GROUP)
-    budget = winner.messages + (model.f + model.liars + 1) * (n - smaller.n)
+    n = random.randint(smaller.n + 1, _LARGEST_GROUP)
+    budget = winner.messages + (cost_of_a_listener(smaller.models()) or n) * (n - smaller.n)
     return api.Question(n, smaller.faults, budget, first=random.random() < 0.3)
 
 
@@ -145,10 +148,10 @@ class Verdicts:
                 self._keys.add(key)
                 return record_of(form.text, replace(verdict, build=build), _NOTE)
 
-    def contradicting(self, passed: VerdictRecord, build: str) -> VerdictRecord:
+    def contradicting(self, key: str, model: Model, source: str, build: str) -> VerdictRecord:
         """A failure, as a faulty build might report it, for a key that has passed."""
-        body = unpack_body(self.new(build, "failed").body) | {"key": passed.key}
-        return VerdictRecord(passed.key, passed.model, passed.source, "failed", build, pack_body(body), _NOTE)
+        body = unpack_body(self.new(build, "failed").body) | {"key": key}
+        return VerdictRecord(key, model, source, "failed", build, pack_body(body), _NOTE)
 
     def _text(self, n: int) -> str:
         pick = self._random.choice

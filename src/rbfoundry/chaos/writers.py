@@ -9,6 +9,7 @@ import time
 from collections.abc import Collection, Sequence
 from random import Random
 
+from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Join, ReadVerdicts, SaveVerdicts, ShowKey, Totals
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode
 from rbfoundry.chaos import samples
@@ -67,6 +68,8 @@ class Writer:
         self._stamps: list[Stamp] = []
         self._sent: list[VerdictRecord] = []
         self.doubtful: list[str] = []
+        self.to_dispute: list[api.Found] = []
+        """Answers to `samples.DOUBTED`, which any thread may add."""
 
     async def write(self, stop: asyncio.Event, rate: float) -> None:
         began = time.monotonic()
@@ -81,6 +84,8 @@ class Writer:
         while not stop.is_set():
             due = time.monotonic() + BATCH / rate
             await self._save_new()
+            if self.to_dispute:
+                await self._dispute(self.to_dispute.pop())
             if self._random.random() < 0.04 * len(turns):
                 await self._random.choice(turns)()
             if self._random.random() < 0.005 and time.monotonic() - began < DISPUTING_SECONDS:
@@ -159,12 +164,22 @@ class Writer:
         passed = self._verdicts.new(BUILD, "verified")
         self.doubtful.append(passed.key)
         if await self._save([passed]):
-            await self._save([self._verdicts.contradicting(passed, FAULTY_BUILD)])
+            await self._save(
+                [self._verdicts.contradicting(passed.key, passed.model, passed.source, FAULTY_BUILD)]
+            )
+
+    async def _dispute(self, found: api.Found) -> None:
+        self.doubtful.append(found.key)
+        failed = self._verdicts.contradicting(
+            found.key, samples.DOUBTED.models()[0], found.source, FAULTY_BUILD
+        )
+        while not await self._save([failed]):
+            pass
 
     async def _contradict_at_once(self) -> None:
         passed = self._verdicts.new(BUILD, "verified")
         self.doubtful.append(passed.key)
-        failed = self._verdicts.contradicting(passed, FAULTY_BUILD)
+        failed = self._verdicts.contradicting(passed.key, passed.model, passed.source, FAULTY_BUILD)
         others = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
         await self._save(self._shuffled([passed, failed, *others]))
         await self._save([samples.by_another_build(passed, SECOND_BUILD)])  # The key stays disputed.

@@ -4,7 +4,17 @@ from collections.abc import Callable, Mapping
 from typing import TypeVar
 
 from rbfoundry.chaos.history import Call, History, NodeStarted, Struck
-from rbfoundry.chaos.judge import answers, claims, controllers, costs, jobs, learner, ledger, proofs
+from rbfoundry.chaos.judge import (
+    answers,
+    claims,
+    controllers,
+    costs,
+    jobs,
+    learner,
+    ledger,
+    proofs,
+    retractions,
+)
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding, Outcome, Report
 
@@ -26,6 +36,7 @@ PROMISES = {
     "13. Nobody is served beyond their token or certificate": jobs.outsiders_are_refused,
     "14. Answers and the atlas claim nothing false": claims.claims_are_true,
     "15. No answer is dearer than what the ledger held": costs.none_is_dearer,
+    "16. A disputed protocol leaves every answer": retractions.disputed_protocols_leave,
 }
 
 

@@ -38,6 +38,7 @@ def fewest_messages(models: Sequence[Model], steps: int | None) -> int | None:
 
 def cost_of_a_listener(models: Sequence[Model]) -> int | None:
     """By Lemma 5, each new node takes this many messages, and all of them one step. None if it is silent."""
-    model, each = models[0], models[0].f + models[0].liars + 1
-    applies = len(models) == 1 and (model.uniform or not model.crashes) and model.n >= max(each, model.f + 2)
-    return each if applies else None
+    f, liars = max(model.f for model in models), max(model.liars for model in models)
+    every_delivery_counts = all(model.uniform or not model.crashes for model in models)
+    each = f + (liars if every_delivery_counts else f) + 1
+    return each if models[0].n >= max(each, f + 2) else None

@@ -24,13 +24,14 @@ def claims_are_true(facts: Facts, finding: Finding) -> None:
     for (_, models, *_), found in protocols.items():
         for falsehood in _in_protocol(found, models):
             finding.breaches.append(f"protocol {found.key[:16]}: {falsehood}")
-    passes = {mark.key for mark in facts.positions if mark.outcome == "verified"}
     cells = {cell for call in facts.history.of(AtlasCall) if call.got for cell in call.got.cells}
     for cell in cells:
         for falsehood in _in_cell(cell):
             finding.breaches.append(f"the atlas at {cell.n} and {'+'.join(cell.faults)}: {falsehood}")
         for point in cell.front if facts.end else ():
-            finding.demand(point.key in passes, f"the atlas shows {point.key[:16]}, which has no saved pass")
+            finding.demand(
+                point.key in facts.passes, f"the atlas shows {point.key[:16]}, which has no saved pass"
+            )
     answers = [request.answer for request in facts.answered.values() if request.answer]
     finding.rests_on(sum(answer.outcome == "impossible" for answer in answers), "answers of impossible")
     finding.rests_on(sum(any(f.optimal for f in answer.protocols) for answer in answers), "optimal answers")

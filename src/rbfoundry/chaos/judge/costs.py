@@ -82,7 +82,7 @@ def _held(facts: Facts) -> _Held:
     held: _Held = defaultdict(dict)
 
     def note(family: frozenset[str], n: int, shown: Sequence[api.Found | api.Point], at: float) -> None:
-        for cost in (_Cost(n, one.messages, one.steps) for one in shown):
+        for cost in (_Cost(n, one.messages, one.steps) for one in shown if one.key not in facts.contradicted):
             held[family][cost] = min(at, held[family].get(cost, math.inf))
 
     for call in facts.history.of(RequestCall):

@@ -76,7 +76,10 @@ class Facts:
         for write in self.writes:
             for mark in write.verdicts:
                 outcomes[mark.key].add(mark.outcome)
+        for found in (found for request in self.requests for found in shown_in(request)):
+            outcomes[found.key].add("verified")
         self.contradicted = {key for key, said in outcomes.items() if said >= {"verified", "failed"}}
+        self.passes = {mark.key for mark in self.positions if mark.outcome == "verified"} | self.contradicted
         self.last_reports = {
             call.key: call.got for call in history.of(ShowCall) if self.end and call.started >= self.end.since
         }

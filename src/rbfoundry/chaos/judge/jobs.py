@@ -11,6 +11,7 @@ from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, Requ
 from rbfoundry.chaos.judge.facts import Facts, in_answer
 from rbfoundry.chaos.judge.findings import Finding
 
+_Job = api.Request | api.Check | api.Audit
 _JobCall = RequestCall | CheckCall | AuditCall
 _UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
 _JUDGED_ELSEWHERE = ("NotFound", "Conflict")
@@ -32,7 +33,7 @@ def none_is_lost(facts: Facts, finding: Finding) -> None:
             finding.demand(listed[name] == 1, f"request {name} is listed {listed[name]} times")
         for request in facts.end.requests:
             finding.demand(request.id in jobs, f"nobody sent request {request.id}")
-            same = _result(facts.answered.get(request.id, request)) == _result(request)
+            same = _is_unchanged(facts.answered.get(request.id, request), request)
             finding.demand(same, f"request {request.id} is listed with another answer than it was given")
     submitted = Counter(call.id for call in calls if call.action == "submit" and call.got)
     finding.rests_on(len(submitted), "requests, checks and audits", 10)
@@ -54,7 +55,7 @@ def _bursts(calls: Sequence[RequestCall]) -> int:
 def _follow(name: str, calls: Sequence[_JobCall], finding: Finding, must_end: bool) -> None:
     """One client makes all the calls about a job, so they are in order."""
     first: _JobCall | None = None
-    result, cancelled = None, False
+    ended, cancelled = None, False
     for call in calls:
         cancelled |= call.action == "cancel"
         asked = _question(call)
@@ -74,18 +75,32 @@ def _follow(name: str, calls: Sequence[_JobCall], finding: Finding, must_end: bo
             finding.demand(cancelled or call.got.state != "cancelled", f"{name} was cancelled by nobody")
         now = _result(call.got)
         finding.demand(now or call.action != "cancel", f"{name} stayed open when it was cancelled")
-        finding.demand(
-            result in (None, now), f"{name} had ended as {result}, and at {call.ended:.3f} was {now}"
-        )
-        result = result or now
-    finding.demand(result or not (first and must_end), f"{name} was saved, and never ended")
+        if ended is None:
+            ended = call.got if now else None
+        elif not _is_unchanged(ended, call.got):
+            finding.breaches.append(
+                f"{name} had ended as {_result(ended)}, and at {call.ended:.3f} was {now}"
+            )
+    finding.demand(ended or not (first and must_end), f"{name} was saved, and never ended")
+
+
+def _is_unchanged(ended: _Job, now: _Job) -> bool:
+    """What a retraction leaves of an answer is judged by promise 16."""
+    if (
+        isinstance(ended, api.Request)
+        and isinstance(now, api.Request)
+        and now.answer
+        and now.answer.retracted
+    ):
+        ended, now = replace(ended, answer=None), replace(now, answer=None)
+    return _result(ended) == _result(now)
 
 
 def _question(call: _JobCall) -> object:
     return None if isinstance(call, AuditCall) else call.question
 
 
-def _result(job: api.Request | api.Check | api.Audit) -> tuple[object, ...] | None:
+def _result(job: _Job) -> tuple[object, ...] | None:
     """What may never change once a job has ended."""
     if isinstance(job, api.Audit):
         return (job.total,) if job.done else None

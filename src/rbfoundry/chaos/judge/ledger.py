@@ -52,9 +52,10 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
         if position < facts.end.verdicts:
             kept_there = facts.marks.get(position, mark if facts.is_hidden(mark) else None)
             finding.demand(kept_there == mark, f"position {position} held {_named(mark)}, and no longer does")
-    keys = {mark.key for mark in facts.positions if mark.outcome == "verified"}
     for proof in (proof for shown in facts.handed_out().values() for _, proof in shown):
-        finding.demand(proof.key in keys, f"the pass for {proof.key[:16]} was handed out, and is not saved")
+        finding.demand(
+            proof.key in facts.passes, f"the pass for {proof.key[:16]} was handed out, and is not saved"
+        )
     finding.rests_on(len(facts.history.of(Restored)), "backups restored", 0)
     for backup in facts.history.of(Restored):
         _backup_is_whole(facts, finding, backup)

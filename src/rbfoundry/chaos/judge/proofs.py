@@ -121,7 +121,7 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
             run.outcome != "violated", f"the live run in {run.folder} on {run.worker}: {run.report}"
         )
     for request in facts.end.requests if facts.end else ():
-        winner = request.answer.protocols[:1] if request.answer else ()
+        winner = request.answer.protocols[:1] if request.answer and not request.answer.retracted else ()
         ran = all(proof.live for found in winner for proof in found.proofs)
         finding.demand(ran, f"the winner of request {request.id} was never run")
     awaited = [
