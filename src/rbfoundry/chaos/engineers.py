@@ -92,11 +92,14 @@ class Engineer:
 
     def doubt(self, stop: threading.Event, dispute: Callable[[api.Found], None]) -> None:
         """Have a real winner disputed, and then keep reading its request and asking the same again."""
-        for winner in self._answer(samples.DOUBTED, stop)[:1]:
-            dispute(winner)
+        doubted = None
         while not stop.wait(SURVEY_SECONDS):
-            self._call(self._jobs[0], "read")
-            self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])), stop)
+            if doubted:
+                self._call(doubted, "read")
+                self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])), stop)
+            elif protocols := self._answer(samples.DOUBTED, stop):
+                doubted = self._jobs[-1]
+                dispute(protocols[0])
 
     def begin(self, question: api.Question | api.CheckQuestion | None, doom: float = 0.0) -> _Job:
         """`doom` is the chance that it will be cancelled."""

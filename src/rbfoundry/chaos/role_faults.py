@@ -8,9 +8,10 @@ import time
 from collections.abc import Sequence
 
 from rbfoundry import api
-from rbfoundry.chaos.record import DOUBTER, ENGINEERS
+from rbfoundry.chaos.record import ENGINEERS
 from rbfoundry.chaos.rig import LEARNER
 from rbfoundry.chaos.steps import OUTAGE_SECONDS, Steps
+from rbfoundry.chaos.writers import DOUBTING_BUILD
 from rbfoundry.core.errors import InputError
 
 RIVAL_SECONDS = (4.5, 7.0)
@@ -55,12 +56,9 @@ class RoleStriker(Steps):
 
     async def restart_learner(self) -> None:
         """Last of all it resumes from a checkpoint, with no dispute or lost file to make it read again."""
-        async with self._owed("the disputed answer had not been retracted"):
-            request = None
-            while not (request and request.answer and request.answer.retracted):
-                await asyncio.sleep(0.1)
-                with contextlib.suppress(api.Unavailable, InputError):
-                    request = await asyncio.to_thread(self._rig.client.request, f"{DOUBTER}-0")
+        async with self._owed("no real answer had been disputed"):
+            while DOUBTING_BUILD.encode() not in await asyncio.to_thread(self._calls.read_bytes):
+                await asyncio.sleep(0.5)
         async with self._owed("the learner had written no checkpoint"):
             checkpoint = self._rig.disks[LEARNER].folder / "checkpoint"
             for _ in range(2):  # The first may be of an empty learner.

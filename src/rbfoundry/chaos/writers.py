@@ -30,8 +30,8 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Unreachable
 
-BUILD, SECOND_BUILD, FAULTY_BUILD, WITHDRAWN_BUILD = (
-    f"chaos-{name}" for name in ("first", "second", "faulty", "withdrawn")
+BUILD, SECOND_BUILD, FAULTY_BUILD, DOUBTING_BUILD, WITHDRAWN_BUILD = (
+    f"chaos-{name}" for name in ("first", "second", "faulty", "doubting", "withdrawn")
 )
 BATCH = 4
 REPEATED_BATCH = 400
@@ -171,7 +171,7 @@ class Writer:
     async def _dispute(self, found: api.Found) -> None:
         self.doubtful.append(found.key)
         failed = self._verdicts.contradicting(
-            found.key, samples.DOUBTED.models()[0], found.source, FAULTY_BUILD
+            found.key, samples.DOUBTED.models()[0], found.source, DOUBTING_BUILD
         )
         while not await self._save([failed]):
             pass
