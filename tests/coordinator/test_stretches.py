@@ -1,5 +1,7 @@
 """How long a default request is searched, and what the searches of a family's sizes do for each other."""
 
+from collections import Counter
+
 import pytest
 
 from rbfoundry import api
@@ -161,3 +163,14 @@ def test_a_budget_that_is_nearly_met_is_given_up_later_than_a_hopeless_one():
     assert not world.submit("near-again", budget=28).closed
     assert seconds_until_closed(world) == pytest.approx(timing.NEAR_CPU / 64, abs=1)
     assert world.submit("again", budget=29).answer.outcome == "none-found"
+
+
+def test_a_searched_cell_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_time(monkeypatch):
+    world = asked()
+    world.find(FAIR)
+    seconds_until_closed(world)
+    monkeypatch.setattr("rbfoundry.coordinator.scheduler.divide", lambda *_: (Counter(), Counter()))
+    world.submit("open", budget=20)
+    world.submit("timed", n=8, seconds=1)
+    world.run(timing.PATIENCE - timing.LONG_STRETCH + TICK)
+    assert (world.costs("open"), world.costs("timed")) == ([], None)

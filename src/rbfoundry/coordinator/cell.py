@@ -118,7 +118,10 @@ class Cell:
         self.advice, self.advised_at = Advice(), -math.inf
         self.workers = self.streams = self.losses = 0
         self.running = False
-        """Whether its clock runs, which it does from its first worker until nobody needs the search."""
+        """Whether its clock runs, which it does from its first worker until nobody needs the search.
+
+        A default search that is taken up again has had a worker, so its wait for the next one counts.
+        """
         self.flushed_at, self.reviewed_at = 0.0, -math.inf
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
         self.roomy = False

@@ -192,7 +192,10 @@ class Searches:
                 continue
             cell.learn(cell.front, None, self._generation)
             family.review(cell, self.clock, self.version, self.attempts, roomy)
-            cell.running = bool(cell.workers or (cell.running and cell.needs.searching))
+            resumed = cell.record.effort.cpu_seconds > 0 and all(
+                waiter.record.question.seconds is None for waiter in cell.needs.searching
+            )
+            cell.running = bool(cell.workers or ((cell.running or resumed) and cell.needs.searching))
             if cell.unsaved:
                 self._unsaved[cell.scope] = cell
             if not (
