@@ -36,6 +36,11 @@ def listed(cases):
     return [(c["source"], c["n"], per_node.faults_of(Model.parse(c["n"], c["fault"]))) for c in cases]
 
 
+def test_the_engines_agree_on_the_violations_that_planted_bugs_lose():
+    """Each is the shortest of some 80,000 random protocols on which one bug of the benchmark's shows."""
+    compared(listed(map(json.loads, (DATA / "rare-violations.jsonl").read_text().splitlines())))
+
+
 def test_each_engine_alone_gives_the_known_answers():
     cases = [case for case in ANSWERS if case["n"] <= 10]
     tally = compared(listed(cases))
@@ -50,10 +55,6 @@ def test_the_engines_agree_on_protocols_rich_in_cycles():
 def test_the_engines_agree_on_edited_records():
     walks = [per_node.walk(f"engines/{number}", 6, most_nodes=7) for number in range(4)]
     compared((text, model.n, per_node.faults_of(model)) for walk in walks for text, model, _ in walk)
-
-
-def test_the_engines_agree_where_a_planted_bug_once_hid():
-    compared(listed(map(json.loads, (DATA / "rare-violations.jsonl").read_text().splitlines())))
 
 
 def test_the_records_need_no_solver():
@@ -112,6 +113,17 @@ def test_a_solver_that_is_stopped_again_and_again_gives_the_same_answers(monkeyp
                 continue
         assert violation in (case["violations"] or [None])
     assert next(looks) > 1000
+
+
+def test_a_turn_that_the_solver_does_not_finish_decides_nothing(monkeypatch):
+    forecasts, violation = iter([10.0]), violations.Questions.violation
+
+    def late_unless_placed(questions, deadline, placement=None):
+        return violation(questions, deadline if placement else 0, placement)
+
+    monkeypatch.setattr(Bounds, "forecast", lambda _: next(forecasts, 0.0))
+    monkeypatch.setattr(violations.Questions, "violation", late_unless_placed)
+    assert recheck(source("wrong-single-value"), 7, 2, 0, False).outcome == "failed"
 
 
 def test_more_kinds_of_step_than_rows_go_to_the_solver():

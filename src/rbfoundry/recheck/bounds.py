@@ -10,15 +10,13 @@ lock holds the value. Each branch decides whether one step is taken with 0, and 
 
 1. The steps taken with 1 are among those that follow when every message with 1 arrives, the liars send them
    all, and no `send` passes a lock known to hold 0. Only the locks of those steps can hold 1.
-2. A step is taken with 0 if correct nodes' taken steps enable it, unless it is a `send` whose lock can hold
-   1.
+2. A step that correct nodes' taken steps enable is taken with 0, unless it is a `send` whose lock can hold 1.
 3. Each step taken with 0 was first enabled by earlier such steps and some help: messages of faulty nodes. The
    node still has that help in the final state, so it must not force, as in 2, a step known to be untaken.
 
-A violation needs a wronged node, which may deliver 1, or is correct and may lack 0. It also needs a correct
-origin, or a delivery of 1 with an origin that is no liar, or another node that delivers 0. (If the origin
-lies and only 1 is delivered, swap the values.) A branch ends when the bounds exclude that or contradict each
-other.
+A violation needs a delivery of 1, or a correct node that cannot deliver 0. It also needs a delivery of 0, or
+a correct origin, or a delivery of 1 with an origin that is no liar. (If the origin lies and only 1 is
+delivered, swap the values.) A branch ends when the bounds exclude that or contradict each other.
 
 When a node's step has been tried as taken, the other branch has it untaken at all of the node's twins: a
 state in which a twin takes it becomes one of the first branch when the two nodes are exchanged.

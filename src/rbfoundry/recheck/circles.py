@@ -55,7 +55,7 @@ class Circles:
         return {} if self._facts.isdisjoint(missing) else missing
 
     def _of_families(self, true: set[int], missing: Missing) -> list[list[int]]:
-        """For each group, its missing gates and the rest of each family in which no gate is derived."""
+        """For each group, its missing gates and the whole of each family in which no gate is derived."""
         circles = []
         for group in self._families if len(self._family_circles) < MOST_FAMILY_CIRCLES else ():
             circle: set[int] = set()
@@ -63,9 +63,9 @@ class Circles:
             for family in group:
                 lacking = missing.keys() & family
                 circle |= lacking
-                if lacking and lacking == true.intersection(family):
+                if lacking == true.intersection(family):
                     circle.update(family)
-                    largest = max(largest, len(family))
+                    largest = max(largest, len(family) if lacking else 0)
             if largest >= SMALLEST_FAMILY and sorted(circle) not in self._family_circles:
                 circles.append(sorted(circle))
         self._family_circles += circles

@@ -59,7 +59,7 @@ class Encoding:
 
     def placed(self, placement: Placement) -> int:
         """Whether these nodes are the liars and the faulty ones, for a placement that uses every fault."""
-        liars, faulty = ranks(placement.liars), ranks(placement.faulty)
+        liars, faulty = [*ranks(placement.liars)], [*ranks(placement.faulty)]
         return self.program.all([*(self.liar[n] for n in liars), *(self.faulty[n] for n in faulty)])
 
     def acted(self, index: int, node: int, value: int) -> int:

@@ -16,8 +16,10 @@ from rbfoundry.recheck.run import Adversary, Run
 from rbfoundry.recheck.solver import NoAnswerError, OutOfTimeError, Solver, check_clock
 from rbfoundry.recheck.wiring import Wiring
 
-# The solver may use this share of the time that the branch and bound is forecast to need.
-SOLVERS_SHARE = 0.2
+# The solver may use this share of the time that the branch and bound is forecast to need, beyond a wait so
+# short that the solver would seldom beat it.
+SOLVERS_SHARE = 0.3
+SHORT_WAIT_SECONDS = 0.6
 # In less than this it hardly gets started.
 SHORTEST_TURN_SECONDS = 0.05
 
@@ -66,7 +68,7 @@ def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | Non
     used = 0.0
     while bounds.left != []:
         check_clock(deadline)
-        turn = SOLVERS_SHARE * bounds.forecast() - used
+        turn = SOLVERS_SHARE * (bounds.forecast() - SHORT_WAIT_SECONDS) - used
         if turn >= SHORTEST_TURN_SECONDS:
             try:
                 return questions().violation(min(deadline, time.monotonic() + turn))

@@ -10,7 +10,7 @@
 #define LOWEST __builtin_ctz
 #define COUNT __builtin_popcount
 #define ONLY(node) ((Nodes)1 << (node))
-static const Nodes ORIGIN = 1, EVERYONE = ~(Nodes)0, NO_HELP[TYPES];
+static const Nodes ORIGIN = 1, NO_HELP[TYPES];
 
 /* What is known of the final state that we look for. */
 typedef struct {
@@ -27,17 +27,17 @@ static inline Nodes heard(const Test *test, const Nodes *steps) {
     return senders;
 }
 
-/* Whether a trigger holds, given `help` by type and the messages of `steps`: all with 1, correct ones with 0.
- */
+/* Whether a trigger holds on correct nodes' `steps` and `help` by type. NULL stands for all possible help. */
 static inline bool enabled(Question *q, int row, int node, int value, const Nodes *steps, const Nodes *help) {
     const Step *step = &q->step[row][node];
-    Nodes arriving = value ? EVERYONE : q->correct;
     q->effort -= step->triggers;
     for (int i = 0; i < step->triggers; i++) {
         const Test *t = step->trigger[i].test, *end = t + step->trigger[i].tests;
         if (value && t == end) continue;
-        while (t < end && COUNT((heard(t, steps) & arriving) | (help[t->type] & t->senders)) >= t->threshold)
-            t++;
+        for (; t < end; t++) {
+            Nodes sent = heard(t, steps) & (help ? q->correct : ~(Nodes)0);
+            if (COUNT(sent | ((help ? help[t->type] : q->liars) & t->senders)) < t->threshold) break;
+        }
         if (t == end) return true;
     }
     return false;
@@ -50,20 +50,19 @@ static inline Nodes excused(const Question *q, const Bounds *b, int row) {
 
 /* Bound 1: all that the liars can start with 1. */
 static void bound_one(Question *q, Bounds *b) {
-    Nodes one[ROWS] = {0}, lies[TYPES];
-    for (int type = 0; type < TYPES; type++)
-        lies[type] = q->liars, b->contested[type] = 0;
+    Nodes one[ROWS] = {0};
+    memset(b->contested, 0, sizeof b->contested);
     for (bool again = true; again;) {
         again = false;
         for (int row = DELIVER + 1; row < q->rows; row++) {
             Nodes locked = b->locked[q->type[row]];
             EACH (node, b->one[row] & ~one[row] & ~(q->obeys_lock[row] ? locked : 0))
-                if (enabled(q, row, node, 1, one, lies)) one[row] |= ONLY(node), again = true;
+                if (enabled(q, row, node, 1, one, NULL)) one[row] |= ONLY(node), again = true;
             b->contested[q->type[row]] |= one[row] & ~locked;
         }
     }
     EACH (node, b->one[DELIVER])
-        if (enabled(q, DELIVER, node, 1, one, lies)) one[DELIVER] |= ONLY(node);
+        if (enabled(q, DELIVER, node, 1, one, NULL)) one[DELIVER] |= ONLY(node);
     memcpy(b->one, one, sizeof one);
 }
 
@@ -77,8 +76,10 @@ static bool force(Question *q, Bounds *b) {
             if (b->taken[row] & ~b->zero[row]) return false;
         }
     }
-    EACH (node, q->at[DELIVER] & q->correct & ~b->taken[DELIVER])
-        if (enabled(q, DELIVER, node, 0, b->taken, NO_HELP)) b->taken[DELIVER] |= ONLY(node);
+    EACH (node, q->correct & ~b->taken[DELIVER]) {
+        if (!enabled(q, DELIVER, node, 0, b->taken, NO_HELP)) break; /* one node left out is enough */
+        b->taken[DELIVER] |= ONLY(node);
+    }
     return true;
 }
 
@@ -106,7 +107,8 @@ static bool helped(Question *q, const Bounds *b, int node, const Test *test, int
     return found;
 }
 
-static inline bool possible(Question *q, const Bounds *b, int row, int node, Nodes *help) {
+static inline bool possible(Question *q, const Bounds *b, int row, int node, Nodes wary, Nodes *help) {
+    if (!(wary & ONLY(node))) return enabled(q, row, node, 0, b->zero, NULL);
     const Step *step = &q->step[row][node];
     q->effort -= step->triggers;
     for (int i = 0; i < step->triggers; i++)
@@ -114,26 +116,23 @@ static inline bool possible(Question *q, const Bounds *b, int row, int node, Nod
     return false;
 }
 
-/* Bound 3: all that can be derived with 0. It returns the earliest undecided step that is contested or at one
-   of the `wanted` nodes, as row * NODES + node, or else -1. */
-static int bound_zero(Question *q, Bounds *b, Nodes wanted) {
-    Nodes before[ROWS], help[TYPES] = {0};
-    memcpy(before, b->zero, sizeof before);
-    memset(b->zero, 0, sizeof before);
-    int earliest = -1;
+/* Bound 3: all that can be derived with 0. Only `wary` nodes have a step that help must not force. */
+static void bound_zero(Question *q, Bounds *b) {
+    Nodes before[ROWS], help[TYPES] = {0}, wary = b->untaken[DELIVER];
+    for (int row = DELIVER + 1; row < q->rows; row++)
+        before[row] = b->zero[row], b->zero[row] = 0, wary |= b->untaken[row] & ~excused(q, b, row);
     for (bool again = true; again;) {
         again = false;
         for (int row = DELIVER + 1; row < q->rows; row++)
-            EACH (node, before[row] & ~b->zero[row]) {
-                if (!possible(q, b, row, node, help)) continue;
-                b->zero[row] |= ONLY(node), again = true;
-                if (earliest < 0 && ~b->taken[row] & (wanted | excused(q, b, row)) & ONLY(node))
-                    earliest = row * NODES + node;
-            }
+            EACH (node, before[row] & ~b->zero[row])
+                if (possible(q, b, row, node, wary, help)) b->zero[row] |= ONLY(node), again = true;
     }
-    EACH (node, before[DELIVER])
-        if (possible(q, b, DELIVER, node, help)) b->zero[DELIVER] |= ONLY(node);
-    return earliest;
+    EACH (node, b->zero[DELIVER]) {
+        if (!possible(q, b, DELIVER, node, wary, help))
+            b->zero[DELIVER] &= ~ONLY(node);
+        else if (b->taken[DELIVER] >> node <= 1)
+            break; /* one delivery is enough */
+    }
 }
 
 /* The nodes that can be exchanged with this one without changing the rules, the faults or what is known. */
@@ -147,31 +146,35 @@ static Nodes twins(const Question *q, const Bounds *b, int node) {
 }
 
 static Answer search(Question *q, Bounds b) {
-    if (!force(q, &b)) return RULED_OUT;
-    Nodes left_out = q->correct & ~b.taken[DELIVER], wronged = left_out | b.one[DELIVER];
-    if (!wronged) return RULED_OUT;
-    int step = bound_zero(q, &b, left_out ? q->correct : 0);
+    q->branches++;
+    Nodes left_out = q->correct & ~b.taken[DELIVER];
+    if (!left_out && !b.one[DELIVER]) return RULED_OUT;
+    bound_zero(q, &b);
     if (q->effort <= 0) return TOO_HARD; /* `helped` may have stopped short */
-    for (int row = 0; row < q->rows; row++)
-        if (b.taken[row] & ~b.zero[row]) return RULED_OUT;
-    bool invalid = q->correct & ORIGIN, forged = b.one[DELIVER] && !(q->liars & ORIGIN);
-    bool split = b.zero[DELIVER] && COUNT(b.zero[DELIVER] | wronged) >= 2;
-    if (!invalid && !forged && !split) return RULED_OUT;
-    if (step < 0 && !(left_out & b.zero[DELIVER])) return OPEN;
-    if (step < 0) step = DELIVER * NODES + LOWEST(left_out & b.zero[DELIVER]);
+    bool owed = q->correct & ORIGIN || b.zero[DELIVER], forged = b.one[DELIVER] && !(q->liars & ORIGIN);
+    if (!owed && !forged) return RULED_OUT;
 
-    int row = step / NODES, node = step % NODES;
+    int row = DELIVER, node = 0; /* Deliveries come last. Only locks matter once no node can be left out. */
+    for (int r = 0; r < q->rows; r++) {
+        if (b.taken[r] & ~b.zero[r]) return RULED_OUT;
+        EACH (at, b.zero[r] & ~b.taken[r] & ((left_out ? q->correct : 0) | excused(q, &b, r)))
+            if (row == DELIVER || q->merit[r][at] > q->merit[row][node]) row = r, node = at;
+    }
+    if (row == DELIVER && !(left_out & b.zero[DELIVER])) return OPEN;
+
     Bounds taking = b;
     taking.taken[row] |= ONLY(node);
-    if (excused(q, &b, row) & ONLY(node)) {
-        taking.locked[q->type[row]] |= ONLY(node);
-        bound_one(q, &taking);
-    }
-    Answer answer = search(q, taking);
+    if (excused(q, &b, row) & ONLY(node)) taking.locked[q->type[row]] |= ONLY(node), bound_one(q, &taking);
+    int64_t start = q->branches;
+    Answer answer = force(q, &taking) ? search(q, taking) : RULED_OUT;
     if (answer != RULED_OUT) return answer;
+    int64_t middle = q->branches;
     b.untaken[row] |= twins(q, &b, node);
     b.zero[row] &= ~b.untaken[row];
-    return search(q, b);
+    answer = search(q, b);
+    int ended = (middle <= start + 1) + (q->branches == middle + 1);
+    q->merit[row][node] += (ended - q->merit[row][node]) / 16;
+    return answer;
 }
 
 Answer rule_out(Question *q) {
@@ -179,5 +182,5 @@ Answer rule_out(Question *q) {
     for (int row = 0; row < q->rows; row++)
         b.zero[row] = b.one[row] = q->at[row] & (row == DELIVER ? q->counted : ~q->liars);
     bound_one(q, &b);
-    return search(q, b);
+    return force(q, &b) ? search(q, b) : RULED_OUT;
 }

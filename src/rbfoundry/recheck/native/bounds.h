@@ -30,7 +30,8 @@ typedef struct {
     Nodes at[ROWS], class_of[NODES];
     Step step[ROWS][NODES];
     Nodes liars, faulty, correct, counted; /* `counted` are the nodes whose deliveries count */
-    int64_t effort;                        /* how many more triggers may be tried */
+    int64_t effort, branches;              /* how many more triggers may be tried; how many branches were */
+    float merit[ROWS][NODES]; /* a running mean of how many of a step's two branches end at once */
 } Question;
 
 typedef enum { RULED_OUT, OPEN, TOO_HARD } Answer;
