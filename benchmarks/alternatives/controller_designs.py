@@ -36,14 +36,14 @@ def unsaved_votes():
 
 def always_stable():
     unsaved_votes()
-    may_deliver, synced = Order._may_deliver, Machine.synced
+    deliverable, synced = Order._deliverable, Machine.synced
 
     def report_at_once(self):
         synced(self)
         if self._unreported:
             self._report(self._world.monotonic())
 
-    Order._may_deliver = lambda self, stream: stream.delivered < stream.stable and may_deliver(self, stream)
+    Order._deliverable = lambda self, stream: min(deliverable(self, stream), stream.stable)
     Machine.synced = report_at_once
 
 

@@ -1,13 +1,16 @@
 """What a data folder has after a crash: all that was committed, and nothing torn or stale."""
 
 import os
+import sqlite3
 import stat
+import struct
+import zlib
 
 import pytest
 
 from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.machine.store import ENTRY, PENDING
-from rbfoundry.controller.redo import CAPACITY
+from rbfoundry.controller.redo import CAPACITY, Redo
 
 
 def add(disk, payloads, first=0):
@@ -77,3 +80,47 @@ def test_only_its_user_can_read_a_folder_that_others_may_enter(tmp_path):
     disk = Disk(tmp_path)
     assert {stat.S_IMODE(os.stat(path).st_mode) for path in tmp_path.iterdir()} == {0o600}
     disk.close()
+
+
+@pytest.mark.parametrize("rounds_before", [0, 1])
+def test_what_is_synced_outlasts_a_database_write_that_never_ends_well(tmp_path, monkeypatch, rounds_before):
+    """The redo file has two rounds by then, and the member stops rather than overwrite the first."""
+    disk, sent = Disk(tmp_path), []
+
+    def fill(count):
+        for _ in range(count):
+            add(disk, [payload := bytes([len(sent)]) * (CAPACITY // 9)], len(sent))
+            disk.sync()
+            sent.append(payload)
+
+    def fail(*_):
+        raise sqlite3.OperationalError("disk I/O error")
+
+    fill(1 + 4 * rounds_before)
+    disk.get(ENTRY + b"absent")
+    monkeypatch.setattr(disk, "_end_round", fail)
+    with pytest.raises(sqlite3.OperationalError):
+        fill(20)
+    assert len(sent) == 8 + 4 * rounds_before
+    disk, found = reopened(disk, tmp_path)
+    assert found == sent
+    disk.close()
+
+
+def test_a_commit_that_is_too_large_for_the_redo_file_is_synced_only_with_the_database(tmp_path, monkeypatch):
+    disk = Disk(tmp_path)
+    monkeypatch.setattr(disk, "_end_round", lambda *_: os.fsync(1 << 20))
+    add(disk, [bytes(CAPACITY)])
+    with pytest.raises(OSError, match="Bad file"):
+        disk.sync()
+    disk.close()
+
+
+@pytest.mark.parametrize("round_", [6, 7])
+def test_a_round_that_an_earlier_version_spread_over_the_whole_redo_file_is_read(tmp_path, round_):
+    records = [bytes([number]) * (CAPACITY // 4) for number in range(7)]
+    framed = (struct.pack("!QII", round_, len(record), zlib.crc32(record)) + record for record in records)
+    (tmp_path / "redo").write_bytes(b"".join(framed))
+    redo = Redo(tmp_path / "redo")
+    assert (list(redo.records(round_)), list(redo.records(round_ + 1))) == (records, [])
+    redo.close()

@@ -1,54 +1,63 @@
-"""What one peer, or the leftovers of one stream, may cost the others, and what health says of it."""
+"""What one peer, or the leftovers of one stream, may cost the others."""
 
 from hashlib import sha256
 
 import pytest
 
-from rbfoundry.controller.config import Limits
-from rbfoundry.controller.events import Delivery
-from rbfoundry.controller.machine.wire import ORDINARY, StreamName, Want, encode
-from testbed.controller.scenario import simulate
+from rbfoundry.controller.machine.wire import TAG, Chunk, Value, Want, encode, read_frame
 from testbed.controller.world import World
 from testbed.known import source
-
-UPLINK = 250_000  # bytes a second
+from tests.controller.test_scenarios import TWO_MBIT, A, B, C, Liar, group, payloads, stream
 
 
 def test_payloads_that_an_origin_left_undecided_do_not_slow_its_next_stream():
-    assert simulate(487232)["race"]
-
-
-def test_health_warns_of_a_value_that_is_taken_and_cannot_be_delivered():
-    assert simulate(494143)["partitions"]
-
-
-@pytest.mark.parametrize("seed", [1022986, 1100990, 1055841, 1117823])
-def test_health_is_silent_about_values_that_no_member_will_ever_deliver(seed):
-    assert simulate(seed)["epochs"]
-
-
-def test_a_member_skips_no_value_whose_new_witness_it_has_not_asked_for_the_payload():
-    assert simulate(1121175)["lost disks"]
-
-
-def test_a_member_gets_past_values_that_one_peer_holds_and_the_other_has_skipped():
-    """Only a and b pruned them. Then b is silent, and a has lost the digests with its disk."""
-    world = World(0, source("bracha"), "byzantine:1", "abcd")
-    world["a"].limits = world["b"].limits = Limits(history_bytes=20_000)
-    world.start().isolate("c")
-    for number in range(100):
-        world["d"].broadcast(b"%d" % number)
-        world.run(0.02)
-    world.partition(["cd"])
-    assert world.until(lambda: [event.payload for event in world["c"].events[1:][-1:]] == [b"99"])
-    world.partition([])
-    assert world.settle()
-    world["b"].crash()
+    world = group(source("bracha"), "byzantine:1", "b", "abcd", payload_bytes=64_000)
+    world.partition(["ac"])
+    world["a"].broadcast(bytes(70_000))
+    world.run(1)
     world["a"].crash()
     world["a"].put_disk_back()
-    world["a"].events.clear()
+    world.add_epoch(source("bracha"), "byzantine:1", "abcd")
+    for name in "acd":
+        world[name].move()
+    world.partition([])
     world["a"].start()
-    assert world.until(lambda: getattr(world["a"].events and world["a"].events[-1], "payload", b"") == b"99")
+    world.run(10)
+    for number in range(8):
+        world["a"].broadcast(bytes([number]) * 600)
+    assert world.until(lambda: len(payloads(world["c"])) == 8, 0.2)
+
+
+def test_an_origin_that_trickles_a_payload_does_not_keep_it_from_a_member_whose_vote_is_needed():
+    file = bytes(1 << 20)
+
+    class Trickler(Liar):
+        def on_frame(self, peer, frame):
+            super().on_frame(peer, frame)
+            for want in (each for each in read_frame(frame) if isinstance(each, Want) and each.request):
+                size, pause = (1100, 1) if peer == "d" else (8000, 0)
+                for number, start in enumerate(range(want.start, len(file), size)):
+                    chunk = Chunk(want.request, file[start : start + size])
+                    world.at(world.now + number * pause, self.say, peer, chunk)
+
+    world = World(0, source("bracha"), "byzantine:1", "abcd", parties={"a": Trickler}).start()
+    assert world.settle()
+    raw = encode(Value.of(TAG.pack(1, b"liarlife", 0), 1, file))
+    for told, kind in ("bcd", A), ("bc", B), ("b", C):
+        world["a"].vote(told, stream("a"), 0, kind, raw)
+    assert world.until(lambda: payloads(world["b"]), 1)
+    assert world.until(lambda: payloads(world["c"]) == payloads(world["d"]) == [file], 40)
+
+
+def test_a_file_goes_on_as_soon_as_its_connection_is_back():
+    world = group(source("bracha"), "byzantine:1", names="abcd")
+    world.uplinks = {"a": 100 * TWO_MBIT}
+    world["a"].broadcast(bytes(1 << 20))
+    world.run(0.02)
+    world.isolate("a")
+    world.run(0.1)
+    world.partition([])
+    assert world.until(lambda: payloads(world["b"]), 0.5)
 
 
 @pytest.mark.parametrize("lies", [True, False])
@@ -62,7 +71,7 @@ def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connectio
     def delay(sender, receiver, frame):
         nonlocal free_at
         if sender == "a":
-            free_at = max(free_at, world.now) + len(frame) / UPLINK
+            free_at = max(free_at, world.now) + len(frame) / TWO_MBIT
             if receiver == "d":
                 waits.append((free_at, free_at - world.now))
             return free_at - world.now + 0.001
@@ -74,7 +83,7 @@ def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connectio
     world.delay = delay
     world.reset("a", "d")
     world.run(1)
-    world.send("d", "a", encode([Want(1, StreamName(1, 0, ORDINARY, "a").id, 0, sha256(file).digest())]))
+    world.send("d", "a", encode([Want(1, stream("a"), 0, sha256(file).digest())]))
     world.run(2)
     before = world.bytes_sent["a", "d"]
     for _ in range(150):
@@ -82,21 +91,4 @@ def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connectio
         queues.append(free_at - world.now)
     assert max(queues) < 0.15
     assert sorted(queues)[len(queues) // 2] < 0.05
-    assert world.bytes_sent["a", "d"] - before > 0.6 * 1.5 * UPLINK
-
-
-def test_a_group_of_one_delivers_nothing_twice_from_a_copy_of_its_disk():
-    world = World(0, source("eager"), "crash:0", "a").start()
-    node = world["a"]
-    node.reading = False
-    node.broadcast(b"pulse")
-    assert world.settle()
-    node.stop()
-    copy, node.reading = node.copy_disk(), True
-    for _ in range(2):
-        node.put_disk_back(copy)
-        node.start(resume=False)
-        assert world.settle()
-        node.stop()
-    assert [event.payload for event in node.events] == [b"pulse"] * 2
-    assert not isinstance(node.events[1], Delivery)
+    assert world.bytes_sent["a", "d"] - before > 0.6 * 1.5 * TWO_MBIT

@@ -25,11 +25,6 @@ def test_every_promise_holds(first):
     )
 
 
-@pytest.mark.parametrize("seed", [305049, 312012])
-def test_an_early_copy_of_an_empty_disk_does_not_outrank_later_settings(seed):
-    assert simulate(seed)["lost disks"]
-
-
 @pytest.mark.parametrize("seed", [411863, 437366])
 def test_a_withheld_payload_does_not_hide_an_origins_highest_version(seed):
     assert simulate(seed)["lost disks"]

@@ -74,7 +74,6 @@ class Channel(asyncio.Protocol):
         self, owner: Owner, name: str, digest: bytes, peer: str = "", max_frame: int = 1 << 20
     ) -> None:
         self.peer, self.digest = peer, digest
-        self.host = ""  # of the other side
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
@@ -90,7 +89,6 @@ class Channel(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.host = (transport.get_extra_info("peername") or ("",))[0]
         if self.closed.is_set():
             self.transport.abort()
         elif self.peer:

@@ -1,7 +1,7 @@
 """The machine's store in a data folder. Knows nothing of what the rows mean.
 
-A commit is one record in the redo file, and SQLite commits only when that is full. Lasting rows go to it a
-few at a time, so that no pause is long. The rows of open instances wait until the end, when most are gone.
+A commit is one record in the redo file. When a round of that is full, a thread writes its rows to SQLite
+while the next goes on, so no alarm waits for the database. By then most rows of open instances are gone.
 
 After a failed sync the member stops, but the page cache may go on showing bytes that the disk lacks. So a
 start writes again all that the last life may have left unsynced, before anything is built on it.
@@ -10,8 +10,8 @@ start writes again all that the last life may have left unsynced, before anythin
 import os
 import secrets
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -28,7 +28,7 @@ _PRAGMAS = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA page_size = 8192;
 PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
+PRAGMA synchronous = FULL;
 PRAGMA wal_autocheckpoint = 512;
 PRAGMA cache_size = -8192;
 PRAGMA journal_size_limit = 33554432;
@@ -39,9 +39,9 @@ BEGIN;
 CREATE TABLE small (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
 CREATE TABLE large (key BLOB PRIMARY KEY, value BLOB);
 """
-_LARGE = frozenset(PART + PENDING + VALUE)  # first bytes of keys
+_TABLES = ["large" if first in PART + PENDING + VALUE else "small" for first in range(256)]  # by a key's byte
 _BRIEF = frozenset(OPEN + PENDING)
-_ROWS_A_STATEMENT, _WAITING_ROWS = 64, 192
+_STATEMENT_SIZES = 1024, 256, 64, 16, 4, 1
 _ROUND = b"\0"  # the key under which the database names the redo file's round
 _ABOVE = b"\xff" * 256  # any key's ending
 
@@ -50,16 +50,13 @@ Rows = dict[bytes, bytes | None]
 _decode_record = msgspec.msgpack.Decoder(Rows).decode
 
 
-def _table(key: bytes) -> str:
-    return "large" if key[0] in _LARGE else "small"
-
-
 class Disk:
     def __init__(self, folder: Path) -> None:
-        self._recent: Rows = {}  # the lasting rows that the database lacks
-        self._brief: Rows = {}  # and the others
-        self._stored_brief: set[bytes] = set()  # the keys of those that it has
         self._fresh: Rows = {}  # what the redo file lacks
+        self._recent: Rows = {}  # what it has in this round, and the database lacks
+        self._handed: Rows = {}  # the last round, which the thread is writing
+        self._stored_brief: set[bytes] = set()  # the database's keys of open instances and pending broadcasts
+        self._in_redo = True  # the last commit was small enough
         path = folder / "history.db"
         try:
             make_folder(folder, secret=True)
@@ -72,7 +69,7 @@ class Disk:
             raise InputError(f"{path}: cannot open a controller's history there: {error}") from None
 
     def _open(self, path: Path, files: ExitStack) -> None:
-        self._db = db = sqlite3.connect(path, timeout=0)
+        self._db = db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(db.close)
         db.executescript(_PRAGMAS)
         (version,) = db.execute("PRAGMA user_version").fetchone()
@@ -87,87 +84,100 @@ class Disk:
             for rows in migrate(db, version, self._redo) if version else ():
                 self._write(rows)
             db.execute(f"PRAGMA user_version = {FORMAT}")
-        for record in self._redo.records(int.from_bytes(self.get(_ROUND) or b"")):
-            self._write(_decode_record(record))
-        self._stored_brief = {
-            bytes([table]) + key for table in _BRIEF for key, _ in self.scan(bytes([table]))
-        }
-        self._commit_fully()
+        self._writer = files.enter_context(ThreadPoolExecutor(1))
+        for table in _BRIEF:
+            query = f"SELECT key FROM {_TABLES[table]} WHERE key >= ? AND key < ?"
+            self._stored_brief.update(
+                key for (key,) in db.execute(query, (bytes([table]), bytes([table + 1])))
+            )
+        named = db.execute("SELECT value FROM small WHERE key = ?", (_ROUND,)).fetchone()
+        replayed: Rows = {}
+        for later in (0, 1) if named else ():
+            for record in self._redo.records(int.from_bytes(named[0]) + later):
+                replayed |= _decode_record(record)
+        self._redo.begin(1 + secrets.randbits(63))
+        self._writing = self._writer.submit(self._end_round, replayed, self._redo.round)
+        self._wait()
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sync_path(Path(f"{path}-wal"))  # an old log that came back from before that would undo the new round
         self._redo.allocate()
         path.with_name("scratch.db").unlink(missing_ok=True)  # of formats 1 and 2, and needed by no restart
         sync_path(path.parent)
-        # A commit only writes to SQLite's log. Syncing that file here lets a thread do the waiting.
-        self._unsynced = self._wal = os.open(f"{path}-wal", os.O_RDONLY)
-        files.callback(os.close, self._wal)
-        self.sync()  # an old log that came back from before the truncation would undo the new round
 
     @property
     def changed(self) -> bool:
         return bool(self._fresh)
 
     def get(self, key: bytes) -> bytes | None:
-        if key in (rows := self._brief if key[0] in _BRIEF else self._recent):
-            return rows[key]
-        row = self._db.execute(f"SELECT value FROM {_table(key)} WHERE key = ?", (key,)).fetchone()
+        for rows in self._fresh, self._recent, self._handed:
+            if key in rows:
+                return rows[key]
+        self._wait()
+        row = self._db.execute(f"SELECT value FROM {_TABLES[key[0]]} WHERE key = ?", (key,)).fetchone()
         return row[0] if row else None
 
     def put(self, key: bytes, value: bytes | None) -> None:
         self._fresh[key] = value
-        if key[0] not in _BRIEF:
-            self._recent[key] = value
-        elif value is not None or key in self._stored_brief:
-            self._brief[key] = value
-        else:
-            self._brief.pop(key, None)
 
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
-        if prefix[0] in _BRIEF:
-            self._write_brief()
-        else:
-            self._write(self._recent)
-        query = f"SELECT key, value FROM {_table(prefix)} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        self._wait()
+        self._write(self._recent | self._fresh)
+        self._recent = {}
+        query = f"SELECT key, value FROM {_TABLES[prefix[0]]} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
         rows = self._db.execute(query, (prefix + start, prefix + _ABOVE, limit))
         return [(key[len(prefix) :], value) for key, value in rows]
 
     def commit(self) -> None:
-        if self._redo.append(encode(self._fresh)):
-            self._fresh, self._unsynced = {}, self._redo.descriptor
-            if len(self._recent) > _WAITING_ROWS:
-                self._write(self._recent)
-        else:
-            self._commit_fully()
-            self._unsynced = self._wal
+        if not self._in_redo:
+            self._wait()  # no record may follow a gap
+        record = encode(self._fresh)
+        self._recent |= self._fresh
+        self._fresh, self._in_redo = {}, self._redo.append(record)
+        if not self._in_redo:
+            self._wait()  # the next round overwrites the last but one
+            self._redo.begin(self._redo.round + 1)
+            self._handed, self._recent = self._recent, {}
+            self._writing = self._writer.submit(self._end_round, self._handed, self._redo.round)
+            self._in_redo = self._redo.append(record)
 
     def sync(self) -> None:
-        os.fdatasync(self._unsynced)
+        if self._in_redo:
+            os.fdatasync(self._redo.descriptor)
+        else:
+            self._writing.result()
 
     def close(self) -> None:
         self._files.close()
 
-    def _commit_fully(self) -> None:
-        round_ = 1 + secrets.randbits(63)
-        self._recent[_ROUND] = round_.to_bytes(8)
-        self._write(self._recent)
-        self._write_brief()
-        self._db.commit()
-        self._redo.begin(round_)
-        self._fresh = {}
+    def _wait(self) -> None:
+        """Until the database is free. Raises whatever has kept it from being written."""
+        self._writing.result()
+        self._handed = {}
 
-    def _write_brief(self) -> None:
-        for key, value in self._brief.items():
-            (self._stored_brief.discard if value is None else self._stored_brief.add)(key)
-        self._write(self._brief)
+    def _end_round(self, rows: Rows, next_round: int) -> None:
+        self._write(rows | {_ROUND: next_round.to_bytes(8)})
+        self._db.commit()
 
     def _write(self, rows: Rows) -> None:
-        for table, large in ("small", False), ("large", True):
-            chosen = [row for row in rows.items() if (row[0][0] in _LARGE) is large]
-            if gone := [(key,) for key, value in chosen if value is None]:
-                self._db.executemany(f"DELETE FROM {table} WHERE key = ?", gone)
-                chosen = [row for row in chosen if row[1] is not None]
-            # Many rows to a statement cost a third less than one each.
-            for start in range(0, len(chosen), _ROWS_A_STATEMENT):
-                some = chosen[start : start + _ROWS_A_STATEMENT]
-                values = ",".join(["(?, ?)"] * len(some))
-                self._db.execute(f"INSERT OR REPLACE INTO {table} VALUES {values}", [*chain(*some)])
-        rows.clear()
+        kept: dict[str, list[bytes]] = {"small": [], "large": []}  # keys and values in turn
+        gone: dict[str, list[bytes]] = {"small": [], "large": []}
+        for key, value in rows.items():
+            table = _TABLES[key[0]]
+            if value is not None:
+                kept[table] += key, value
+                if key[0] in _BRIEF:
+                    self._stored_brief.add(key)
+            elif key[0] not in _BRIEF or key in self._stored_brief:
+                gone[table].append(key)
+                self._stored_brief.discard(key)
+        for table in kept:
+            self._execute(f"DELETE FROM {table} WHERE key IN ({{}})", "?", gone[table])
+            self._execute(f"INSERT OR REPLACE INTO {table} VALUES {{}}", "(?, ?)", kept[table])
+
+    def _execute(self, statement: str, item: str, fields: list[bytes]) -> None:
+        """Many items to a statement, since each one waits for the interpreter's lock. Few sizes recur."""
+        start, width = 0, item.count("?")
+        for count in _STATEMENT_SIZES:
+            while (stop := start + count * width) <= len(fields):
+                self._db.execute(statement.format(",".join([item] * count)), fields[start:stop])
+                start = stop

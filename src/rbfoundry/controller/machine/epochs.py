@@ -15,7 +15,7 @@ from rbfoundry.controller.group import KEY_BYTES, Group, Keys
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.protocol import Action, Protocol, Rule
+from rbfoundry.core.protocol import Action, Protocol, Rule, ranks
 from rbfoundry.core.step import Program
 
 _KEPT = 8  # a liar, or a uniform model, keeps a sealed epoch from being dropped until there are this many
@@ -44,7 +44,18 @@ class Epoch:
         self.key = config.keys.pairs[config.name]  # nobody else has it
         self.programs = [Program(config.protocol, rank) for rank in range(config.n)]
         self.peers = [peers.setdefault(name, Peer(name)) for name in config.names if name != config.name]
+        self._tests: dict[int, list[list[list[tuple[int, int]]]]] = {}
         self.sealed_at: float | None = None
+
+    def tests(self, rank: int) -> list[list[list[tuple[int, int]]]]:
+        """By sender and type: the count and the senders of each of that rank's tests that counts it."""
+        if rank not in self._tests:
+            program = self.programs[rank]
+            table = self._tests.setdefault(rank, [[[] for _ in range(program.types)] for _ in self.programs])
+            for kind, count, senders in {test for rule in program.rules for test in rule.tests}:
+                for sender in ranks(senders):
+                    table[sender][kind].append((count, senders))
+        return self._tests[rank]
 
     def members(self) -> list[Peer]:
         """The peers that have shown this epoch's keys, or later ones."""

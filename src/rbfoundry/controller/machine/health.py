@@ -2,6 +2,7 @@
 
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.streams import Stream, Streams
@@ -31,8 +32,10 @@ def cover(links: set[tuple[str, str]], most: int) -> int:
 
 
 class Watch:
-    def __init__(self, timing: Timing, epochs: Epochs, streams: Streams, origin: Origin, now: float) -> None:
-        self.missed = False
+    def __init__(
+        self, timing: Timing, epochs: Epochs, streams: Streams, log: Log, origin: Origin, now: float
+    ) -> None:
+        self.missed, self._log = False, log
         self._timing, self._epochs, self._streams, self._origin = timing, epochs, streams, origin
         self._checked_at = now
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
@@ -61,9 +64,19 @@ class Watch:
         """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
         left = [epoch for epoch in self._epochs.running if epoch.number < oldest and peer in epoch.peers]
         return bool(left) and any(
-            each.epoch in left and max(each.stable, peer.taken(each.id)) < each.delivered
+            each.epoch in left
+            and peer.taken(each.id) < each.delivered
+            and self._is_unshared(each, each.delivered)
             for each in self._streams
         )
+
+    def _is_unshared(self, stream: Stream, delivered: int) -> bool:
+        """What is left unfinished in a sealed epoch does not count, once its origin has sent it again."""
+        slots = range(max(stream.base, stream.stable), delivered)
+        if not slots or stream.epoch in self._epochs.open:
+            return bool(slots)
+        values = (stream.instances[slot].decided for slot in slots)
+        return not all(each and self._log.came_again(stream.flow, each.value) for each in values)
 
     def _lacks(self, peer: Peer | None) -> bool:
         name = peer.name if peer else self._epochs.newest.config.name
@@ -140,8 +153,7 @@ class Watch:
         if self._is_behind(None):
             self._behind.add(epoch.config.name)
         unshared = any(
-            stream.base < delivered and stream.stable < delivered
-            for stream, (delivered, _) in self._earlier.items()
+            self._is_unshared(stream, delivered) for stream, (delivered, _) in self._earlier.items()
         )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}

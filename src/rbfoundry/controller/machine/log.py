@@ -16,12 +16,13 @@ from msgspec import Struct
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.payloads import part_keys, read_payload
-from rbfoundry.controller.machine.store import Store, read_note, slot_key, write_note
+from rbfoundry.controller.machine.store import Store, read_note, slot_key, stream_key, write_note
 from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, Streams
-from rbfoundry.controller.machine.wire import TAG, digest, encode, read_value
+from rbfoundry.controller.machine.wire import TAG, Value, digest, encode, read_value
 
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
 _DIGESTS_A_VALUE, _SPARE_DIGESTS = 4, 1024  # how many are kept of each stream's pruned values
+_AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
 _PRUNE_BYTES, _PRUNE_ROWS, _PRUNE_STREAMS = 256 << 10, 512, 8  # the same
 
@@ -76,20 +77,21 @@ class Log:
 
     def take(self, stream: Stream, slot: int, raw: bytes, has_entry: bool = False) -> None:
         row = VALUE_ROW.pack(self.position, has_entry) + raw
-        self._store.put(slot_key(tables.VALUE, stream.id, slot), row)
+        self._store.put(stream.value_key + slot.to_bytes(8), row)
 
     def deliver(self, stream: Stream, slot: int, candidate: Candidate, kind: Kind) -> None:
         value, flow = candidate.value, stream.flow
         highest = self.highest.get(flow) or self.highest.setdefault(flow, Highest())
-        value_id = value.id(flow)
-        seen = seen_key(flow, value_id)
+        value_id = candidate.known_id or value.id(flow)
+        seen, time_bytes, again = seen_key(flow, value_id), value.time.to_bytes(8), b""
         if value_id > highest.id:
             highest.id = value_id
         elif (time := self._store.get(seen)) is not None:
-            if value.time <= int.from_bytes(time):
+            if value.time <= int.from_bytes(time[:8]):
+                self._store.put(seen, time[:8] + _AGAIN)
                 self.take(stream, slot, candidate.raw)
                 return
-            kind = Kind.REPLAYED  # with its higher version, which other members may have got first
+            kind, again = Kind.REPLAYED, _AGAIN  # with its higher version, which others may have got first
         elif value_id <= highest.pruned:
             kind = Kind.REPLAYED
         if highest.skipped and value.repeat:
@@ -100,15 +102,18 @@ class Log:
         if not late:
             highest.version = value.time, value_id
         self._changed[flow] = None
-        self._store.put(seen, value.time.to_bytes(8))
+        self._store.put(seen, time_bytes + again)
         self._append(Entry(kind, stream.id, slot, value_id, late))
         if kind <= Kind.UNSURE and not value.size and stream.name.epoch and len(self._unread) < _READ_ENTRIES:
             text = value_id.hex()
             event = Delivery(
-                self.position, stream.name.origin, text, value.body, late, f"{value.time:016x}{text}"
+                self.position, stream.name.origin, text, value.body, late, time_bytes.hex() + text
             )
             self._unread[self.position] = event
         self.take(stream, slot, candidate.raw, has_entry=True)
+
+    def came_again(self, flow: bytes, value: Value) -> bool:
+        return (self._store.get(seen_key(flow, value.id(flow))) or b"")[8:] == _AGAIN
 
     def may_have_had(self, flow: bytes, value_id: bytes) -> bool:
         pruned = self.highest.get(flow, Highest()).pruned
@@ -118,17 +123,17 @@ class Log:
         self.highest.setdefault(stream.flow, Highest()).skipped, self._changed[stream.flow] = True, None
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)
-        self.count(stream, 0)
+        self.count(stream, 1, 0)
 
     def _append(self, entry: Entry) -> None:
         self.position += 1
         self._store.put(tables.ENTRY + self.position.to_bytes(8), encode(entry))
 
-    def count(self, stream: Stream, payload_bytes: int) -> None:
-        """A value has passed below the stream's base, and may now be pruned."""
+    def count(self, stream: Stream, values: int, payload_bytes: int) -> None:
+        """Values have passed below the stream's base, and may now be pruned."""
         self._prunable = True
-        stream.size += payload_bytes + ENTRY_OVERHEAD
-        self._sizes[stream.name.origin] += payload_bytes + ENTRY_OVERHEAD
+        stream.size += payload_bytes + values * ENTRY_OVERHEAD
+        self._sizes[stream.name.origin] += payload_bytes + values * ENTRY_OVERHEAD
 
     def give_up_unsure(self) -> None:
         self.unsure_replayed, self._unread = self.position, {}
@@ -211,7 +216,7 @@ class Log:
                 break
             excess -= self._remove(stream, slot, data, handled)
         for stream in streams:
-            prefix = slot_key(tables.DIGEST, stream.id, 0)[:-8]
+            prefix = stream_key(tables.DIGEST, stream.id)
             first = stream.floor - _DIGESTS_A_VALUE * (stream.base - stream.floor) - _SPARE_DIGESTS
             for key, _ in self._store.scan(prefix, limit=2 * _PRUNE_ROWS) if first > 0 else ():
                 if int.from_bytes(key) < first:
@@ -220,7 +225,7 @@ class Log:
 
     def _oldest(self, stream: Stream, stop: int, limit: int) -> list[tuple[int, int, bytes]]:
         """(position, slot, row) of the first values below `stop`."""
-        rows = self._store.scan(slot_key(tables.VALUE, stream.id, 0)[:-8], limit=limit)
+        rows = self._store.scan(stream.value_key, limit=limit)
         found = ((VALUE_ROW.unpack_from(data)[0], int.from_bytes(slot), data) for slot, data in rows)
         return [row for row in found if row[1] < stop]
 

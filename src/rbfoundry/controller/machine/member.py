@@ -32,7 +32,7 @@ from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.bookmark import Bookmark
 from rbfoundry.controller.machine.catchup import CatchUp, reports
 from rbfoundry.controller.machine.doubt import Doubt
-from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.order import Order
@@ -98,7 +98,7 @@ class Machine:
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
         self._pace = Pace(epochs, streams, now)
-        self._watch = Watch(limits.timing, epochs, streams, self.origin, now)
+        self._watch = Watch(limits.timing, epochs, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._crowding_told = 0
         self._accepted: list[str] = []  # since the last commit
@@ -134,6 +134,7 @@ class Machine:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
         peer.say(self._status())
+        self.payloads.on_connect()
         self._status_due = True
         return True
 
@@ -333,9 +334,7 @@ class Machine:
             stream.saved = taken
             self.catch_up.weigh_if_stable(stream)
         self.voting.on_synced()
-        if (
-            max(self._unreported.values(), default=0) > self.limits.slots // 16
-        ):  # its origin may wait for room
+        if max(self._unreported.values(), default=0) > self.limits.slots // 8:  # its origin may wait for room
             self._report(self._world.monotonic())
 
     def flush(self) -> Effects:
@@ -365,6 +364,7 @@ class Machine:
                     self.voting.on_payload(stream, slot, instance, candidate)
                 if (instance := stream.instances.get(slot)) is not None:
                     catch_up.consider(stream, slot, instance, candidate)
+            order.advance_decided()
             if catch_up.reported:
                 catch_up.weigh_reports(now)
             if not self.voting.recovered and self.recovery.may_vote(now):
@@ -382,7 +382,7 @@ class Machine:
                 if (confirmed := self.origin.on_closed(stream, instance)) is not None:
                     self._effects.confirmed.append(confirmed.hex())
             self.origin.propose()
-            if not (order.moved or order.closed or order.advanced):
+            if not (order.moved or order.closed or order.advanced or order.decided):
                 break
         if payloads.stirred:
             payloads.start_transfers(now)
@@ -443,23 +443,9 @@ class Machine:
                 if peer.epoch == epoch.number and (lingered or peer in newest.peers):
                     self._hang_up(peer)
             # Nothing that an epoch decides can be believed once the group may have more liars than it allows.
-            if self._is_drained(epoch) or (lingered and epoch.config.liars < newest.config.liars):
+            if self.streams.are_drained(epoch) or (lingered and epoch.config.liars < newest.config.liars):
                 epochs.drop(epoch)
                 self._on_epochs_changed()
-
-    def _is_drained(self, epoch: Epoch) -> bool:
-        if epoch.config.uniform:
-            return False  # a member that is gone may have delivered what the rest have yet to decide
-        peers = self.epochs.newest.peers
-        if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
-            return False
-        unknown = (stream for peer in peers for stream in peer.reports if stream not in self.streams.by_id)
-        if any(wire.StreamName.read(stream).epoch == epoch.number for stream in unknown):
-            return False
-        streams = [stream for stream in self.streams if stream.epoch is epoch]
-        return all(peer.taken(stream.id) == stream.taken for stream in streams for peer in peers) and all(
-            stream.base == stream.taken for stream in streams
-        )
 
     def _on_epochs_changed(self) -> None:
         running = self.epochs.running

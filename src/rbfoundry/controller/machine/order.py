@@ -6,11 +6,10 @@ correct ones hold it than there can be liars, which is what catching up needs. A
 more to anyone, and is closed.
 """
 
-from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.payloads import Payloads
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings, slot_key
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 
 CANDIDATE_OVERHEAD = 1024  # bytes that an open value is taken to cost besides itself
@@ -29,6 +28,7 @@ class Order:
     ) -> None:
         self.delivering = False  # not before the peers have answered a member that has restarted
         # For the caller to collect.
+        self.decided: dict[Stream, None] = {}  # streams that wait for `advance_decided`
         self.taken: dict[Stream, None] = {}  # streams whose `taken` has risen
         self.advanced: dict[Stream, None] = {}  # the same, for another collector
         self.moved: dict[Stream, None] = {}  # streams whose `base` has
@@ -41,34 +41,38 @@ class Order:
         if instance.decided is None:
             instance.decided = candidate
         if slot <= stream.taken:
-            self.advance(stream)
+            self.decided[stream] = None
+
+    def advance_decided(self) -> None:
+        """Many slots at once cost less than each by itself."""
+        while self.decided:
+            self.advance(self.decided.popitem()[0])
 
     def advance(self, first: Stream) -> None:
         streams = [first]
         while streams:
             stream = streams.pop()
             instances, was_taken, was_delivered = stream.instances, stream.taken, stream.delivered
-            while (instance := instances.get(stream.taken)) and instance.decided:
-                value = instance.decided.value
-                stream.taken, stream.latest = stream.taken + 1, max(stream.latest, value.time, value.highest)
-            while stream.delivered < stream.taken and self._may_deliver(stream):
-                self._deliver(stream)
+            taken, times = was_taken, [stream.latest]
+            while (instance := instances.get(taken)) and (decided := instance.decided):
+                times += decided.value.time, decided.value.highest
+                taken += 1
+            stream.taken, stream.latest = taken, max(times)
+            self._deliver(stream, self._deliverable(stream))
             for slot in range(max(was_taken, stream.delivered), stream.taken):
                 self._log.take(stream, slot, _decided(instances[slot]).raw)
             if stream.taken > was_taken:
                 self._on_taken(stream)
             if stream.delivered > was_delivered and self._followers:
                 streams += self._followers.pop(stream.id, ())
-            while stream.base < stream.stable and stream.base < stream.delivered:
-                self._close(stream)
+            if stream.base < stream.stable:
+                self._close(stream, min(stream.stable, stream.delivered))
 
     def skip(self, stream: Stream, floor: int) -> None:
         """Report the values below `floor` as missed. A correct peer has pruned them, so they are stable."""
         stream.stable = max(stream.stable, floor)
-        while stream.delivered < stream.taken:
-            self._deliver(stream)
-        while stream.base < stream.delivered:
-            self._close(stream)
+        self._deliver(stream, stream.taken)
+        self._close(stream, stream.delivered)
         self._log.miss(stream, stream.taken, floor)
         for slot in [slot for slot in stream.instances if slot < floor]:
             self._drop(stream, slot, None)
@@ -84,36 +88,43 @@ class Order:
         for slot in [slot for slot in stream.instances if slot >= stream.taken]:
             self._drop(stream, slot, None)
 
-    def _may_deliver(self, stream: Stream) -> bool:
-        instance, epoch = stream.instances[stream.delivered], stream.epoch
-        proven = instance.delivered is instance.decided and epoch is not None and epoch.sealed_at is None
-        if not self.delivering or not (proven or stream.delivered < stream.stable):
-            return False
-        for earlier, count in _decided(instance).value.after:
-            if count > (known.delivered if (known := self._streams.by_id.get(earlier)) else 0):
-                self._followers.setdefault(earlier, {})[stream] = None
-                return False
-        return True
+    def _deliverable(self, stream: Stream) -> int:
+        """The first slot that must wait."""
+        if not self.delivering:
+            return stream.delivered
+        is_open = stream.epoch is not None and stream.epoch.sealed_at is None
+        for slot in range(stream.delivered, stream.taken):
+            instance = stream.instances[slot]
+            if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
+                return slot
+            for earlier, count in _decided(instance).value.after:
+                known = self._streams.by_id.get(earlier)
+                if count > (slot if known is stream else known.delivered if known else 0):
+                    self._followers.setdefault(earlier, {})[stream] = None
+                    return slot
+        return stream.taken
 
-    def _deliver(self, stream: Stream) -> None:
-        slot = stream.delivered
-        candidate = _decided(stream.instances[slot])
-        self._log.deliver(stream, slot, candidate, self._doubt.kind(stream, slot, candidate.value))
-        stream.delivered += 1
-        self._streams.changed[stream] = None
-        self._commits.wanted = True
+    def _deliver(self, stream: Stream, stop: int) -> None:
+        if stop > stream.delivered:
+            for slot in range(stream.delivered, stop):
+                candidate = _decided(stream.instances[slot])
+                self._log.deliver(stream, slot, candidate, self._doubt.kind(stream, slot, candidate.value))
+            stream.delivered, self._streams.changed[stream], self._commits.wanted = stop, None, True
 
     def _on_taken(self, stream: Stream) -> None:
         stream.moved_at = self._world.monotonic()
         self.taken[stream] = self.advanced[stream] = self._streams.changed[stream] = None
         self._commits.wanted = True
 
-    def _close(self, stream: Stream) -> None:
-        taken = _decided(stream.instances[stream.base])
-        self._drop(stream, stream.base, taken)
-        self._log.count(stream, taken.value.size or len(taken.value.body))
-        stream.base += 1
-        self.moved[stream] = self._streams.changed[stream] = None
+    def _close(self, stream: Stream, stop: int) -> None:
+        if stop > stream.base:
+            payload_bytes = 0
+            for slot in range(stream.base, stop):
+                taken = _decided(stream.instances[slot])
+                self._drop(stream, slot, taken)
+                payload_bytes += taken.value.size or len(taken.value.body)
+            self._log.count(stream, stop - stream.base, payload_bytes)
+            stream.base, self.moved[stream], self._streams.changed[stream] = stop, None, None
 
     def _drop(self, stream: Stream, slot: int, taken: Candidate | None) -> None:
         instance = stream.instances.pop(slot)
@@ -125,7 +136,7 @@ class Order:
                 keep = taken is not None and taken.value.body == candidate.value.body  # they share its rows
                 self._payloads.release(stream, slot, candidate, keep)
         if instance.saved:
-            self._store.put(slot_key(tables.OPEN, stream.id, slot), None)
+            self._store.put(stream.open_key + slot.to_bytes(8), None)
         if stream.own:
             self.closed.append((stream, instance))
 

@@ -20,9 +20,10 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.receipts import own_value
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
-from rbfoundry.controller.machine.voting import Voting, sealed
+from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
     GENERATIONS,
     LANES,
@@ -156,7 +157,7 @@ class Origin:
             return None
         if TAG.unpack(taken.value.tag)[1] != self._life:
             self._rise_above(taken.value.time)
-        value_id = taken.value.id(lane.flow)
+        value_id = taken.known_id or taken.value.id(lane.flow)
         if (pending := lane.pending.pop(value_id, None)) is None:
             return None
         lane.pending_bytes -= len(pending.payload)
@@ -238,7 +239,7 @@ class Origin:
         # Receivers have room for twice as many, since their base may lag.
         if slot >= stream.base + max(self._limits.slots // 2, 1) or (instance and instance.awaits_payload):
             return False
-        lane.unplaced.popleft()
+        value_id = lane.unplaced.popleft()
         if not pending.sent and pending.value.time <= self._earlier_time:
             self._raise(lane, pending)
         value = pending.value
@@ -247,7 +248,8 @@ class Origin:
         if pending.sent:
             value = replace(value, highest=self._time)
         pending.sent = True
-        candidate = stream.instance(slot).candidate(sealed(stream, slot, value))
+        candidate = stream.instance(slot).candidate(own_value(stream, slot, value))
+        candidate.known_id = value_id
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
         self._voting.propose(stream, slot, candidate)
         return True

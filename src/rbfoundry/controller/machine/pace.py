@@ -42,10 +42,11 @@ class Pace:
             for stream in streams
             if stream.taken and now < stream.moved_at + _MEMORY_SECONDS
         }
+        held = {stream.name.origin for stream in self.held_back}  # they stay so until they have slowed down
         fast = {
             origin
             for origin, rate in self._rates.items()
-            if liars and rate > allowed / 2 and active - {origin}
+            if liars and rate > allowed / (2 if origin in held else 1) and active - {origin}
         }
         before = {stream: stream.reach for stream in self.held_back}
         for stream in before:

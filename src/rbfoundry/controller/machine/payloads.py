@@ -148,6 +148,13 @@ class Payloads:
             yield Chunk(request, part)
         yield Chunk(request, b"")
 
+    def on_connect(self) -> None:
+        """Those that have run out of sources need not wait for their next round."""
+        for stream, wanted in self._wanted.items():
+            for fetch in wanted.values():
+                if fetch.source is None:
+                    fetch.deadline, self.stirred[stream] = 0.0, None
+
     def on_disconnect(self, peer: Peer) -> None:
         for fetch in [fetch for fetch in self._requests.values() if fetch.source is peer]:
             self._stop(fetch)

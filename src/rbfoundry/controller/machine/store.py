@@ -103,9 +103,13 @@ class Commits:
         return self.next
 
 
-def slot_key(table: bytes, stream: bytes, slot: int) -> bytes:
+def stream_key(table: bytes, stream: bytes) -> bytes:
     """No origin's name holds a zero byte, so one stream's keys never run into another's."""
-    return b"%b%b\0%b" % (table, stream, slot.to_bytes(8))
+    return table + stream + b"\0"
+
+
+def slot_key(table: bytes, stream: bytes, slot: int) -> bytes:
+    return stream_key(table, stream) + slot.to_bytes(8)
 
 
 def read_slot_key(key: bytes) -> tuple[bytes, int]:

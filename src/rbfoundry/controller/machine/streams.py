@@ -14,8 +14,8 @@ from msgspec import Struct
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
-from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, encode, flow_of, read_value
+from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key, stream_key
+from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, Value, encode, flow_of, read_value
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.core.step import Node, Program
@@ -24,37 +24,26 @@ VALUE_ROW = struct.Struct("!Q?")  # the log's position then, and whether that en
 _NO_RULES = Program(Protocol("", 1, (), (), ()), 0)  # of a member that does not run the stream's epoch
 
 
-class Candidate:
+class Candidate(Struct, eq=False):
     """One value in one instance. The step function sees this object as the value."""
 
-    __slots__ = (
-        "cast",
-        "held",
-        "introducer",
-        "raw",
-        "receipts",
-        "source",
-        "unobtainable",
-        "value",
-        "witnesses",
-    )
-
-    def __init__(self, raw: bytes) -> None:
-        self.raw, self.value = raw, read_value(raw)
-        self.held = not self.value.size  # the member has the payload, and may act on it
-        self.source = ""  # whose quota the payload counts against; the origin's after a restart
-        self.unobtainable = False  # every source has failed to serve it at least once
-        self.introducer: Peer | None = None  # whose quota it counts against
-        self.receipts: list[tuple[str, int, bytes]] = []  # peers' votes: sender, type, receipt
-        self.cast: list[tuple[int, int, bytes, int]] = []  # own votes: type, ranks, receipt, number
-        self.witnesses: dict[str, int] = {}  # peers that have taken it, and the epoch of their keys
+    raw: bytes
+    value: Value
+    held: bool  # the member has the payload, and may act on it
+    introducer: Peer | None = None  # whose quota it counts against
+    known_id: bytes = b""  # at the origin, which has worked it out already
+    source: str = ""  # whose quota the payload counts against; the origin's after a restart
+    unobtainable: bool = False  # every source has failed to serve it at least once
+    receipts: list[tuple[str, int, bytes]] = []  # peers' votes: sender, type, receipt
+    cast: list[tuple[int, int, bytes, int]] = []  # own votes: type, ranks, receipt, number
+    witnesses: dict[str, int] = {}  # peers that have taken it, and the epoch of their keys
 
 
 class Instance(Node[Candidate]):
     __slots__ = ("candidates", "decided", "disputed", "finished", "proposed", "recalled", "saved", "vouched")
 
     def __init__(self, program: Program) -> None:
-        super().__init__(program)
+        Node.__init__(self, program)
         self.candidates: dict[bytes, Candidate] = {}
         self.decided: Candidate | None = None  # by the protocol, or by witnesses
         # An earlier life's votes that wait for their payload: who recalled it, value, type, receipt.
@@ -63,9 +52,7 @@ class Instance(Node[Candidate]):
         self.disputed = False  # this member is the origin, and an earlier life put another value here
         self.finished = False  # it has decided, and sent all that it ever can
         self.saved = False
-        self.vouched: dict[str, tuple[bytes, int]] | None = (
-            None  # by peer: a digest, and the epoch of its keys
-        )
+        self.vouched: dict[str, tuple[bytes, int]] | None = None  # by peer: a digest, and its keys' epoch
 
     @property
     def awaits_payload(self) -> bool:
@@ -73,7 +60,10 @@ class Instance(Node[Candidate]):
 
     def candidate(self, raw: bytes) -> Candidate:
         """Raises Malformed if `raw` is no value."""
-        return self.candidates.get(raw) or self.candidates.setdefault(raw, Candidate(raw))
+        if (candidate := self.candidates.get(raw)) is None:
+            value = read_value(raw)
+            candidate = self.candidates[raw] = Candidate(raw, value, not value.size)
+        return candidate
 
 
 class Stream:
@@ -81,6 +71,9 @@ class Stream:
 
     def __init__(self, stream_id: bytes, member: str) -> None:
         self.id, self.name, self.flow = stream_id, StreamName.read(stream_id), flow_of(stream_id)
+        self.value_key, self.open_key = (
+            stream_key(table, stream_id) for table in (tables.VALUE, tables.OPEN)
+        )
         self.own = self.name.origin == member
         self.floor = 0  # no longer in the history
         self.pruned = 0  # no longer in the history of some correct peer
@@ -103,10 +96,15 @@ class Stream:
         self.epoch: Epoch | None = None
         self.program = _NO_RULES
         self.ranks: dict[str, int] = {}  # by name, in order
-        self.heeds: list[int] = []  # by type: the ranks whose votes some rule counts
-        self.fewest: list[int] = []  # by type: the lowest count in any test
+        self.tests: list[list[list[tuple[int, int]]]] = []  # by sender and type: count and senders of each
         self.duties: list[tuple[int, int]] = []  # type and ranks of each rule that sends
         self.saves_votes = False
+
+    @property
+    def running_epoch(self) -> Epoch:
+        if self.epoch is None:
+            raise RuntimeError("a vote was handled in an epoch that is not running")
+        return self.epoch
 
     def instance(self, slot: int) -> Instance:
         return self.instances.get(slot) or self.instances.setdefault(slot, Instance(self.program))
@@ -115,17 +113,13 @@ class Stream:
         return list(self.instances[slot].candidates.values()) if slot in self.instances else []
 
     def attach(self, epoch: Epoch | None) -> None:
-        self.epoch, self.program, self.ranks, self.heeds = epoch, _NO_RULES, {}, []
+        self.epoch, self.program, self.ranks, self.tests = epoch, _NO_RULES, {}, []
         if epoch is not None:
             names = epoch.config.names
             first = names.index(self.name.origin)
             self.ranks = {name: rank for rank, name in enumerate(names[first:] + names[:first])}
             self.program = epoch.programs[self.ranks[epoch.config.name]]
-            self.heeds = [0] * self.program.types
-            self.fewest, rules = [MAX_NODES] * self.program.types, self.program.rules
-            for kind, count, senders in (test for rule in rules for test in rule.tests):
-                self.heeds[kind] |= senders
-                self.fewest[kind] = min(self.fewest[kind], count)
+            self.tests, rules = epoch.tests(self.program.rank), self.program.rules
             self.duties = [(rule.type, rule.targets) for rule in rules if rule.action is not Action.DELIVER]
             self.saves_votes = bool(self.duties) and epoch.config.saves_votes
         for instance in self.instances.values():
@@ -196,9 +190,24 @@ class Streams:
             return None
         return None if epoch.config.liars and name.generation >= GENERATIONS else epoch
 
+    def are_drained(self, epoch: Epoch) -> bool:
+        """Whether every member has sealed that epoch, and has taken the same values in its streams."""
+        if epoch.config.uniform:
+            return False  # a member that is gone may have delivered what the rest have yet to decide
+        peers = self._epochs.newest.peers
+        if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
+            return False
+        unknown = (stream for peer in peers for stream in peer.reports if stream not in self.by_id)
+        if any(StreamName.read(stream).epoch == epoch.number for stream in unknown):
+            return False
+        streams = [stream for stream in self if stream.epoch is epoch]
+        return all(peer.taken(stream.id) == stream.taken for stream in streams for peer in peers) and all(
+            stream.base == stream.taken for stream in streams
+        )
+
     def value(self, stream: Stream, slot: int) -> bytes:
         """The value taken in a slot that is not below the stream's floor."""
-        row = self._store.get(slot_key(tables.VALUE, stream.id, slot))
+        row = self._store.get(stream.value_key + slot.to_bytes(8))
         if row is None:
             raise OSError("a value is missing from the data folder")
         return row[VALUE_ROW.size :]
@@ -216,7 +225,7 @@ class Streams:
         for stream, slot in self.acted:
             if (instance := stream.instances.get(slot)) is not None:
                 instance.saved = True
-                self._store.put(slot_key(tables.OPEN, stream.id, slot), _freeze(instance))
+                self._store.put(stream.open_key + slot.to_bytes(8), _freeze(instance))
         self.changed, self.acted = {}, {}
 
     def _thaw(self, stream: Stream, slot: int, data: bytes) -> None:
@@ -236,20 +245,16 @@ class Streams:
 
 def _freeze(instance: Instance) -> bytes:
     """A vote that the member has not acted on may be forgotten: its sender repeats it, or is a liar."""
-    saved = []
+    saved, received, kinds = [], instance.received, range(instance.program.types)
     for candidate in instance.candidates.values():
         mine = candidate is instance.broadcast
         if candidate.held and (
             candidate.cast or mine or candidate.value.size or candidate is instance.delivered
         ):
-            received, locks = [0] * instance.program.types, []
-            for (kind, each), ranks in instance.received.items():
-                if each is candidate and kind < len(received):
-                    received[kind] = ranks
-            for kind, each in instance.locks.items():
-                if each is candidate:
+            senders, locks = [], []
+            for kind in kinds:
+                senders.append(received.get((kind, candidate), 0))
+                if instance.locks.get(kind) is candidate:
                     locks.append(kind)
-            saved.append(
-                _SavedCandidate(candidate.raw, received, locks, candidate.receipts, candidate.cast, mine)
-            )
+            saved.append((candidate.raw, senders, locks, candidate.receipts, candidate.cast, mine))
     return encode(saved)

@@ -9,18 +9,14 @@ It keeps true what the proof assumes of a correct node.
   its turn.
 """
 
-import hashlib
-import hmac
-import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from msgspec import Raw
-from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine.epochs import Epoch
+from rbfoundry.controller.machine import receipts
 from rbfoundry.controller.machine.order import CANDIDATE_OVERHEAD, Order
-from rbfoundry.controller.machine.outbox import Job
+from rbfoundry.controller.machine.outbox import Job, Outbox
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Commits
@@ -29,25 +25,18 @@ from rbfoundry.controller.machine.wire import (
     MAX_FRAME_BYTES,
     PAGE,
     PIECE_BYTES,
-    SEAL_BYTES,
     Again,
     Malformed,
     Recall,
     StreamName,
-    Value,
     Vote,
     Votes,
     encode,
     pages,
     read_value,
 )
-from rbfoundry.core.protocol import MAX_TYPES
 from rbfoundry.core.step import LocalRule
 
-_IS_LOCK, _IS_BROADCAST = 1, 2  # flags in a receipt
-_STATES = [
-    struct.Struct(f"!B{types}I") for types in range(MAX_TYPES + 1)
-]  # flags, and who has sent each type
 _MOST_RECALLED = 1 << 15  # votes from one peer
 
 Outgoing = dict[tuple[Stream, int], list[Vote]]  # by stream and ranks
@@ -102,26 +91,32 @@ class Voting:
         if (stream := self._stream(peer, section.stream)) is None:
             return
         self.messages_received += len(section.items)
-        rank, heeds = stream.ranks[peer.name], stream.heeds
+        name, instances, rank = peer.name, stream.instances, stream.ranks[peer.name]
+        tests, types = stream.tests[rank], stream.program.types
         for slot, kind, raw, receipt in section.items:
-            if kind >= len(heeds):
+            if kind >= types:
                 raise Malformed("a vote of an unknown type")
-            if slot < stream.base or not heeds[kind] >> rank & 1:
-                continue
-            instance = stream.instances.get(slot)
-            if instance is not None and instance.finished:
+            instance = instances.get(slot)
+            if (instance.finished if instance else slot < stream.base) or not tests[kind]:
                 continue
             if instance is None or (candidate := instance.candidates.get(raw)) is None:
                 if not self._has_room(peer, stream, slot, instance):
                     continue
-                candidate, instance = Candidate(raw), stream.instance(slot)
-                candidate.introducer, instance.candidates[raw] = peer, candidate
+                value = read_value(raw)
+                if instance is None:
+                    instance = instances[slot] = Instance(stream.program)
+                candidate = instance.candidates[raw] = Candidate(raw, value, not value.size, peer)
                 cost = len(raw) + CANDIDATE_OVERHEAD
                 peer.introduced[stream.flow] = peer.introduced.get(stream.flow, 0) + cost
             if instance.receive(rank, kind, candidate):
-                candidate.receipts.append((peer.name, kind, receipt))
-                if instance.received[kind, candidate].bit_count() >= stream.fewest[kind]:
-                    self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
+                candidate.receipts.append((name, kind, receipt))
+                senders = instance.received[kind, candidate]
+                for count, counted in tests[kind]:
+                    # Only a vote that completes a test can enable a rule. Any may be a source of the payload.
+                    if (senders & counted).bit_count() == count or not candidate.held:
+                        self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
+                        break
+        self._order.advance_decided()
 
     def receive(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
@@ -157,10 +152,11 @@ class Voting:
             self._cast += 1
             if _waits_for_disk(stream):
                 self._commits.wanted, outgoing = True, self._unsaved
-            receipt = self._receipt(stream, slot, instance, candidate, kind)
+            receipt = receipts.make(stream, slot, instance, candidate, kind)
             candidate.cast.append((kind, others, receipt, self._cast))
             outgoing.setdefault((stream, others), []).append((slot, kind, candidate.raw, receipt))
-            stream.voted = max(stream.voted, slot + 1)
+            if slot >= stream.voted:
+                stream.voted = slot + 1
             self.messages_sent += others.bit_count()
         if ranks != others:
             self.receive(stream, slot, instance, candidate, rank, kind)
@@ -237,17 +233,15 @@ class Voting:
             introduced = sum(each.introducer is peer for each in instance.candidates.values())
             if instance.decided is not None:
                 return False
-            if introduced >= _epoch(stream).most_values:
+            if introduced >= stream.running_epoch.most_values:
                 self.crowding.setdefault(peer.name, stream.name.origin)
                 return False
+        in_window = slot < stream.base + self._limits.slots
+        if in_window and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes:
+            return True
         if slot == stream.base or (slot < self._near(stream) and introduced < stream.program.types):
             return True
-        if (
-            slot < stream.base + self._limits.slots
-            and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes
-        ):
-            return True
-        if slot < stream.base + self._limits.slots:
+        if in_window:
             self.crowding.setdefault(peer.name, stream.name.origin)
         dropped = self._dropped.setdefault(stream, {})
         start, stop = dropped.get(peer, (slot, slot))
@@ -289,19 +283,18 @@ class Voting:
 
     def _send(self, outgoing: Outgoing) -> None:
         for (stream, ranks), votes in outgoing.items():
-            peers = [self._peers[name] for name, rank in stream.ranks.items() if ranks >> rank & 1]
-            paged: Iterable[list[Vote]] = (votes,)
-            if len(votes) > 1:  # larger pieces cost less, where every link is fast enough for them
-                window = min((peer.outbox.window for peer in peers if peer.outbox), default=0)
-                paged = pages(
-                    votes, vote_bytes, min(max(window // 4, PIECE_BYTES), MAX_FRAME_BYTES - PIECE_BYTES)
-                )
-            for page in paged:
-                piece = Raw(encode(Votes(stream.id, page)))
-                for peer in peers:
-                    outbox = peer.outbox
-                    if outbox and stream.name.epoch <= peer.epoch and not outbox.offer(stream.flow, piece):
-                        self.send_again(peer, stream, min(page)[0], max(page)[0] + 1)
+            # Large pieces cost less, but would hold up a slow link.
+            by_speed: tuple[list[tuple[Peer, Outbox]], ...] = [], []
+            for name, rank in stream.ranks.items():
+                peer = self._peers[name] if ranks >> rank & 1 else None
+                if peer and (outbox := peer.outbox) and stream.name.epoch <= peer.epoch:
+                    by_speed[len(votes) > 1 and outbox.window >= MAX_FRAME_BYTES].append((peer, outbox))
+            for links, most in zip(by_speed, (PIECE_BYTES, MAX_FRAME_BYTES - PIECE_BYTES), strict=True):
+                for page in pages(votes, vote_bytes, most) if links else ():
+                    piece = Raw(encode(Votes(stream.id, page)))
+                    for peer, outbox in links:
+                        if not outbox.offer(stream.flow, piece):
+                            self.send_again(peer, stream, min(page)[0], max(page)[0] + 1)
 
     def on_again(self, peer: Peer, again: Again) -> None:
         if (stream := self._streams.by_id.get(again.stream)) is not None:
@@ -337,17 +330,6 @@ class Voting:
 
     # Receipts.
 
-    def _receipt(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int
-    ) -> bytes:
-        flags = _IS_LOCK * (instance.locks[kind] is candidate) | _IS_BROADCAST * (
-            instance.broadcast is candidate
-        )
-        types = stream.program.types
-        received = [instance.received.get((each, candidate), 0) for each in range(types)]
-        state = _STATES[types].pack(flags, *received)
-        return state + _seal(stream, slot, kind, candidate.raw, state)
-
     def recall(self, peer: Peer, stream: Stream) -> Job:
         votes = (
             (slot, kind, candidate.raw, receipt)
@@ -362,8 +344,7 @@ class Voting:
         if (stream := self._stream(peer, recall.stream)) is None:
             return
         for slot, kind, raw, receipt in recall.items:
-            state, seal = receipt[:-SEAL_BYTES], receipt[-SEAL_BYTES:]
-            if slot < stream.base or not hmac.compare_digest(seal, _seal(stream, slot, kind, raw, state)):
+            if slot < stream.base or not receipts.is_genuine(stream, (slot, kind, raw, receipt)):
                 continue
             instance = stream.instance(slot)
             if raw not in instance.candidates:
@@ -371,8 +352,6 @@ class Voting:
             if peer.recalled > _MOST_RECALLED:
                 return
             candidate = instance.candidate(raw)
-            if state[0] & _IS_BROADCAST and instance.broadcast not in (None, candidate):
-                instance.disputed = True
             if candidate.held:
                 self._adopt(stream, slot, instance, candidate, kind, receipt)
             elif (vote := (peer.name, candidate, kind, receipt)) not in instance.recalled:
@@ -388,39 +367,15 @@ class Voting:
         for slot, _, raw, _ in recall.items:
             if stream and stream.own and stream.epoch and (instance := stream.instances.get(slot)):
                 other = instance.broadcast is not None and raw != instance.broadcast.raw
-                instance.disputed |= other and raw == sealed(stream, slot, replace(read_value(raw), seal=b""))
+                instance.disputed |= other and receipts.is_own_value(stream, slot, raw)
 
     def _adopt(
         self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
     ) -> None:
-        """Go back to the state in which an earlier life cast this vote."""
-        flags, *received = _STATES[stream.program.types].unpack(receipt[:-SEAL_BYTES])
-        for each, ranks in enumerate(received):
-            instance.received[each, candidate] = instance.received.get((each, candidate), 0) | ranks
-        if flags & _IS_LOCK:
-            instance.locks.setdefault(kind, candidate)
-        if flags & _IS_BROADCAST:
-            instance.broadcast = instance.broadcast or candidate
-            instance.disputed |= instance.broadcast is not candidate
+        receipts.restore(instance, candidate, kind, receipt)
         self._postponed.setdefault(stream, set()).add(slot)
 
 
 def _waits_for_disk(stream: Stream) -> bool:
     """Even where votes need not be saved, nothing is broadcast before it is accepted."""
     return stream.saves_votes or not stream.program.rank
-
-
-def _epoch(stream: Stream) -> Epoch:
-    if stream.epoch is None:
-        raise RuntimeError("a vote was handled in an epoch that is not running")
-    return stream.epoch
-
-
-def sealed(stream: Stream, slot: int, value: Value) -> bytes:
-    """Encodes a value of this member's, so that a later life can tell that it was put in this slot."""
-    return encode(replace(value, seal=_seal(stream, slot, 0, encode(value), b"")))
-
-
-def _seal(stream: Stream, slot: int, kind: int, raw: bytes, state: bytes) -> bytes:
-    vote = encode((stream.id, slot, kind, raw, state))
-    return hashlib.blake2b(vote, key=_epoch(stream).key, digest_size=SEAL_BYTES).digest()
