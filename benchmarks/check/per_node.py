@@ -1,4 +1,4 @@
-"""The checker on protocols with one role a node: records, records with listeners, and fresh ones.
+"""The checker on protocols with one role a node: records, the search's own finds, and irregular votes.
 
     python -m benchmarks.check.per_node
 
@@ -18,6 +18,8 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized
+from rbfoundry.search.goal import Goal
+from rbfoundry.search.searcher import Searcher
 from testbed import per_node
 from testbed.check.sharp import hard_case
 from testbed.near_misses import second_opinion
@@ -25,6 +27,11 @@ from testbed.records import RECORDS
 
 Case = tuple[str, str, Model]
 SECONDS = 30
+SEARCHED = [
+    *((n, "byzantine:3") for n in (13, 16, 32)),
+    *((n, "byzantine:2,crash:1") for n in (12, 16)),
+    *((16, faults) for faults in ("byzantine:2", "crash:4,uniform", "byzantine:2 crash:3")),
+]
 
 
 def records() -> Iterator[Case]:
@@ -41,6 +48,21 @@ def grown_records() -> Iterator[Case]:
 
 def edited_records(seed: str) -> list[Case]:
     return [(seed, text, model) for text, model, _ in per_node.walk(seed, 12, most_nodes=16)]
+
+
+def finds(n: int, faults: str, seed: int, seconds: float) -> list[Case]:
+    """All that one search hands over."""
+    models = tuple(Model.parse(n, fault) for fault in faults.split())
+    searcher, end = Searcher(Goal(n, models), seed), time.process_time() + seconds
+    found = []
+    while time.process_time() < end:
+        harvest = searcher.run(0.2)
+        found += harvest.found + harvest.oversized
+    return [
+        (f"{faults}, n={n}, {one.messages}@{one.steps}", one.source, model)
+        for one in found
+        for model in models
+    ]
 
 
 def irregular_vote(seed: str) -> Case:
@@ -76,16 +98,19 @@ def measure(case: Case) -> tuple[float, float, int, str, str]:
 @click.command(context_settings={"show_default": True})
 @click.option("--seed", default=0, help="Seeds the fresh protocols.")
 @click.option("--walks", default=60, help="Of 12 edits each.")
+@click.option("--search", default=15.0, help="CPU seconds for each of the searches whose finds are checked.")
 @click.option("--votes", default=20, help="Irregular votes at n=16.")
 @click.option("--jobs", default=4, help="Processes.")
-def main(seed: int, walks: int, votes: int, jobs: int) -> None:
+def main(seed: int, walks: int, search: float, votes: int, jobs: int) -> None:
     """Time the checker on protocols with one role a node."""
     outcomes = set()
     with Pool(jobs) as pool:
         edits = pool.map(edited_records, [f"{seed}/{number}" for number in range(walks)], 1)
+        found = pool.starmap(finds, [(*request, seed, search) for request in SEARCHED], 1)
         groups = {
             "records": list(records()),
             "records with listeners": list(grown_records()),
+            "finds of the search": [case for cases in found for case in cases],
             "edited records": [case for cases in edits for case in cases],
             "irregular-n16.rbp": [("", hard_case("irregular-n16"), Model(16, 2))],
             "irregular votes": [irregular_vote(f"{seed}/{number}") for number in range(votes)],

@@ -52,10 +52,11 @@ def _best_order(space: Any, branch: int, widest: int) -> Order:
     plain = _estimate(space, branch, Order.PLAIN, beam)
     if plain < FEW_STATES:
         return Order.PLAIN
-    if _sweeps_within(space, branch, min(plain // 2, QUICK_SWEEP)):
+    if _sweeps_within(space, branch, SWEEP_BEAM, min(plain // 2, QUICK_SWEEP)):
         return SWEEPING
     sizes = {order: _estimate(space, branch, order, beam) if order else plain for order in ORDERS}
-    if min(sizes.values()) > 2 * QUICK_SWEEP and _sweeps_within(space, branch, min(sizes.values()) // 2):
+    least = min(sizes.values())
+    if least > QUICK_SWEEP and _sweeps_within(space, branch, 2 * SWEEP_BEAM, least):
         return SWEEPING
     while True:
         least = min(sizes.values())
@@ -67,9 +68,9 @@ def _best_order(space: Any, branch: int, widest: int) -> Order:
         sizes = {order: _estimate(space, branch, order, beam) for order in hopeful}
 
 
-def _sweeps_within(space: Any, branch: int, states: int) -> bool:
+def _sweeps_within(space: Any, branch: int, beam: int, states: int) -> bool:
     """Whether sweeping takes less time than this many states would."""
-    return _estimate(space, branch, SWEEPING, SWEEP_BEAM, states) < states
+    return _estimate(space, branch, SWEEPING, beam, states) < states
 
 
 def _estimate(space: Any, branch: int, order: Order, beam: int, enough: int = 1 << 32) -> int:

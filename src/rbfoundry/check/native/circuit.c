@@ -39,7 +39,7 @@ typedef struct {
     int wires;
     Nodes live; /* the nodes that do not lie */
     Gate gate[MAX_NODES];
-    Wires of_type[MAX_TYPES], sends, helped, same_lock[MAX_WIRES], covered_by[MAX_WIRES];
+    Wires of_type[MAX_TYPES], sends, helped, same_lock[MAX_WIRES];
 } Circuit;
 
 typedef Lanes Counts[MAX_COUNTERS][MAX_NODES + 2]; /* for each k, the lanes in which at least k have come */
@@ -126,12 +126,10 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
         EACH_WIRE (wire, gate->own) {
             const Rule *effect = &space->rule[effect_of[wire]];
             circuit->same_lock[wire] = gate->own & circuit->of_type[effect->type];
-            circuit->covered_by[wire] = 0;
-            EACH_WIRE (other, gate->own)
-                if (adds_nothing(effect, &space->rule[effect_of[other]]))
-                    circuit->covered_by[wire] |= one_wire((int)other);
             /* A state lets a wider send keep a promise. The sweep does not, so it asks about those again. */
-            if (circuit->covered_by[wire] != one_wire((int)wire)) decided[PROMISED] &= ~one_wire((int)wire);
+            EACH_WIRE (other, gate->own & ~one_wire((int)wire))
+                if (adds_nothing(effect, &space->rule[effect_of[other]]))
+                    decided[PROMISED] &= ~one_wire((int)wire);
         }
     }
     return true;

@@ -20,18 +20,22 @@ static void add_shares(const Space *space, Sample *sample, Share share) {
     }
 }
 
+/* With a correct origin, a right protocol is settled in one state, so those placements are left out. */
+static bool is_sampled(Placement faulty, int branch) {
+    return (branch == HONEST_ORIGIN ? faulty.crashers : faulty.liars) & ORIGIN;
+}
+
 static void sample_roots(const Space *space, int branch, uint64_t beam, Sample *sample) {
     uint8_t state[MAX_WIDTH];
     memset(state, 0, space->width + 8);
     flip(state, space->consistency, 0, branch == TWO_VALUES);
     uint64_t roots = 0;
     for (uint32_t index = 0; index < space->placement_count; index++)
-        roots += has(space->placements[index].liars, 0) != (branch == HONEST_ORIGIN);
+        roots += is_sampled(space->placements[index], branch);
     uint64_t stride = 1 + roots / (2 * beam);
-    for (uint32_t index = 0, root = 0; index < space->placement_count; index++) {
-        if (has(space->placements[index].liars, 0) == (branch == HONEST_ORIGIN)) continue;
-        if (root++ % stride == 0) emit_flipped(space, &sample->sink, state, space->placement, 0, index);
-    }
+    for (uint32_t index = 0, root = 0; index < space->placement_count; index++)
+        if (is_sampled(space->placements[index], branch) && root++ % stride == 0)
+            emit_flipped(space, &sample->sink, state, space->placement, 0, index);
     add_shares(space, sample, (Share){stride, 1});
 }
 

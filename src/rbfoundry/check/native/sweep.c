@@ -2,7 +2,7 @@
    time. It can only show that none leads to a violation. docs/internals/checker.md gives the argument. */
 
 #define MAX_BATCHES 1024
-#define MAX_WAITING (LANES * 16)
+#define MAX_WAITING (LANES * 32)
 #define STATES_PER_BATCH 4 /* a batch takes about as long as expanding this many states */
 
 typedef struct {
@@ -138,15 +138,14 @@ INLINE void rank_wires(const Circuit *circuit, int *order) {
 }
 
 /* Marks the wire to ask about next in each of the lanes `alive`, and leaves in it those that have none. A
-   send that another has covered only decides a lock, so it goes last. */
+   node's second wire of one type adds few messages, if any, so it goes last. */
 INLINE void pick_questions(const Circuit *circuit, const Batch *batch, const int *order, Lanes *alive,
                            Lanes *asked) {
-    EACH (only_locks, BOTH)
+    EACH (seconds_too, BOTH)
         for (const int *wire = order; wire < order + circuit->wires; wire++) {
-            Lanes open = *alive & batch->most.sent[*wire];
-            open &= only_locks ? ~batch->least.sent[*wire]
-                               : ~ANY_OF(batch->least.sent, circuit->covered_by[*wire]);
-            if (only_locks || circuit->helped >> *wire & 1) open &= batch->contested[*wire];
+            Wires rivals = seconds_too ? one_wire(*wire) : circuit->same_lock[*wire];
+            Lanes open = *alive & batch->most.sent[*wire] & ~ANY_OF(batch->least.sent, rivals);
+            if (circuit->helped >> *wire & 1) open &= batch->contested[*wire];
             asked[*wire] |= open;
             *alive &= ~open;
         }
@@ -171,6 +170,7 @@ WIDE static bool swept_clean(const Space *space, const Choices *choices, uint64_
     int order[MAX_WIRES];
     if (!build_circuit(space, choices, &circuit, decided) || !circuit.wires) return false;
     rank_wires(&circuit, order);
+    *swept += STATES_PER_BATCH; /* for all of this so far */
     /* The first batch is filled with every way to answer the first few questions. */
     size_t count = 1;
     waiting[PROMISED][0] = decided[PROMISED];
