@@ -65,3 +65,10 @@ def test_a_find_for_three_liars_takes_one_state_for_each_search_of_a_placement()
     model = Model(16, 3)
     verdict = check(parse(hard_case("three-liars-n16"), model), model, max_states=1000)
     assert (verdict.outcome, verdict.states) == ("verified", 176 + 46)
+
+
+def test_a_limit_on_states_bounds_the_sweeps_too(monkeypatch):
+    monkeypatch.setattr("rbfoundry.check.local._LEAST_SWEPT", 0)
+    model = Model(28, 1)
+    verdict = check(parse(source("bracha"), model), model, order=SWEEPING, max_states=10_000)
+    assert verdict.reason is Reason.STATE_LIMIT and verdict.states < 1000

@@ -20,6 +20,7 @@ from rbfoundry.language.cost import cost as cost_of
 DEFAULT_SECONDS = 600.0
 DEFAULT_BYTES = 2 << 30
 _BYTES_BETWEEN_LOOKS = 400_000  # of states expanded, before a look at the clock and for an interrupt
+_LEAST_SWEPT = 200_000  # a limit on states bounds the sweeps too, but always allows this many states' time
 
 Progress = Callable[[int, int], None]
 """Called now and then with the number of states stored, and how many of them wait to be expanded."""
@@ -74,6 +75,10 @@ def explore(store: Store, seconds: float | None = None, progress: Progress | Non
         dives += 1
         if seconds is not None and time.monotonic() - started > seconds:
             return Stopped(Reason.TIME_LIMIT, f"stopped after {seconds:g} s, at {len(store):,} states")
+        if (swept := dives * quota) > max(store.native.max_states, _LEAST_SWEPT):
+            return Stopped(
+                Reason.STATE_LIMIT, f"stopped at {len(store):,} states, and sweeps worth {swept:,}"
+            )
         if progress:
             progress(len(store), len(store) - store.books.expanded.states)
     if status == lib.VIOLATION:
