@@ -3,21 +3,14 @@
 It is as untrusted as the rest of the search. What it returns is what the two checkers are then given.
 """
 
-import math
-import time
-from collections.abc import Callable, Sequence
-from functools import cache
-from random import Random
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol, Rule
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
-from rbfoundry.language.roles import with_roles, written
+from rbfoundry.language.roles import written
 from rbfoundry.search.tidy.annealing import polish
-from rbfoundry.search.tidy.guesses import guesses, lines_of, nudged
-from rbfoundry.search.tidy.restate import restated
 
 __all__ = ["Shorter", "polish", "shortened"]
 
