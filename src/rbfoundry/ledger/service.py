@@ -71,10 +71,10 @@ class Service:
             for op, outcome in enumerate(outcomes, first):
                 if (respond := self._commands.pop(op, None)) is not None:
                     respond(outcome)
-            for key in changed:
-                for read in list(self._watchers.get(key, ())):
-                    self._unwatch(read)
-                    self._reads.appendleft(read)
+            woken = dict.fromkeys(read for key in changed for read in self._watchers.get(key, ()))
+            for read in reversed(woken):  # They have been confirmed, so they go ahead of the others.
+                self._unwatch(read)
+                self._reads.appendleft(read)
         # Whatever a client has been told, a leader had applied: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
