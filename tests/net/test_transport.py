@@ -18,7 +18,7 @@ import uvloop
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
-from rbfoundry.net.transport import MAX_FRAME_BYTES, Channel, Refused, Server, Unreachable
+from rbfoundry.net.transport import MAX_FRAME_BYTES, MAX_UNSENT_BYTES, Channel, Refused, Server, Unreachable
 
 PATIENCE = 60
 
@@ -79,6 +79,29 @@ async def test_wrong_types_and_sizes_are_refused(folder, channel):
     for request in ({"type": "Echo", "text": 7}, pickle.dumps(Echo("hello")), Echo("x" * MAX_FRAME_BYTES)):
         with pytest.raises(Refused):
             await channel.call(request, str, PATIENCE)
+
+
+@served
+async def test_a_server_that_stops_reading_costs_bounded_memory_and_calls_wait_for_it(folder, channel):
+    credentials, listener = Credentials(folder, Role.WORKER), listen(Address("127.0.0.1", 0))
+    received = []
+    server = Server(credentials, Echo, lambda echo, peer: received.append(len(echo.text)))
+    await server.start(listener)
+    stalled = Channel(Address.of(listener), credentials, Role.WORKER)
+    await stalled.call(Echo(""), None, PATIENCE)
+    (entrant,) = server._gate.entrants
+    entrant._transport.pause_reading()
+    for _ in range(200):
+        stalled.send(Echo("x" * 2**20))
+        await asyncio.sleep(0)
+    last = asyncio.create_task(stalled.call(Echo("last"), None, PATIENCE))
+    await asyncio.sleep(0.05)
+    entrant._transport.resume_reading()
+    await last
+    assert received[-1] == len("last")
+    assert MAX_UNSENT_BYTES <= sum(received) < 2 * MAX_UNSENT_BYTES
+    stalled.close()
+    server.close()
 
 
 async def reply_to(address: Address, context: ssl.SSLContext, frame: bytes) -> bytes:
