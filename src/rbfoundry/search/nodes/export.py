@@ -4,18 +4,26 @@ A test of the language counts one type, so a quorum over several types becomes o
 its count among them. The signals are therefore given the types that make the rules fewest.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
 from itertools import chain, product
-from math import prod
 from random import Random
 
-from rbfoundry.core.protocol import Action, Protocol, Rule, Test
+from rbfoundry.core.protocol import Action, Protocol, Rule, Test, mask
 from rbfoundry.language.roles import with_roles
-from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Net, Quorum, Term, is_delivery, reads, slots
+from rbfoundry.search.nodes.net import (
+    BROADCAST,
+    WIDTH,
+    Net,
+    Quorum,
+    Term,
+    is_delivery,
+    owned_by,
+    reads,
+    slots,
+)
 
-_SWEEPS = 12  # tries at a better type, for each signal
 _SPARE_TYPES = 3  # more than this many help only a node that has more signals
 
 
@@ -72,44 +80,59 @@ def _ways(least: int, sizes: tuple[int, ...]) -> int:
 
 
 def _choose_types(net: Net, readers: dict[int, int], locks_matter: bool) -> dict[int, int]:
-    """A local search. A step gives one type to one signal, or to all the signals of one quorum."""
-    signals, random = sorted(readers), Random(0)
+    """Tries once to give each type to each signal, and to all the signals of each quorum."""
+    signals = sorted(readers)
     rivals = {
-        signal: [
+        signal: mask(
             other
-            for other in signals
-            if other != signal and other // WIDTH == signal // WIDTH
-            if locks_matter or readers[other] & readers[signal]
-        ]
+            for other in slots(owned_by(signal // WIDTH))
+            if other != signal and other in readers and (locks_matter or readers[other] & readers[signal])
+        )
         for signal in signals
     }
-    types: dict[int, int] = {}
+    of_type = [0] * WIDTH
     for signal in signals:
-        types[signal] = min({*range(WIDTH)} - {types.get(other) for other in rivals[signal]})
-    terms = [
-        [(least, list(slots(members))) for least, members in quorums]
-        for quorums in {term.quorums for gate in net.gates.values() for term in gate}
-    ]
-    groups = [[signal] for signal in signals] + [members for term in terms for _, members in term]
-
-    def rules(types: dict[int, int]) -> int:
-        return sum(
-            prod(
-                _ways(least, tuple(Counter([types[one] for one in members]).values()))
-                for least, members in term
-            )
-            for term in terms
-        )
-
-    fewest, kinds = rules(types), max(_SPARE_TYPES, max(types.values()) + 1)
-    for _ in range(_SWEEPS * len(signals)):
-        if fewest == len(terms):
+        of_type[next(kind for kind, taken in enumerate(of_type) if not taken & rivals[signal])] |= 1 << signal
+    of_type = of_type[: max(_SPARE_TYPES, sum(map(bool, of_type)))]
+    terms = sorted({term.quorums for gate in net.gates.values() for term in gate})
+    read = [reads((Term(quorums),)) for quorums in terms]
+    rules = [_rules(quorums, of_type) for quorums in terms]
+    groups = [1 << signal for signal in signals] + sorted(
+        {one.signals for quorums in terms for one in quorums}
+    )
+    steps = list(product(groups, range(len(of_type))))
+    Random(0).shuffle(steps)
+    for group, kind in steps:
+        if sum(rules) == len(terms):
             break
-        trial, kind = dict(types), random.randrange(kinds)
-        for signal in random.choice(groups):
-            trial.update({other: trial[signal] for other in rivals[signal] if trial[other] == kind})
-            trial[signal] = kind
-        clash = any(trial[signal] == trial[other] for signal in signals for other in rivals[signal])
-        if trial != types and not clash and (count := rules(trial)) <= fewest:
-            types, fewest = trial, count
-    return types
+        trial, moved = _retyped(of_type, group, kind, rivals)
+        changes = {index: _rules(terms[index], trial) for index, one in enumerate(read) if one & moved}
+        if moved and sum(count - rules[index] for index, count in changes.items()) <= 0:
+            of_type, rules = trial, [changes.get(index, count) for index, count in enumerate(rules)]
+    return {signal: kind for kind, members in enumerate(of_type) for signal in slots(members)}
+
+
+def _rules(quorums: tuple[Quorum, ...], of_type: list[int]) -> int:
+    rules = 1
+    for least, signals in quorums:
+        rules *= _ways(least, tuple([(signals & members).bit_count() for members in of_type]))
+    return rules
+
+
+def _retyped(of_type: list[int], group: int, kind: int, rivals: dict[int, int]) -> tuple[list[int], int]:
+    """Each signal of `group` takes `kind`, from any rival that has it. Also returns the signals that moved.
+
+    None does if two rivals would then share a type.
+    """
+    trial = of_type.copy()
+    for old, members in enumerate(of_type):
+        for signal in slots(group & members if old != kind else 0):
+            swapped = 1 << signal | rivals[signal] & trial[kind]
+            trial[old] ^= swapped
+            trial[kind] ^= swapped
+    moved = 0
+    for before, members in zip(of_type, trial, strict=True):
+        moved |= members & ~before
+        if any(rivals[signal] & members for signal in slots(members & ~before)):
+            return of_type, 0
+    return trial, moved
