@@ -28,6 +28,7 @@ HOLD_SECONDS = 0.15
 """The longest that an improvement waits. Like all times here, it is in seconds of search."""
 FAILURE_SECONDS = 60.0
 """One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
+_UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
 _CHECK_STATES = 1_000_000
 _SHORT_CHECK_STATES = 20_000
@@ -113,7 +114,7 @@ class Referee:
         """False if it is wrong, or cannot be served."""
         models = self._goal.models
         try:
-            protocol = polish(candidate.build(), models, 0)
+            protocol = polish(candidate.build(), models, self._polish_seconds(candidate))
             messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
             source = written(protocol, reckoned)
             form = canonical(parse(source, models[0]))
@@ -132,6 +133,12 @@ class Referee:
             self._oversized[source] = candidate.messages, candidate.steps
             self.harvest.oversized.append(found)
         return True
+
+    def _polish_seconds(self, candidate: Candidate) -> float:
+        """A request may close on a find that it awaits, before a worker could be asked to shorten it."""
+        if self.clock < _UNPOLISHED_SECONDS or not self.front.is_awaited(candidate.messages, candidate.steps):
+            return 0
+        return min(_POLISH_SHARE * self.clock, _MOST_POLISH_SECONDS)
 
     def _verdicts(self, form: Canonical, states: int) -> list[Verdict]:
         """Under each model, up to the first that is not a pass."""

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from random import Random
 
+from msgspec.structs import replace
+
 from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -69,7 +71,14 @@ class Searcher:
         self._parts = [
             _Part(self._roles.step, _ROLE_SECONDS, self._role_share, tactics.role_start),
             _Part(
-                lambda: self._scout.step(), _ROLE_SECONDS, lambda: tactics.scout_share, tactics.scout_start
+                lambda: self._scout.step(),
+                _ROLE_SECONDS,
+                lambda: (
+                    tactics.scout_share
+                    if self._nodes.starts_seen > tactics.first_starts
+                    else tactics.first_scout_share
+                ),
+                tactics.scout_start,
             ),
             _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
@@ -140,7 +149,11 @@ class Searcher:
     def _scout(self) -> Scout:
         """It may climb in a group larger than the request's, for a start that then loses some senders."""
         nodes, goal = self._nodes, self._goal.for_group(self._nodes.largest_core)
-        shop = Workshop(goal, self._random.getrandbits(63), self._settings)
+        shop = Workshop(
+            goal,
+            self._random.getrandbits(63),
+            replace(self._settings, scout_ceiling=self._tactics.scout_ceiling),
+        )
         return Scout(shop, self._referee.front, self._random, nodes.add_start, nodes.draw_start_size)
 
     def _step(self) -> int:

@@ -41,7 +41,7 @@ class NodeSearch:
         self._smallest = cache(goal.smallest_group)
         self._groups = cache(self._groups_for)
         self.lessons, self.reach = Lessons(), Reach()
-        self.trials = 0  # new lines so far
+        self.trials = self.starts_seen = 0  # new lines so far, and starts from the role search
         self._lines: list[Line] = []
         self._arrivals: deque[tuple[Protocol, int]] = deque(maxlen=_LINES)  # starts not yet read as nets
         self._starts = Starts(tactics, random)
@@ -79,6 +79,7 @@ class NodeSearch:
             self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
         elif senders.bit_count() <= self._groups_now(None)[-1].core:
             self._arrivals.append((protocol, steps))
+            self.starts_seen += 1
 
     def draw_start_size(self, limit: int | None) -> int:
         """A group in which it would be worth finding another start."""

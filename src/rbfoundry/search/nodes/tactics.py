@@ -15,59 +15,59 @@ class Values(Struct, frozen=True):
     """The messages that each trait adds to a net's price. `degree` is the fewest that a node can hear."""
 
     # Of a gate. The native walk takes these first twelve in this order.
-    signal_terms: float = 0.4
-    second_tests: float = 0.11
-    inputs: float = 0.13  # for every five
-    own_inputs: float = 0.044
-    delivery_terms: float = 0.34
-    relays: float = -0.22  # a signal that has a relay
-    sends_and_relays: float = 0.034
-    only_relays: float = 0.11
-    pure_echoes: float = 0.11  # a signal that reads the broadcast alone
-    forwards: float = 0.2  # one that a single other signal fires
-    least_count: float = 0.1
-    relay_count: float = 0.28
+    signal_terms: float = 0.33
+    second_tests: float = 0.14
+    inputs: float = 0.14  # for every five
+    own_inputs: float = 0.04
+    delivery_terms: float = 0.35
+    relays: float = -0.24  # a signal that has a relay
+    sends_and_relays: float = -0.064
+    only_relays: float = 0.12
+    pure_echoes: float = 0.15  # a signal that reads the broadcast alone
+    forwards: float = 0.23  # one that a single other signal fires
+    least_count: float = 0.06
+    relay_count: float = 0.24
     # Of a signal, by its readers.
-    broadcast_readers: float = -0.24
-    broadcast_readers_squared: float = -0.14
-    signals: float = 0.19
-    private_signals: float = 0.47  # read by its own node alone
-    readers_squared: float = 0.1
-    wide_signals: float = 0.22  # more readers than `degree`
-    narrow_signals: float = 0.18  # one or two
-    echoes: float = 0.2  # a signal that reads the broadcast
-    echo_readers: float = 0.091
+    broadcast_readers: float = -0.34
+    broadcast_readers_squared: float = -0.12
+    signals: float = 0.16
+    private_signals: float = 0.44  # read by its own node alone
+    readers_squared: float = 0.18
+    wide_signals: float = 0.21  # more readers than `degree`
+    narrow_signals: float = 0.16  # one or two
+    echoes: float = 0.15  # a signal that reads the broadcast
+    echo_readers: float = 0.11
     # Of a node.
-    crowded_nodes: float = 0.15  # it hears more than `degree`
-    excess_squared: float = 0.17
+    crowded_nodes: float = 0.09  # it hears more than `degree`
+    excess_squared: float = 0.19
     origin_hears: float = 0.12
-    senders: float = -0.15
-    doubled_links: float = 0.16
+    senders: float = -0.18
+    doubled_links: float = 0.11
 
 
 class Odds(Struct, frozen=True):
     """Of the edits, in the order of native/moves.h."""
 
-    drop_message: float = 3.39
-    add_message: float = 0.99
-    swap_message: float = 11.8
+    drop_message: float = 3.5
+    add_message: float = 0.96
+    swap_message: float = 13
     withdraw_signal: float = 0.61
-    spread_signal: float = 0.68
-    merge_signals: float = 1.39
-    split_signal: float = 0.19
-    new_signal: float = 0.46
-    adopt_signal: float = 0.36
-    copy_node: float = 1.54
-    toggle_input: float = 0.81
-    swap_input: float = 1.02
-    change_count: float = 0.87
-    toggle_relay: float = 0.56
-    new_term: float = 1.68
-    drop_term: float = 0.74
-    change_second_test: float = 0.75
-    borrow_term: float = 1.44
-    borrow_gate: float = 1.12
-    shortcut: float = 0.62
+    spread_signal: float = 0.72
+    merge_signals: float = 0.89
+    split_signal: float = 0.24
+    new_signal: float = 0.48
+    adopt_signal: float = 0.37
+    copy_node: float = 1.1
+    toggle_input: float = 0.67
+    swap_input: float = 1.4
+    change_count: float = 1
+    toggle_relay: float = 0.59
+    new_term: float = 1.8
+    drop_term: float = 0.65
+    change_second_test: float = 0.69
+    borrow_term: float = 1.7
+    borrow_gate: float = 0.85
+    shortcut: float = 0.68
 
 
 class Tactics(Struct, frozen=True):
@@ -77,39 +77,39 @@ class Tactics(Struct, frozen=True):
     odds: Odds = Odds()
 
     # The native walk; native/walk.h describes each.
-    heat: float = 0.13
-    again: float = 0.058
-    twins: float = 0.18
-    weight: float = 2.64
-    raise_: float = 0.83
+    heat: float = 0.23
+    again: float = 0.054
+    twins: float = 0.16
+    weight: float = 2.4
+    raise_: float = 1.1
     decay: float = 0.0026
-    slack: float = 2.24
-    probe_gap: float = 36.1
-    anchor_gap: float = 188
-    mutants: float = 4_010
-    patience: float = 422
-    calm: float = 1_390
-    proof_gap: float = 4_240
-    proof_rest: float = 0.7
-    doubts: float = 15.3
-    memory: float = 60.8
-    drift_pull: float = 0.55
-    pool: float = 164
+    slack: float = 2.3
+    probe_gap: float = 36
+    anchor_gap: float = 170
+    mutants: float = 5_000
+    patience: float = 560
+    calm: float = 1_800
+    proof_gap: float = 4_200
+    proof_rest: float = 0.91
+    doubts: float = 16
+    memory: float = 65
+    drift_pull: float = 0.64
+    pool: float = 230
     promotion: float = 0.05
     brief_states: float = 200
-    full_calm: float = 3_780
-    audits: float = 3.53
-    audit_states: float = 30.3
-    late_price: float = 3.33
-    late_rise: float = 0.015
+    full_calm: float = 3_800
+    audits: float = 1
+    audit_states: float = 30
+    late_price: float = 3.1
+    late_rise: float = 0.01
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
-    repair: float = 9_350  # for a start to become right
-    drift: float = 26_300
-    kick: float = 12.3  # the most messages that a drift adds
-    drift_heat: float = 1.72  # as multiples of the usual
+    repair: float = 9_700  # for a start to become right
+    drift: float = 35_000
+    kick: float = 16  # the most messages that a drift adds
+    drift_heat: float = 2.2  # as multiples of the usual
     drift_weight: float = 1.5
-    first_stall: float = 36_000  # without a gain, that ends a line's first descent
+    first_stall: float = 44_000  # without a gain, that ends a line's first descent
     stall: float = 50_000  # and its later ones
     hope: float = 0.12  # a descent that is this share above the best has 1/e of the stall
     least_stall: float = 0.3  # but no less than this share
@@ -119,86 +119,157 @@ class Tactics(Struct, frozen=True):
 
     # A line may begin among symmetric nets, with short excursions of its own.
     symmetric_share: float = 0.6  # of lines
-    cycle_length: float = 3.5  # the likeliest
+    cycle_length: float = 3  # the likeliest
     cycle_odds: float = 0.5  # for each node more or fewer
     cycle_share: float = 0.3  # of the further cycles that there is room for
-    symmetric_heat: float = 0.49  # each of these three grows with the cycles' length to this power
-    symmetric_weight: float = 0.45
+    symmetric_heat: float = 0.96  # each of these three grows with the cycles' length to this power
+    symmetric_weight: float = 0.4
     symmetric_slack: float = 0.7
-    symmetric_stall: float = 8_760
+    symmetric_stall: float = 11_000
     symmetric_drift: float = 6_000
-    symmetric_kick: float = 13.8
-    symmetric_keep: float = 1.92
-    symmetric_rounds: float = 1.26  # idle excursions, after which the symmetry is let go
+    symmetric_kick: float = 11
+    symmetric_keep: float = 1.9
+    symmetric_rounds: float = 1.5  # idle excursions, after which the symmetry is let go
 
     # The other choices for a new line.
-    strict_share: float = 0.3  # of lines, for which being late has its full price from the first
+    strict_share: float = 0.2  # of lines, for which being late has its full price from the first
     told_share: float = 0.95  # whose listener is made to hear the fewest messages that it can
     imagined_share: float = 0.45  # that serve imagined listeners
-    limited_share: float = 0.3  # what is left of those two shares under a limit on steps
+    limited_share: float = 0.6  # what is left of those two shares under a limit on steps
     core_odds: float = 0.8  # for each node of the core
     tight_odds: float = 1  # for the smallest core
     whole_odds: float = 2  # for a core of all nodes
-    outsize_odds: float = 0.05  # for one with imagined nodes
+    outsize_odds: float = 0.01  # for one with imagined nodes
     outsize_price: float = 0.5  # what each sender then costs more
-    spare_for_liars: float = 2.05  # the most nodes in a core, beyond the fewest, for each liar
+    spare_for_liars: float = 2  # the most nodes in a core, beyond the fewest, for each liar
     spare_for_crashes: float = 0.35  # and for each other fault
 
     # The choice of a line, and of a new line's start.
-    trial: float = 47_900  # that a new line is given
-    fresh_share: float = 0.55  # of the work, for such trials
-    tolerance: float = 1.23  # a line that is this much dearer than the best gets 1/e as many excursions
+    trial: float = 48_000  # that a new line is given
+    fresh_share: float = 0.42  # of the work, for such trials
+    tolerance: float = 1.3  # a line that is this much dearer than the best gets 1/e as many excursions
     shared_idleness: float = 0.19  # what an excursion of another line of the same cost counts for
 
     # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.
-    reuse: float = 0.35  # the first odds of another line's best, at a new size or limit
-    seeded: float = 1.0  # and of the ledger's, against 1 for each kind of start from the role search
-    start_tolerance: float = 2.01
-    layer_odds: float = 0.6  # for each signal that a node has
+    reuse: float = 0.7  # the first odds of another line's best, at a new size or limit
+    seeded: float = 1  # and of the ledger's, against 1 for each kind of start from the role search
+    start_tolerance: float = 2
+    layer_odds: float = 0.8  # for each signal that a node has
     large_odds: float = 1  # for a group that is not one of the two smallest
-    outsize_start_odds: float = 0.35  # for each sender too many
-    outsize_scout_odds: float = 0.4
+    outsize_start_odds: float = 0.05  # for each sender too many
+    outsize_scout_odds: float = 0.05
     late_odds: float = 0.5  # for each step over the limit, which the walk has to repair
-    scout_spare: float = 1.05  # the odds that the scout climbs in a group, for each of its nodes
+    scout_spare: float = 1.1  # the odds that the scout climbs in a group, for each of its nodes
 
     # Time for the role search, and for its scout, against 1 for the walks.
     role_share: float = 0.029
     leading_role_share: float = 0.79  # in its place, while no walk has beaten the role search
     scout_share: float = 0.03
+    first_scout_share: float = 0.12  # in its place, until there are more than `first_starts`
+    first_starts: float = 5
+    scout_ceiling: float = 1  # the most that its candidates may cost at first, in rounds of all to all
     role_start: float = 0.01  # seconds that each has before the first walk
     scout_start: float = 0.006
 
 
+_THREE_FAULTS = Tactics(
+    Values(
+        signal_terms=0.4,
+        sends_and_relays=0.034,
+        pure_echoes=0.11,
+        least_count=0.1,
+        broadcast_readers=-0.24,
+        readers_squared=0.1,
+        echoes=0.2,
+        crowded_nodes=0.15,
+        doubled_links=0.16,
+    ),
+    Odds(merge_signals=1.4, split_signal=0.19, copy_node=1.5, swap_input=1, borrow_gate=1.1),
+    heat=0.13,
+    raise_=0.83,
+    mutants=4_000,
+    patience=420,
+    calm=1_400,
+    proof_rest=0.7,
+    pool=160,
+    audits=3.5,
+    late_rise=0.015,
+    drift=26_000,
+    kick=12,
+    drift_heat=1.7,
+    first_stall=36_000,
+    symmetric_heat=0.49,
+    symmetric_stall=8_800,
+    symmetric_kick=14,
+    strict_share=0.3,
+    limited_share=0.3,
+    outsize_odds=0.05,
+    fresh_share=0.55,
+    reuse=0.35,
+    layer_odds=0.6,
+    outsize_start_odds=0.35,
+    outsize_scout_odds=0.4,
+    first_scout_share=0.2,
+    scout_ceiling=0.6,
+)
+"""Or more, with a liar among them. An edit is slow and a descent long, so the walk is colder."""
+
+_NO_LIARS = Tactics(
+    Values(
+        signal_terms=0.28,
+        inputs=0.0017,
+        forwards=0.28,
+        least_count=-0.049,
+        broadcast_readers=-0.24,
+        readers_squared=0.23,
+    ),
+    Odds(drop_message=4.3, change_second_test=0.56),
+    raise_=0.81,
+    patience=800,
+    full_calm=5_000,
+    late_rise=0.012,
+    drift=24_000,
+    kick=10,
+    first_stall=23_000,
+    stall=23_000,
+    least_stall=0.21,
+    late_stall=12_000,
+    symmetric_share=0.95,
+    cycle_odds=0.7,
+    cycle_share=0.8,
+    symmetric_stall=14_000,
+    symmetric_drift=8_300,
+    symmetric_rounds=2.4,
+    strict_share=0.85,
+    imagined_share=0.87,
+    limited_share=1,
+    core_odds=1.6,
+    tight_odds=0.69,
+    outsize_odds=1,
+    spare_for_crashes=1,
+    trial=36_000,
+    fresh_share=0.9,
+    reuse=0.15,
+    start_tolerance=1.6,
+    layer_odds=0.6,
+    large_odds=0.77,
+    outsize_start_odds=0.6,
+    outsize_scout_odds=0.6,
+    scout_spare=0.78,
+    role_share=0.098,
+    leading_role_share=0.3,
+    scout_share=0.04,
+    first_scout_share=0.06,
+    role_start=0.013,
+    scout_start=0.0083,
+)
+"""A line reaches its end quickly, so many short ones do better than a few long ones."""
+
+
 def tactics_for(models: Sequence[Model]) -> Tactics:
-    """Without liars a line reaches its end quickly, so many short ones do better than a few long ones."""
-    if any(model.liars for model in models):
-        return Tactics()
-    return Tactics(
-        heat=0.24,
-        weight=1.5,
-        first_stall=17_400,
-        stall=24_800,
-        late_stall=12_000,
-        symmetric_share=0.9,
-        cycle_length=2,
-        cycle_odds=0.65,
-        cycle_share=0.89,
-        symmetric_heat=1.02,
-        symmetric_stall=14_700,
-        strict_share=0.7,
-        limited_share=1,
-        imagined_share=0.87,
-        core_odds=1.3,
-        whole_odds=3,
-        outsize_odds=1,
-        spare_for_crashes=1,
-        fresh_share=0.85,
-        outsize_start_odds=0.6,
-        outsize_scout_odds=0.6,
-        role_share=0.098,
-        leading_role_share=0.3,
-        scout_share=0.04,
-    )
+    if not any(model.liars for model in models):
+        return _NO_LIARS
+    return _THREE_FAULTS if any(model.f >= 3 for model in models) else Tactics()
 
 
 _NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
