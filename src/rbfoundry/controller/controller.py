@@ -67,7 +67,7 @@ class Controller:
         self._folder, self._first_start, self._on_alarm = Path(folder), first_start, on_alarm
         self._listening = listening or group.members[self._config.me].address
         self._resources = ExitStack()
-        self._running = self._flush_due = False
+        self._running = self._flush_due = self._sync_due = False
         self._failure: Exception | None = None
         self._syncer: Syncer | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -120,6 +120,7 @@ class Controller:
                 self._release_callers()
 
     def _save_now(self) -> None:
+        self.machine.may_commit = True
         while True:
             self._tell(effects := self.machine.flush())
             if not effects.sync:
@@ -177,14 +178,25 @@ class Controller:
 
     def _flush(self) -> None:
         self._flush_due = False
+        is_quick = self._syncer is not None and self._sync_seconds <= _QUICK_SYNC_SECONDS
+        if self._carry_out(may_commit=not is_quick):
+            self._synced.clear()
+            if self._syncer is None:
+                self._loop.call_soon(self._on_synced, None)
+            else:
+                self._syncer.start(self._sync, self._on_synced)
+        elif is_quick and self.machine.wants_commit and not self._sync_due:
+            # First the program gets its events, and all that came during the last sync joins this one.
+            self._sync_due = True
+            self._loop.call_soon(self._sync_in_the_loop)
+
+    def _carry_out(self, *, may_commit: bool) -> bool:
+        """Returns whether the store has been committed."""
         if not self._running:
-            return
+            return False
         try:
+            self.machine.may_commit = may_commit
             effects = self.machine.flush()
-            threaded = self._syncer if self._sync_seconds > _QUICK_SYNC_SECONDS else None
-            if effects.sync and threaded is not None:
-                self._synced.clear()
-                threaded.start(self._sync, self._on_synced)
             for name, frames in effects.frames.items():
                 self.links.send(name, frames)
             self.links.charge_for(effects.served)
@@ -192,11 +204,10 @@ class Controller:
                 self.links.drop(name)
             self._tell(effects)
             self._set_timer()
-            if effects.sync and threaded is None:
-                self._synced.clear()
-                self._loop.call_soon(self._sync_in_the_loop)  # after the program has had its events
         except Exception as error:
             self.fail(error)
+            return False
+        return effects.sync
 
     def _sync(self) -> None:
         began = time.monotonic()
@@ -204,12 +215,13 @@ class Controller:
         self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
 
     def _sync_in_the_loop(self) -> None:
-        failure = None
-        try:
-            self._sync()
-        except Exception as error:
-            failure = error
-        self._on_synced(failure)
+        self._sync_due, failure = False, None
+        if self._carry_out(may_commit=True):
+            try:
+                self._sync()
+            except Exception as error:
+                failure = error
+            self._on_synced(failure)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._synced.set()

@@ -100,6 +100,7 @@ class Machine:
         self._pace = Pace(epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
+        self.may_commit = True  # a caller may put a commit off until it is about to sync
         self._crowding_told = 0
         self._accepted: list[str] = []  # since the last commit
         self._syncing: _Commit | None = None
@@ -337,6 +338,10 @@ class Machine:
         if max(self._unreported.values(), default=0) > self.limits.slots // 8:  # its origin may wait for room
             self._report(self._world.monotonic())
 
+    @property
+    def wants_commit(self) -> bool:
+        return self._commits.wanted and self._syncing is None
+
     def flush(self) -> Effects:
         """Call it after any inputs. Everything that they have caused leaves together."""
         now = self._world.monotonic()
@@ -349,7 +354,7 @@ class Machine:
                 effects.frames[peer.name] = frames
                 if outbox.served:
                     effects.served[peer.name], outbox.served = outbox.served, 0
-        if self._commits.wanted and self._syncing is None:
+        if self.may_commit and self.wants_commit:
             self._commit(now)
             effects.sync = True
         return effects
