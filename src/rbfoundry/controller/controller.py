@@ -172,7 +172,7 @@ class Controller:
 
     def wake(self) -> None:
         """Flush the machine once this turn of the event loop has given it all its inputs."""
-        if not self._flush_due:
+        if not (self._flush_due or self._sync_due):  # a sync begins with a flush
             self._flush_due = True
             self._loop.call_soon(self._flush)
 
