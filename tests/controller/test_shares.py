@@ -4,6 +4,7 @@ from hashlib import sha256
 
 import pytest
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.wire import TAG, Chunk, Value, Want, encode, read_frame
 from testbed.controller.world import World
 from testbed.known import source
@@ -92,3 +93,12 @@ def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connectio
     assert max(queues) < 0.15
     assert sorted(queues)[len(queues) // 2] < 0.05
     assert world.bytes_sent["a", "d"] - before > 0.6 * 1.5 * TWO_MBIT
+
+
+def test_a_member_that_had_no_room_for_votes_does_not_wait_for_them_once_their_slots_are_stable():
+    world = World(0, source("bracha"), "byzantine:1", "abcd")
+    world["d"].limits = Limits(slots=32, vote_bytes=1)
+    assert world.start().settle()
+    for number in range(8):
+        world["a"].broadcast(b"%d" % number)
+    assert world.until(lambda: len(payloads(world["d"])) == 8, 0.2, step=0.01)

@@ -134,8 +134,10 @@ class CatchUp:
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
-        # The protocol will not bring what was stable before a restart, or what an origin needs witnesses for.
-        waits = stream.taken >= stream.quiet_below and not stream.own
+        # The protocol will not bring what was stable before a restart or before there was room for its votes,
+        # or what an origin needs witnesses for.
+        closed = max(stream.quiet_below, min(stream.crowded_below, stream.stable))
+        waits = stream.taken >= closed and not stream.own
         if waits and now < max(lag.since, 0.0 if lag.stop else stream.moved_at) + timing.lag:
             return
         if stream.taken >= lag.stop or (

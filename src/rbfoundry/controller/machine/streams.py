@@ -87,6 +87,7 @@ class Stream:
         self.voted = 0  # no vote of this member is in a later slot
         self.reach = math.inf  # no slot from here on is worked on yet, because its origin is too fast
         self.quiet_below = 0  # after a restart, the member fetches these before it votes in them
+        self.crowded_below = 0  # it has had no room for some vote in these, and has asked for it again
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
         self.latest = 0  # the highest time in the values taken
         self.size = 0  # what the slots from `floor` to `base` cost in the history

@@ -264,6 +264,7 @@ class Voting:
             stop = min(last, stream.base + self._limits.slots if roomy else self._near(stream))
             if start < stop:
                 peer.say(Again(stream.id, start, stop))
+                stream.crowded_below = max(stream.crowded_below, stop)
             if max(start, stop) < last:
                 self._dropped.setdefault(stream, {})[peer] = max(start, stop), last
 
