@@ -1,8 +1,9 @@
 import numpy as np
 import pytest
 
-from rbfoundry.search.roles import repairs, rows
-from rbfoundry.search.roles.policy import EDITS, NAMES
+from rbfoundry.search.roles import rows
+from rbfoundry.search.roles.editing import repairs
+from rbfoundry.search.roles.editing.policy import EDITS, NAMES
 from rbfoundry.search.roles.rows import COUNT, Kind
 from tests.search.support import screened, shop_for
 

@@ -10,8 +10,9 @@ from rbfoundry.check import check
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.search.roles import codec, edits, rows
+from rbfoundry.search.roles import codec, rows
 from rbfoundry.search.roles._native import ffi
+from rbfoundry.search.roles.editing import edits
 from rbfoundry.search.roles.rows import ACTION, OFF, Kind
 from rbfoundry.search.roles.screens import Screens, trials_for
 from tests.search.support import screened, shop_for

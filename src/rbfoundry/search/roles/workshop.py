@@ -9,8 +9,9 @@ from rbfoundry.check.placements import MAX_PLACEMENTS
 from rbfoundry.core.accounts import tally_placements
 from rbfoundry.core.model import Model
 from rbfoundry.search.goal import Goal
-from rbfoundry.search.roles import edits, growth, repairs, rows
-from rbfoundry.search.roles.policy import EDITS, EditPolicy
+from rbfoundry.search.roles import growth, rows
+from rbfoundry.search.roles.editing import edits, repairs
+from rbfoundry.search.roles.editing.policy import EDITS, EditPolicy
 from rbfoundry.search.roles.rows import Dice, Entries
 from rbfoundry.search.roles.sampler import Sampler
 from rbfoundry.search.roles.screens import Screens, trials_for

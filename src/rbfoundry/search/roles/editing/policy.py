@@ -7,7 +7,7 @@ run, and the rule's shape. An edit is drawn by the gain that it has brought in t
 import numpy as np
 from numpy.typing import NDArray
 
-from rbfoundry.search.roles import edits, repairs
+from rbfoundry.search.roles.editing import edits, repairs
 from rbfoundry.search.roles.rows import ACTION, DELIVER, FATES, OFF, TESTED, Dice, Entries, Ints, Kind
 from rbfoundry.search.roles.settings import Settings
 

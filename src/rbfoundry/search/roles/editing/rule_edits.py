@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from rbfoundry.search.roles.editing.site import Site
 from rbfoundry.search.roles.rows import (
     ACTION,
     ANCHOR,
@@ -26,7 +27,6 @@ from rbfoundry.search.roles.rows import (
     TYPES,
     Ints,
 )
-from rbfoundry.search.roles.site import Site
 
 _DEED = [ACTION, TYPE, TO, NEXT]
 _PARTS = {

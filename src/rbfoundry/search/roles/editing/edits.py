@@ -9,10 +9,11 @@ from itertools import product
 
 import numpy as np
 
-from rbfoundry.search.roles import role_edits, rows, rule_edits
+from rbfoundry.search.roles import rows
+from rbfoundry.search.roles.editing import role_edits, rule_edits
+from rbfoundry.search.roles.editing.site import Site
 from rbfoundry.search.roles.rows import ACTION, Dice, Entries, Ints
 from rbfoundry.search.roles.sampler import Sampler
-from rbfoundry.search.roles.site import Site
 
 
 def _product(*choices: tuple[str, ...]) -> tuple[str, ...]:

@@ -3,6 +3,7 @@
 import numpy as np
 
 from rbfoundry.search.roles import rows
+from rbfoundry.search.roles.editing.site import Site
 from rbfoundry.search.roles.rows import (
     ABSENT,
     ACTION,
@@ -20,7 +21,6 @@ from rbfoundry.search.roles.rows import (
     TRIGGER,
     Ints,
 )
-from rbfoundry.search.roles.site import Site
 
 _SET_COLUMNS = np.array([AT, TO, SENDERS])
 
