@@ -98,7 +98,9 @@ def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connectio
 def test_a_member_that_had_no_room_for_votes_does_not_wait_for_them_once_their_slots_are_stable():
     world = World(0, source("bracha"), "byzantine:1", "abcd")
     world["d"].limits = Limits(slots=32, vote_bytes=1)
+    world.delay = lambda sender, receiver, frame: 0.02 if sender == "d" else 0.001
     assert world.start().settle()
+    world.run(0.5)
     for number in range(8):
         world["a"].broadcast(b"%d" % number)
     assert world.until(lambda: len(payloads(world["d"])) == 8, 0.2, step=0.01)

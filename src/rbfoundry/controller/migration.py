@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.doubt import Trust
@@ -33,6 +33,7 @@ from rbfoundry.controller.redo import Redo
 
 _KINDS = Kind.NEW, Kind.NEW, Kind.REPLAYED, Kind.BLANK, Kind.MISSED, Kind.UNSURE  # by their old numbers
 _LATE = 1
+_FIELDS = 8  # of a converted value, whose bytes must not depend on the version that converts it
 _KEPT_NOTES = "epoch", "starts", "bookmark", "replayed"
 
 Rows = dict[bytes, bytes | None]
@@ -58,7 +59,7 @@ class _Stream:
     ) -> tuple[Value, Rows]:
         value = replace(_value(tag, payload), repeat=slot < self._repeats, after=() if slot else self._after)
         self.latest = max(self.latest, value.time)
-        row = VALUE_ROW.pack(position, has_entry) + encode(value)
+        row = VALUE_ROW.pack(position, has_entry) + encode(astuple(value)[:_FIELDS])
         return value, {slot_key(tables.VALUE, self.id, slot): row, **part_rows(self.id, slot, value, payload)}
 
 
