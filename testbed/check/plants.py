@@ -281,8 +281,8 @@ PLANTS = [
     Plant(
         "sweep-help-is-obliged",
         SWEEP,
-        "0, choices->helped, batch->contested",
-        "0, ALL_NODES, batch->contested",
+        "0, choices->helped, NULL, batch->contested",
+        "0, ALL_NODES, NULL, batch->contested",
     ),
     Plant("sweep-always-some-help", SWEEP, "*help = gate->help;", "*help = gate->help + (gate->helps > 1);"),
     Plant(
@@ -291,6 +291,13 @@ PLANTS = [
         "else if (!(gate->hears & circuit->of_type[type] & circuit->gate[sender].own))",
         "else",
     ),
+    Plant(
+        "sweep-second-look-without-help",
+        SWEEP,
+        "if (suits && !has(helped, node)) add_suited",
+        "if (false) add_suited",
+    ),
+    Plant("sweep-second-look-starves-the-untried", SWEEP, "0, ~circuit->tried, batch->suits", "0, 0, NULL"),
     Plant("sweep-skips-validity", SWEEP, "if (!(choices->correct & ORIGIN)) *alive", "*alive"),
     Plant(
         "sweep-is-not-uniform",

@@ -13,6 +13,7 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from testbed.check.sharp import SHARP, hard_case
 from testbed.known import load, source
+from testbed.records import RECORDS
 from tests.check.tiny import search_on, tiny_protocol
 
 MOST_STATES = 5000
@@ -72,3 +73,9 @@ def test_a_limit_on_states_bounds_the_sweeps_too(monkeypatch):
     model = Model(28, 1)
     verdict = check(parse(source("bracha"), model), model, order=SWEEPING, max_states=10_000)
     assert verdict.reason is Reason.STATE_LIMIT and verdict.states < 1000
+
+
+def test_promises_that_only_keep_each_other_leave_no_state_open():
+    record = next(record for record in RECORDS if record.name == "byzantine2-n8-76-at-2")
+    model = record.models[0]
+    assert check(parse(record.source, model), model, order=SWEEPING).states < 100

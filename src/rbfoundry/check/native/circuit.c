@@ -37,7 +37,8 @@ typedef struct {
 
 typedef struct {
     int wires;
-    Nodes live; /* the nodes that do not lie */
+    Nodes live;  /* the nodes that do not lie */
+    Nodes tried; /* those whose helps are tried one by one */
     Gate gate[MAX_NODES];
     Wires of_type[MAX_TYPES], sends, helped, same_lock[MAX_WIRES];
 } Circuit;
@@ -96,7 +97,7 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
     if (size_of(space->everyone & ~choices->correct) > 15) return false;
     int effect_of[MAX_WIRES];
     circuit->wires = 0;
-    circuit->sends = circuit->helped = 0;
+    circuit->sends = circuit->helped = circuit->tried = 0;
     circuit->live = space->everyone & ~choices->faulty.liars;
     memset(circuit->of_type, 0, sizeof circuit->of_type);
     for (Gate *gate = circuit->gate; gate < circuit->gate + space->n; gate++)
@@ -122,7 +123,10 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
     EACH (node, circuit->live) {
         Gate *gate = &circuit->gate[node];
         list_helps(space, choices, circuit, gate);
-        if (has(choices->helped, node)) circuit->helped |= gate->own;
+        if (has(choices->helped, node))
+            circuit->helped |= gate->own;
+        else if (gate->own && gate->helps)
+            circuit->tried |= only(node);
         EACH_WIRE (wire, gate->own) {
             const Rule *effect = &space->rule[effect_of[wire]];
             circuit->same_lock[wire] = gate->own & circuit->of_type[effect->type];

@@ -12,11 +12,24 @@ typedef struct {
 typedef struct {
     Lanes fate[2][MAX_WIRES], contested[MAX_WIRES];
     Reach forged, least, most;
+    Lanes suits[MAX_NODES][MAX_HELPS]; /* where each of a node's helps suits its answers */
 } Batch;
 
-/* Adds to `reach` until no rule does. Nodes outside `helped` hear only the correct ones. */
+/* Adds to what holds at a node all that would with a help that suits its answers. */
+INLINE void add_suited(const Gate *gate, Counts counts, const Lanes *suits, Lanes *holding) {
+    Lanes more[MAX_WIRES + 1];
+    for (int help = 0; help < gate->helps; help++) {
+        find_holding(gate, counts, gate->help[help], 0, more);
+        holding[DELIVERS] |= more[DELIVERS] & suits[help];
+        EACH_WIRE (wire, gate->own)
+            holding[wire] |= more[wire] & suits[help];
+    }
+}
+
+/* Adds to `reach` until no rule does. Nodes outside `helped` hear only the correct ones, or with `suits`,
+   also the faulty messages that it allows. */
 INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value, Nodes helped,
-                      const Lanes *barred, Reach *reach) {
+                      Lanes (*suits)[MAX_HELPS], const Lanes *barred, Reach *reach) {
     Counts counts;
     Lanes holding[MAX_WIRES + 1];
     for (Nodes stale = circuit->live; stale;)
@@ -27,6 +40,7 @@ INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value,
             count_mail(circuit, gate, reach->sent, has(helped, node) ? circuit->live : choices->correct,
                        counts);
             find_holding(gate, counts, has(helped, node) ? gate->lies : 0, value, holding);
+            if (suits && !has(helped, node)) add_suited(gate, counts, suits[node], holding);
             reach->delivers[node] = holding[DELIVERS];
             Wires news = 0;
             EACH_WIRE (wire, gate->own) {
@@ -47,13 +61,13 @@ INLINE void bound_batch(const Circuit *circuit, const Choices *choices, Batch *b
         batch->forged.sent[wire] = batch->most.sent[wire] = (Lanes){0};
         batch->least.sent[wire] = batch->fate[PROMISED][wire];
     }
-    reach_out(circuit, choices, 1, ALL_NODES, zero_lock, &batch->forged);
+    reach_out(circuit, choices, 1, ALL_NODES, NULL, zero_lock, &batch->forged);
     for (int wire = 0; wire < circuit->wires; wire++) {
         Wires lock = circuit->sends >> wire & 1 ? circuit->same_lock[wire] : 0;
         batch->contested[wire] = ANY_OF(batch->forged.sent, lock) & ~zero_lock[wire];
     }
-    reach_out(circuit, choices, 0, choices->helped, batch->contested, &batch->least);
-    reach_out(circuit, choices, 0, ALL_NODES, batch->fate[NEVER], &batch->most);
+    reach_out(circuit, choices, 0, choices->helped, NULL, batch->contested, &batch->least);
+    reach_out(circuit, choices, 0, ALL_NODES, NULL, batch->fate[NEVER], &batch->most);
 }
 
 /* A correct node ends with one set of faulty messages, which must suit all its answers. Narrows its bounds on
@@ -73,7 +87,7 @@ INLINE void try_helps(const Circuit *circuit, const Choices *choices, uint32_t n
             suits &= may[wire] | ~batch->fate[PROMISED][wire];
             suits &= ~(must[wire] & batch->fate[NEVER][wire] & ~batch->contested[wire]);
         }
-        suited |= suits;
+        suited |= batch->suits[node][help - gate->help] = suits;
         starves |= suits & ~must[DELIVERS];
         delivers |= suits & may[DELIVERS];
     }
@@ -89,9 +103,8 @@ INLINE void judge_batch(const Circuit *circuit, const Choices *choices, Batch *b
         *alive &= ~(batch->least.sent[wire] & batch->fate[NEVER][wire]);
         *alive &= batch->most.sent[wire] | ~batch->fate[PROMISED][wire];
     }
-    EACH (node, choices->correct & ~choices->helped)
-        if (circuit->gate[node].own && circuit->gate[node].helps)
-            try_helps(circuit, choices, node, batch, alive);
+    EACH (node, circuit->tried)
+        try_helps(circuit, choices, node, batch, alive);
     if (!(choices->correct & ORIGIN)) *alive &= ANY_OF(batch->most.delivers, choices->counted);
     Lanes left_out = {0};
     EACH (node, choices->correct)
@@ -151,6 +164,22 @@ INLINE void pick_questions(const Circuit *circuit, const Batch *batch, const int
         }
 }
 
+/* Marks each lane's next question. Returns false if one has none, and yet may hold a violation. Such a lane
+   often has promises that only keep each other, so `most` is first worked out again with the suited helps. */
+INLINE bool settle_batch(const Circuit *circuit, const Choices *choices, const int *order, Batch *batch,
+                         Lanes *asked) {
+    bound_batch(circuit, choices, batch);
+    for (bool again = false;; again = true) {
+        Lanes alive;
+        memset(asked, 0, MAX_WIRES * sizeof(Lanes));
+        judge_batch(circuit, choices, batch, &alive);
+        pick_questions(circuit, batch, order, &alive, asked);
+        if (again || !any_lane(&alive)) return !any_lane(&alive);
+        memset(batch->most.sent, 0, sizeof batch->most.sent);
+        reach_out(circuit, choices, 0, ~circuit->tried, batch->suits, batch->fate[NEVER], &batch->most);
+    }
+}
+
 /* Puts both answers to the question about a wire in the places from `count` on. Returns the new count. */
 static inline size_t add_answers(Wires waiting[2][MAX_WAITING], size_t count, Wires promised, Wires never,
                                  Wires asked) {
@@ -192,11 +221,8 @@ WIDE static bool swept_clean(const Space *space, const Choices *choices, uint64_
             memcpy(batch.fate[fate], answers[fate], sizeof answers[fate]);
             transpose(batch.fate[fate]);
         }
-        Lanes alive, asked[MAX_WIRES] = {0};
-        bound_batch(&circuit, choices, &batch);
-        judge_batch(&circuit, choices, &batch, &alive);
-        pick_questions(&circuit, &batch, order, &alive, asked);
-        if (any_lane(&alive)) return false;
+        Lanes asked[MAX_WIRES];
+        if (!settle_batch(&circuit, choices, order, &batch, asked)) return false;
         transpose(asked);
         for (size_t lane = 0; lane < taken; lane++)
             if (asked[lane / 4][lane % 4])
