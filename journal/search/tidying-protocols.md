@@ -1,5 +1,7 @@
 # Making per-node protocols readable
 
+`polishing.md` describes what replaced this.
+
 ## The problem
 
 A search that gives each node its own rules writes files of 24 to 74 lines. Reading them showed three sources of length:
