@@ -1,75 +1,112 @@
-"""What learning gives on held-out requests, in CPU seconds for each answer.
+"""What the ledger's lessons give on held-out requests, in CPU seconds for each answer.
 
-python -m benchmarks.learning train FOLDER [--flat]     on any number of machines, each with its own folder
-python -m benchmarks.learning weigh ARM FOLDER... [--flat]
+python -m benchmarks.learning train FOLDER          teams search the requests of tuning.py, as a cluster would
+python -m benchmarks.learning run FOLDER OUT        searches with each arm, on any number of machines
+python -m benchmarks.learning report OUT...
 
-Training searches the requests of tuning.py in rounds, and feeds the learner what a worker would save.
-With --flat, both start from values that price rules alone, in place of the fitted ones.
+No constant was fitted on REQUESTS. Half of them have a fault model that training never met.
 """
 
-import os
-import pickle
+import json
+import math
 import random
+import statistics
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
+from typing import TextIO
 
 import click
-from msgspec.structs import replace
 
-from benchmarks.search import HELD_OUT, Request, cores_option, finds_in, summary
+from benchmarks.search import Request, confirm, cores_option, finds_in, per_answer, save, team
 from benchmarks.tuning import TRAINING
-from rbfoundry.search.goal import Checked, Found
-from rbfoundry.search.learner import Learner
-from rbfoundry.search.lessons import Lessons, Weights
-from rbfoundry.search.nodes.tactics import SHORTENING, tactics_for
+from rbfoundry.check import check
+from rbfoundry.language.parse import parse
+from rbfoundry.learner.learner import Learner
+from rbfoundry.search.learning.library import Library, family_of
 from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker.proving import record_of
+from testbed.records import Record, read_records
 
+# Each budget is the least that a quarter of untrained searches reach in 4 s.
+REQUESTS = [
+    Request(12, "byzantine:2"),
+    Request(11, "byzantine:2", 3),
+    Request(10, "byzantine:1,crash:1", 3),
+    Request(11, "byzantine:1,crash:2", 4),
+    Request(13, "byzantine:3"),
+    Request(10, "byzantine:2 crash:3", 3),
+    Request(15, "byzantine:2 crash:3"),
+    Request(11, "crash:4,uniform", 3),
+    Request(10, "byzantine:2,crash:1"),
+    Request(9, "byzantine:2 crash:3,uniform"),
+    Request(9, "byzantine:1 crash:3,uniform"),
+    Request(9, "byzantine:1,crash:2,uniform"),
+    Request(8, "byzantine:1 crash:2", 3),
+    Request(10, "byzantine:1 crash:4"),
+    Request(11, "crash:5,uniform"),
+    Request(9, "byzantine:1,crash:1 crash:3"),
+]
 ARMS = {
-    "off": "no weights",
+    "off": "nothing",
     "on": "the learner's weights",
-    "traces": "only the attacks from saved traces",
-    "kin": "no weights, but training's best protocols for the same faults, as a cluster passes them on",
-    "strangers": "no weights, but training's best protocols for other faults, to be repaired",
+    "others": "the weights without the protocols for the request's own faults",
+    "seeds": "no weights, but the protocols for its own faults as plain seeds, as before there was a library",
 }
-ROUND_SECONDS = 4.2  # a worker saves its races after about 1, 2 and 4 s
-
-Seed = tuple[Request, Found]
-flat_option = click.option("--flat", is_flag=True)
 
 
-def searcher_for(request: Request, weights: bytes | None, flat: bool) -> Searcher:
-    tactics = tactics_for(request.goal.models)
-    values = replace(SHORTENING.values, signal_terms=0.3, delivery_terms=0.3) if flat else tactics.values
-    return Searcher(request.goal, random.getrandbits(60), weights, tactics=replace(tactics, values=values))
+@cache
+def ledger(folder: Path) -> list[Record]:
+    return read_records(folder)
 
 
-def practise(weights: bytes, flat: bool, request: Request) -> tuple[list[Checked], list[Seed]]:
-    searcher, deadline = searcher_for(request, weights, flat), time.process_time() + ROUND_SECONDS
-    searcher.aim([(0, request.max_steps)])
-    harvests = []
-    while time.process_time() < deadline:
-        harvests.append(searcher.run(0.1))
-    finds = [(request, found) for harvest in harvests for found in harvest.found]
-    return [one for harvest in harvests for one in harvest.checked], finds[-1:]
+@cache
+def library(folder: Path) -> Library:
+    learner = Learner()
+    for record in ledger(folder):
+        for model in record.models:
+            learner.learn(record_of(record.source, check(parse(record.source, model), model), b""))
+    return learner.library
 
 
-def taught(learner: Learner, verdicts: Sequence[Checked]) -> bytes:
-    for one in verdicts:
-        learner.learn(one.note, one.verdict.trace is None, one.verdict.trace)
-    return learner.weights()
-
-
-def attempt(
-    weights: bytes | None, seeds: Sequence[Seed], flat: bool, cap: float, request: Request
-) -> tuple[float, bool]:
-    started, searcher = time.process_time(), searcher_for(request, weights, flat)
-    for earlier, found in seeds:
-        searcher.add_seed(found.source, earlier.n)
+def attempt(folder: Path, request: Request, arm: str, cap: float) -> tuple[float, bool]:
+    family = family_of(request.goal.models)
+    examples = [one for one in library(folder).examples if arm == "on" or one.family != family]
+    weights = Library(examples).to_bytes() if arm in ("on", "others") else None
+    seeds = [one for one in ledger(folder) if arm == "seeds" and family_of(one.models) == family]
+    seeds.sort(key=lambda one: (one.models[0].n > request.n, abs(one.models[0].n - request.n)))
+    started, searcher = (
+        time.process_time(),
+        Searcher(request.goal, random.SystemRandom().getrandbits(60), weights),
+    )
+    for seed in seeds[:8]:
+        searcher.add_seed(seed.source, seed.models[0].n)
     finds = finds_in(searcher, cap, request)
-    return time.process_time() - started, request.best(finds) <= request.budget
+    seconds, answers = (
+        time.process_time() - started,
+        [one for one in finds if request.best([one]) <= request.budget],
+    )
+    if answers:
+        confirm(request, answers[-1])
+    return seconds, bool(answers)
+
+
+def attempts_until(folder: Path, cap: float, deadline: float) -> list[dict[str, object]]:
+    rows, draw = [], random.SystemRandom()
+    while time.time() < deadline:
+        request, arm = draw.choice(REQUESTS), draw.choice(list(ARMS))
+        if arm in ("off", "on") or is_met(request):
+            seconds, met = attempt(folder, request, arm, cap)
+            rows.append({"request": str(request), "arm": arm, "seconds": seconds, "met": met})
+    return rows
+
+
+def is_met(request: Request) -> bool:
+    """Whether training met its faults. If not, "others" is the same as "on", and "seeds" as "off"."""
+    return any(one.faults == request.faults for one in TRAINING)
 
 
 @click.group(help=__doc__)
@@ -78,48 +115,48 @@ def main() -> None: ...
 
 @main.command()
 @click.argument("folder", type=click.Path(path_type=Path))
-@click.option("--rounds", default=20)
-@flat_option
-@cores_option
-def train(folder: Path, rounds: int, flat: bool, cores: int) -> None:
-    learner, verdicts, seeds = Learner(), [], []
-    with ProcessPoolExecutor(cores) as pool:
-        for _ in range(rounds):
-            for checked, finds in pool.map(
-                partial(practise, learner.weights(), flat), random.choices(TRAINING, k=cores)
-            ):
-                taught(learner, checked)
-                verdicts += checked
-                seeds += finds
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / f"training-{os.urandom(4).hex()}.pickle").write_bytes(pickle.dumps((verdicts, seeds)))
+@click.option("--seconds", default=8.0, help="For each request.")
+@click.option("--part", default=(0, 1), type=(int, int), help="Take every Nth request from the Kth: K N.")
+@click.option("--cores", default=8)
+def train(folder: Path, seconds: float, part: tuple[int, int], cores: int) -> None:
+    for request in TRAINING[part[0] :: part[1]]:
+        for found in team(request._replace(budget=1), seconds, cores):
+            save(folder, request, found)
 
 
 @main.command(help="\n\n".join(f"{arm}: {meaning}" for arm, meaning in ARMS.items()))
-@click.argument("arm", type=click.Choice(list(ARMS)))
-@click.argument("folders", type=click.Path(path_type=Path), nargs=-1)
-@click.option("--seeds", default=16)
+@click.argument("folder", type=click.Path(exists=True, path_type=Path))
+@click.argument("out", type=click.File("a"))
+@click.option("--minutes", default=10.0)
 @click.option("--cap", default=4.0, help="CPU seconds for each search.")
-@flat_option
 @cores_option
-def weigh(arm: str, folders: Sequence[Path], seeds: int, cap: float, flat: bool, cores: int) -> None:
-    runs = [
-        pickle.loads(file.read_bytes()) for folder in folders for file in folder.glob("training-*.pickle")
-    ]
-    weights = Weights.from_bytes(taught(Learner(), [one for verdicts, _ in runs for one in verdicts]))
-    if arm == "traces":
-        weights.families = {name: Lessons(attacks=one.attacks) for name, one in weights.families.items()}
-    best = dict(sorted((seed for _, finds in runs for seed in finds), key=lambda seed: -seed[1].messages))
+def run(folder: Path, out: TextIO, minutes: float, cap: float, cores: int) -> None:
+    library(folder)
     with ProcessPoolExecutor(cores) as pool:
-        for request in HELD_OUT:
-            given = [
-                seed
-                for seed in best.items()
-                if arm == ("kin" if seed[0].faults == request.faults else "strangers")
-            ]
-            one = partial(attempt, weights.to_bytes() if arm in ("on", "traces") else None, given, flat, cap)
-            attempts = list(pool.map(one, [request] * seeds))
-            click.echo(f"{request}: {summary(attempts)}")
+        for rows in pool.map(partial(attempts_until, folder, cap), [time.time() + 60 * minutes] * cores):
+            out.writelines(f"{json.dumps(row)}\n" for row in rows)
+
+
+@main.command()
+@click.argument("files", type=click.File(), nargs=-1)
+def report(files: Sequence[TextIO]) -> None:
+    attempts, gains = defaultdict(list), defaultdict(list)
+    for row in (json.loads(line) for file in files for line in file):
+        attempts[row["request"], row["arm"]].append((row["seconds"], row["met"]))
+    for request in REQUESTS:
+        off, told = per_answer(attempts[str(request), "off"]), []
+        for arm in ARMS:
+            runs = attempts[str(request), arm] or attempts[str(request), "on" if arm == "others" else "off"]
+            told.append(f"{arm} {per_answer(runs):.2f} s ({sum(met for _, met in runs)} of {len(runs)})")
+            for group in ("all", "faults met in training" if is_met(request) else "new faults"):
+                gains[arm, group].append(off / per_answer(runs))
+        click.echo(f"{request}: {', '.join(told)}")
+    for (arm, group), ratios in sorted(gains.items()):
+        if arm != "off":
+            mean = math.exp(statistics.mean(map(math.log, ratios)))
+            click.echo(
+                f"{arm}, {group}: {mean:.2f} times as fast, from {min(ratios):.2f} to {max(ratios):.1f}"
+            )
 
 
 if __name__ == "__main__":

@@ -1,21 +1,47 @@
 """The learner counts each verdict once, and never a stale one."""
 
+import asyncio
+import errno
+import os
 import random
 from functools import cache
+from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.learner.process import Student, load_student, save_checkpoint
-from rbfoundry.worker.proving import record_of
-from testbed.search import saved_failures
+from rbfoundry.check import check
+from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from rbfoundry.learner import process
+from rbfoundry.learner.learner import Learner
+from rbfoundry.learner.process import LearnerProcess, Student, load_student, save_checkpoint
+from rbfoundry.search.learning.library import Faults, Library
+from rbfoundry.worker.proving import evidence_of, record_of
+from testbed.records import RECORDS
 from tests.catalog.bench import Bench, altered
+
+DATA = Path(__file__).parents[1] / "data"
+
+
+def verdict_on(source, model):
+    verdict = check(parse(source, model), model)
+    return (
+        record_of(source, verdict, b"")
+        if verdict.trace is None
+        else evidence_of(source, verdict, b"").verdict
+    )
 
 
 @cache
 def verdicts():
-    """What a real search saves."""
-    return [record_of(one.source, one.verdict, one.note) for one in saved_failures(120)]
+    """Passes and failures, with different keys."""
+    faults = ("byzantine:1", "byzantine:2", "byzantine:1,crash:1", "crash:2,uniform", "crash:3,uniform")
+    small = [record for record in RECORDS if record.models[0].n <= 9]
+    made = [verdict_on(one.source, Model.parse(one.models[0].n, fault)) for one in small for fault in faults]
+    return list({one.key: one for one in made}.values())[:120]
 
 
 def page(bench, start, limit=16):
@@ -89,3 +115,81 @@ def test_a_damaged_checkpoint_means_reading_again(tmp_path):
     data[len(data) // 2] ^= 1
     file.write_bytes(data)
     assert load_student(file).checkpoint() == Student().checkpoint()
+
+
+def test_the_weights_show_a_verdict_that_taught_nothing():
+    """So the judge of a fault run sees one that was counted in place of another."""
+    one, other = [record for record in verdicts() if record.outcome == "failed"][:2]
+    assert clean([one]).weights != clean([other]).weights
+
+
+def test_workers_are_sent_a_new_policy_only_when_the_library_changes():
+    student, bench, digests = Student(), Bench(), set()
+    for record in verdicts():
+        before = student.policy()
+        bench.save(record)
+        caught_up(bench, student)
+        assert record.outcome == "verified" or student.policy() == before
+        digests.add(student.policy().digest)
+    assert 5 < len(digests) < 60
+    assert Library.from_bytes(student.policy().weights).examples
+
+
+def test_verdicts_on_one_text_make_one_example_for_all_their_models():
+    record = next(record for record in RECORDS if len(record.models) == 2)
+    first, second = (verdict_on(record.source, model) for model in record.models)
+    learner = Learner()
+    learner.learn(first)
+    learner = Learner(learner.weights())
+    learner.learn(second)
+    both = learner.library.examples[-1]
+    assert set(both.family) == {Faults.of(model) for model in record.models}
+    assert both.cost(both.n) == (record.messages, record.steps)
+
+
+@pytest.mark.parametrize("body", [b"\xff", b"{}", b'{"messages": "x", "steps": null}'])
+def test_a_malformed_pass_teaches_nothing(body):
+    learner = Learner()
+    passed = next(record for record in verdicts() if record.outcome == "verified")
+    learner.learn(msgspec.structs.replace(passed, body=body))
+    assert learner.library == Library()
+
+
+def test_an_earlier_format_means_reading_again():
+    """Version 0.1 wrote it. Its ledger's protocols are learned from as any others are."""
+    assert load_student(DATA / "learner-format-1/checkpoint").checkpoint() == Student().checkpoint()
+
+
+@pytest.mark.parametrize("failing", [1, 2], ids=["the file's", "its folder's"])
+def test_a_failed_sync_loses_nothing_and_the_checkpoint_is_written_anew(tmp_path, monkeypatch, failing):
+    """As on Linux, the pages of a file whose sync failed are lost, and a second sync would succeed."""
+    file, bench, real_sync = tmp_path / "checkpoint", Bench(), os.fsync
+    bench.save(*verdicts())
+    save_checkpoint(file, old := clean(verdicts()[:50]))
+    learner, new = LearnerProcess(None, tmp_path), clean(verdicts())
+    assert caught_up(bench, learner._student) == new
+    syncs, on_disk = [], []
+
+    def sync(descriptor):
+        syncs.append(descriptor)
+        if len(syncs) != failing:
+            return real_sync(descriptor)
+        if failing == 1:
+            os.pwrite(descriptor, bytes(os.fstat(descriptor).st_size), 0)
+        raise OSError(errno.EIO, "Input/output error")
+
+    async def publish(message, *_):
+        assert message.status.learned == new.learned
+        on_disk.append(load_student(file).checkpoint())
+        if len(on_disk) == 3:
+            raise EOFError
+
+    monkeypatch.setattr(os, "fsync", sync)
+    monkeypatch.setattr(process, "CHECKPOINT_SECONDS", 0)
+    monkeypatch.setattr(process, "PUBLISH_SECONDS", 0)
+    with pytest.raises(EOFError):
+        asyncio.run(learner._publish(SimpleNamespace(call=publish)))
+    assert on_disk == [old if failing == 1 else new, new, new]
+    assert len(syncs) == failing + 2
+    assert list(tmp_path.iterdir()) == [file]
+    assert caught_up(bench, Student(on_disk[0])) == new

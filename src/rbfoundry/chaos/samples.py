@@ -20,7 +20,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.worker.proving import record_of
 
-_NOTE = b"chaos"
+_NOTE = b""
 _BRACHA = """protocol bracha
 on broadcast: send INIT to all
 on INIT from origin: send ECHO to all

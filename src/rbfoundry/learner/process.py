@@ -14,17 +14,15 @@ from pathlib import Path
 
 from rbfoundry.api import LearnerStatus
 from rbfoundry.catalog.commands import Page, ReadVerdicts
-from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, unpack_body
+from rbfoundry.catalog.records import Record, decode, encode
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.verdict import Verdict
+from rbfoundry.learner.learner import Learner
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.messages import Policy, Publish
 from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.transport import Unreachable
-from rbfoundry.search.learner import Learner
-from rbfoundry.search.lessons import Note
 from rbfoundry.system.durable import write_file
 
 PAGE = 2048
@@ -65,19 +63,21 @@ class Student:
         if page.start <= self.position:
             for position, record in page.verdicts:
                 if position >= self.position:
-                    self._learn(record)
+                    self._learner.learn(record)
+                    self.learned += 1
             self.position = max(self.position, page.next)
 
-    def _learn(self, record: VerdictRecord) -> None:
-        note, trace = record.note or b"", None
-        if Note.read(note):  # No other verdict teaches anything, so no other is worth unpacking.
-            with contextlib.suppress(InputError):  # An audit will dispute it.
-                trace = Verdict.from_json(unpack_body(record.body)).trace
-        self._learner.learn(note, record.outcome == "verified", trace)
-        self.learned += 1
+    def policy(self) -> Policy:
+        """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
+        library = self._learner.library.to_bytes()
+        return Policy(_digest(library), library)
 
     def checkpoint(self) -> Checkpoint:
         return Checkpoint(self.lineage, self.position, self.learned, self._learner.weights())
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]
 
 
 def save_checkpoint(file: Path, checkpoint: Checkpoint) -> None:
@@ -131,7 +131,7 @@ class LearnerProcess:
         saved: Checkpoint | None = None
         saved_at = -CHECKPOINT_SECONDS
         while True:
-            checkpoint = self._student.checkpoint()
+            checkpoint, policy = self._student.checkpoint(), self._student.policy()
             if checkpoint != saved and time.monotonic() - saved_at >= CHECKPOINT_SECONDS:
                 try:
                     await asyncio.to_thread(save_checkpoint, self._file, checkpoint)
@@ -139,12 +139,12 @@ class LearnerProcess:
                 except OSError as error:
                     _log.warning("the checkpoint cannot be written", extra={"why": str(error)})
                 saved_at = time.monotonic()
-            digest = hashlib.sha256(checkpoint.weights).hexdigest()[:16]
+            digest = _digest(checkpoint.weights)
             status = LearnerStatus(
                 checkpoint.position, checkpoint.learned, self._end - checkpoint.position, 0.0, digest
             )
             with contextlib.suppress(Unreachable):
-                await coordinator.call(Publish(status, Policy(digest, checkpoint.weights)), None, 2.0)
+                await coordinator.call(Publish(status, policy), None, 2.0)
                 await asyncio.sleep(PUBLISH_SECONDS)
 
     def samples(self) -> Iterator[Sample]:

@@ -38,13 +38,12 @@ class Goal(Struct, frozen=True):
 
 
 class Checked(Struct, frozen=True):
-    """An exhaustive check of the canonical text `source`. `note` is for the learner."""
+    """An exhaustive check of the canonical text `source`."""
 
     key: str
     model: Model
     source: str
     verdict: Verdict
-    note: bytes
 
 
 class Found(Struct, frozen=True):

@@ -21,7 +21,6 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.roles import written
 from rbfoundry.search.front import Front
 from rbfoundry.search.goal import Checked, Found, Goal, Harvest
-from rbfoundry.search.lessons import MOST_RACES, Note, Race, family_of
 from rbfoundry.search.tidy import polish
 
 HOLD_SECONDS = 0.15
@@ -50,7 +49,6 @@ class Referee:
         self._goal, self._check, self._random = goal, check, random
         self.front, self.harvest = Front(goal), Harvest()
         self.clock = 0.0
-        self.races: list[Race] = []  # that wait for a verdict to be saved with
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
@@ -87,17 +85,6 @@ class Referee:
                 self._held.remove(held)
                 if wanted and not self._judge(held):
                     held.refuted()
-
-    @property
-    def wants_failure(self) -> bool:
-        """Whether races have waited long enough for a verdict that a near miss should be checked for them."""
-        return bool(self.races) and self.clock >= self._failure_due
-
-    def save_failure(self, protocol: Protocol | None) -> None:
-        """A near miss is checked, so that its trace and the races reach the learner."""
-        if protocol is not None:
-            self.refutation(protocol)
-        self._failure_due = max(self._failure_due, self.clock + 1)
 
     def refutation(self, protocol: Protocol) -> tuple[Trace, Model] | None:
         """What a short check finds against a protocol for a group of any size."""
@@ -157,6 +144,4 @@ class Referee:
     def _save(self, form: Canonical, verdict: Verdict) -> None:
         """A young search saves more often, since most searches are short."""
         self._failure_due = self.clock + min(max(self.clock, 1), FAILURE_SECONDS)
-        note = Note(3, family_of(self._goal.models), verdict.model.uniform, self.races[-MOST_RACES:])
-        self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict, note.to_bytes()))
-        self.races.clear()
+        self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict))

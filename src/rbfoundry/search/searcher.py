@@ -19,7 +19,8 @@ from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal, Harvest, Target
-from rbfoundry.search.lessons import Weights, family_of
+from rbfoundry.search.learning import adapting
+from rbfoundry.search.learning.library import Library
 from rbfoundry.search.nodes.search import NodeSearch
 from rbfoundry.search.nodes.tactics import Tactics, tactics_for
 from rbfoundry.search.referee import Referee
@@ -58,6 +59,7 @@ class Searcher:
         *,
         settings: Settings | None = None,
         tactics: Tactics | None = None,
+        adaptation: adapting.Settings | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
         random, tactics = Random(seed), tactics or tactics_for(goal.models)
@@ -65,6 +67,9 @@ class Searcher:
         self._referee = Referee(goal, checker, random)
         self._nodes = NodeSearch(goal, self._referee, tactics, random)
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
+        self._adapter = adapting.Adapter(
+            goal, self._referee, self._fewest_untrained, tactics, adaptation or adapting.Settings(), random
+        )
         self._tactics, self._random = tactics, random
         self._is_for_rings = not any(model.liars or model.uniform for model in goal.models)
         self._settings = settings or Settings()
@@ -82,6 +87,7 @@ class Searcher:
             ),
             _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
+        self._adapting = _Part(self._adapter.step, _NODE_SECONDS, self._adapter.share)
         self._seeds: dict[tuple[str, int], None] = {}
         if weights:
             self.set_weights(weights)
@@ -97,9 +103,14 @@ class Searcher:
 
     def set_weights(self, weights: bytes) -> None:
         """Raises InputError on damage."""
-        lessons = Weights.from_bytes(weights).lessons_for(family_of(self._goal.models))
+        library = Library.from_bytes(weights)
         if self.heeds_weights:
-            self._nodes.lessons = lessons
+            self._adapter.set_library(library)
+        if self._adapter.ready and self._adapting not in self._parts:
+            self._adapting.used = min(part.used for part in self._parts)
+            self._parts.append(self._adapting)
+        elif not self._adapter.ready and self._adapting in self._parts:
+            self._parts.remove(self._adapting)
 
     def add_seed(self, source: str, n: int) -> None:
         """A protocol from the ledger, for a group of `n`, to start from. It is screened like any other."""
@@ -134,8 +145,6 @@ class Searcher:
         while True:
             harvest.screened += self._step()
             self._referee.hand_over()
-            if self._referee.wants_failure:
-                self._referee.save_failure(self._nodes.near_miss())
             if harvest.found or time.perf_counter() >= deadline:
                 return harvest
 
@@ -161,7 +170,7 @@ class Searcher:
 
         Until then the role search has all the time, or shares it with the scout if its answers are too large.
         """
-        roles, scout, _ = self._parts
+        roles, scout, *_ = self._parts
         if shared := self._nodes.ready:
             part = min(self._parts, key=lambda part: (part.head_start <= 0, part.used))
         elif self._nodes.possible and self._referee.front.points and not self._is_for_rings:
@@ -175,6 +184,9 @@ class Searcher:
         elif shared:
             part.used += seconds / part.share()
         return proposed
+
+    def _fewest_untrained(self, limit: int | None) -> float:
+        return min(self._nodes.reach.within(limit), self._roles.reach.within(limit))
 
     def _role_share(self) -> float:
         """With many faults the walks are slow, and the role search often stays ahead."""

@@ -89,7 +89,7 @@ class CellSearch:
             proposed += harvest.screened
             finds += [Find(one.source, one.messages, one.steps, checked=True) for one in harvest.found]
             finds += [Find(one.source, one.messages, one.steps) for one in harvest.oversized]
-            records += [record_of(one.source, one.verdict, one.note) for one in harvest.checked]
+            records += [record_of(one.source, one.verdict, b"") for one in harvest.checked]
         passes = len(self._models) * sum(find.checked for find in finds)
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 

@@ -3,12 +3,10 @@
 import hashlib
 from collections import Counter, deque
 
-from rbfoundry.catalog.records import unpack_body
 from rbfoundry.chaos.history import SentAgain, Stored
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
-from rbfoundry.core.trace import Trace
-from rbfoundry.search.learner import Learner
+from rbfoundry.learner.learner import Learner
 
 
 def counts_each_once(facts: Facts, finding: Finding) -> None:
@@ -27,9 +25,7 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     twin, unread = Learner(), deque(feed.values())
     for position, learned, digest in states:
         while unread and unread[0].position < position:
-            record = unread.popleft().record
-            trace = unpack_body(record.body)["trace"]
-            twin.learn(record.note or b"", record.outcome == "verified", trace and Trace.from_json(trace))
+            twin.learn(unread.popleft().record)
         clean, fed = hashlib.sha256(twin.weights()).hexdigest()[:16], len(feed) - len(unread)
         finding.demand(
             learned == fed and digest == clean,

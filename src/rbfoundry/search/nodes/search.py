@@ -1,7 +1,6 @@
-"""Decides what the per-node walks try: which line goes on, and where and with what values a new one starts.
+"""Decides what the per-node walks try: which line goes on, and where and how a new one starts.
 
-Two new lines from one kind of start get opposite perturbations of the values. Which of them ends its trial
-cheaper is the learner's reward. Old lines go on in turn, the cheaper and the less tried ones more often.
+Old lines go on in turn, the cheaper and the less tried ones more often.
 """
 
 import math
@@ -16,13 +15,12 @@ from msgspec.structs import replace
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.search.front import Reach
 from rbfoundry.search.goal import Goal
-from rbfoundry.search.lessons import Lessons, Race, perturbed
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE, Line
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.starts import LEDGER, OWN, Kind, Start, Starts, shape_of
-from rbfoundry.search.nodes.tactics import SHORTENING, Tactics, Values
+from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts, shape_of
+from rbfoundry.search.nodes.tactics import SHORTENING, Tactics
 from rbfoundry.search.nodes.walk import LATE, Group, Proved, Symmetry, Walk
 from rbfoundry.search.referee import Candidate, Referee
 
@@ -40,15 +38,12 @@ class NodeSearch:
         self._whole = Group(goal.models, goal.n)
         self._smallest = cache(goal.smallest_group)
         self._groups = cache(self._groups_for)
-        self.lessons, self.reach = Lessons(), Reach()
+        self.reach = Reach()
         self.trials = self.starts_seen = 0  # new lines so far, and starts from the role search
         self._lines: list[Line] = []
         self._arrivals: deque[tuple[Protocol, int]] = deque(maxlen=_LINES)  # starts not yet read as nets
         self._starts = Starts(tactics, random)
         self._visits: Counter[tuple[int | None, int]] = Counter()  # excursions, by limit and cost
-        self._half_races: dict[
-            tuple[int | None, Kind], tuple[int, int]
-        ] = {}  # signs and end, by limit and kind
         self._slices: Counter[tuple[int | None, bool]] = (
             Counter()
         )  # by limit on steps, and whether in a trial
@@ -95,11 +90,25 @@ class NodeSearch:
         next(self._steps)
         return SLICE
 
-    def near_miss(self) -> Protocol | None:
-        """A recent net that passed a pool and was then refuted."""
-        line = self._random.choice(self._lines) if self._lines else None
-        net = line.walk.last_refuted() if line else None
-        return to_protocol(net, locks_matter=self._whole.liars > 0) if net else None
+    def line_from(self, proved: Proved, limit: int | None) -> Line:
+        """Offers a net that was found elsewhere, and starts a line there, for `try_line`."""
+        walk = Walk(proved.group, self._tactics, limit, self._random.getrandbits(64))
+        walk.resume(proved)
+        line = Line(walk, self._tactics, limit, self._random)
+        if not proved.brief:
+            self._offer(proved, line)
+        return line
+
+    def try_line(self, line: Line) -> Iterator[None]:
+        """A new line's trial, a slice at a time. It is kept if it has a right net by then."""
+        while line.walk.progress.moves < self._tactics.trial:
+            yield from self._follow(line, in_trial=True)
+            if line.dropped or not line.best:
+                return
+        self._lines.append(line)
+        self._share(line)
+        if len(self._lines) > _LINES:
+            self._lines.remove(max(self._lines, key=self._staleness))
 
     def _run(self) -> Iterator[None]:
         while True:
@@ -121,15 +130,18 @@ class NodeSearch:
         for found in line.excursion():
             self._slices[line.steps, in_trial] += 1
             for proved in found:
-                self.reach.note(proved.messages, proved.steps)
-                build, refuted = partial(self._export, proved), partial(self._drop, line)
-                self._referee.offer(Candidate(proved.messages, proved.steps, build, refuted))
+                self._offer(proved, line)
             yield
             if line.dropped:
                 return
         if line.best and not line.best.fits:
             self._drop(line)
         self._visits[line.steps, _messages(line)] += 1
+
+    def _offer(self, proved: Proved, line: Line) -> None:
+        self.reach.note(proved.messages, proved.steps)
+        build, refuted = partial(self._export, proved), partial(self._drop, line)
+        self._referee.offer(Candidate(proved.messages, proved.steps, build, refuted))
 
     def _drop(self, line: Line) -> None:
         line.dropped = True
@@ -145,34 +157,18 @@ class NodeSearch:
         return math.log(idle + 1) + (messages - self._best(line.steps)) / tactics.tolerance
 
     def _try_start(self, limit: int | None) -> Iterator[None]:
-        """A new line's trial. It races the last line from the same kind of start, or waits for the next."""
         while self._arrivals:
             self._stock(*self._arrivals.popleft())
         if not self._starts:
             yield
             return
         kind, start = self._starts.choose(limit, self._best(limit))
-        signs, rival = self._half_races.get((limit, kind), (self._random.getrandbits(32), 0))
-        line = self._new_line(
-            start, limit, perturbed(self._tactics.values, self.lessons, signs, -1 if rival else 1)
-        )
+        line = self._new_line(start, limit)
         yield
-        while line and line.walk.progress.moves < self._tactics.trial:
-            yield from self._follow(line, in_trial=True)
-            if line.dropped or not line.best:
-                line = None
-        self._starts.record(kind, limit, _messages(line) if line else None)
+        if line:
+            yield from self.try_line(line)
+        self._starts.record(kind, limit, _messages(line) if line and line.best and not line.dropped else None)
         self.trials += 1
-        if not line or not line.best:
-            return
-        if self._half_races.pop((limit, kind), None):
-            self._referee.races.append(Race(signs, max(-2, min(line.best.messages - rival, 2))))
-        else:
-            self._half_races[limit, kind] = signs, line.best.messages
-        self._lines.append(line)
-        self._share(line)
-        if len(self._lines) > _LINES:
-            self._lines.remove(max(self._lines, key=self._staleness))
 
     def _share(self, line: Line) -> None:
         """A line as good as any becomes a start for other sizes and limits."""
@@ -183,12 +179,12 @@ class NodeSearch:
         if net := to_net(protocol):
             self._starts.add(shape_of(net, self._smallest(None), self._goal.n), Start(steps, lambda: net))
 
-    def _new_line(self, start: Start, limit: int | None, values: Values) -> Line | None:
+    def _new_line(self, start: Start, limit: int | None) -> Line | None:
         """No one way of walking finds every cheap net, so each line draws its own."""
         net, whole, random = start.net(), self._whole, self._random
         if net is None or not self._groups_now(limit):
             return None
-        tactics, senders = replace(self._tactics, values=values), len(net.senders())
+        tactics, senders = self._tactics, len(net.senders())
         if random.random() < tactics.strict_share:
             tactics = replace(tactics, late_price=math.inf)
         group = self._draw_group(limit, senders)
@@ -209,8 +205,6 @@ class NodeSearch:
             net, symmetry = self._draw_symmetry(net, group.core)
         walk = Walk(group, tactics, limit, random.getrandbits(64))
         walk.steer(tactics, symmetry)
-        for attack in self.lessons.attacks:
-            walk.remember(attack)
         return Line(walk, tactics, limit, random, symmetry) if walk.start(net) else None
 
     def _draw_group(self, limit: int | None, senders: int) -> Group:

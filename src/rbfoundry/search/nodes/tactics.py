@@ -1,6 +1,6 @@
 """The numbers that steer a walk. They describe shapes and edits in general, and no protocol.
 
-The defaults were fitted by `benchmarks/tuning.py`. Workers race perturbed values, and the learner moves them.
+The defaults were fitted by `benchmarks/tuning.py`.
 """
 
 import math

@@ -9,8 +9,6 @@ from typing import Any, NamedTuple
 from msgspec.structs import astuple
 
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import ranks
-from rbfoundry.search.lessons import Attack
 from rbfoundry.search.nodes._native import ffi, lib
 from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import WIDTH, Net, Quorum, Term, delivery, is_delivery, renumbered, slots
@@ -146,21 +144,6 @@ class Walk:
 
     def resume(self, proved: Proved) -> None:
         self._begin(proved.gates)
-
-    def remember(self, attack: Attack) -> None:
-        """Add a saved counterexample to the pool, if its faulty nodes are all in the core."""
-        group = self.group
-        if (faulty := attack.liars | attack.crashers) >> group.core:
-            return
-        placement = (
-            group.slots_of(ranks(attack.liars)),
-            group.slots_of(ranks(attack.crashers)),
-            attack.uniform,
-        )
-        everyone, helped = (1 << group.size) - 1, [*attack.helped, *[0] * group.size]
-        helps = [group.slots_of(ranks((~faulty | helped[node]) & everyone)) for node in range(group.size)]
-        scenario = placement, group.slots_of(ranks(attack.kept & everyone)), helps
-        lib.walk_remember(self._walk, ffi.new("Scenario *", scenario))
 
     def steer(self, tactics: Tactics, symmetry: Symmetry) -> None:
         """Takes up the heat, weight and slack at once, and the symmetry from the next start."""
