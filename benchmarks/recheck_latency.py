@@ -1,38 +1,70 @@
 """How long a re-check takes: on the records, on fresh protocols, and on the largest groups.
 
-    python -m benchmarks.recheck_latency [--against lazy|unrolled]
+    python -m benchmarks.recheck_latency [--against solver|lazy|unrolled]
 
 Every answer is checked. With --against, an earlier design decides the same protocols, and must agree.
 """
 
 import json
+import lzma
 import statistics
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import click
 
 from benchmarks.alternatives.recheck_lazy.decide import recheck_lazy
+from benchmarks.check.per_node import irregular_vote
 from rbfoundry.core.model import Model
+from rbfoundry.language.resize import resized
+from rbfoundry.proof.prove import prove
 from rbfoundry.recheck import recheck
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.reader import Faults, read
+from rbfoundry.recheck.solver import OutOfTimeError
+from rbfoundry.recheck.violations import Questions
+from rbfoundry.recheck.wiring import Wiring
 from testbed import per_node
 from testbed.known import ANSWERS, DATA, source
 from testbed.near_misses import ACKED_RING, COMMITTEE
 from testbed.recheck_unrolled import recheck_unrolled
+from testbed.records import read_records
 
 Case = tuple[str, Model, str]
 """A protocol, its model and the expected outcome."""
 
 WALK_LENGTH = 60
 OWN_RECORDS = Path(__file__).parent.parent / "examples" / "records"
+# What 12 s searches found for three or four faults and for two models. Only the first half was tuned on.
+FINDS = Path(__file__).parent / "data" / "finds.jsonl.xz"
 
 
 def _shipped(text: str, n: int, faults: Faults, seconds: float) -> str:
     return recheck(text, n, *faults, seconds=seconds).outcome
 
 
-DESIGNS = {"shipped": _shipped, "lazy": recheck_lazy, "unrolled": recheck_unrolled}
+def _solver_alone(text: str, n: int, faults: Faults, seconds: float) -> str:
+    """Without the branch and bound, and without counting steps."""
+    questions = Questions(Wiring(n, read(text, n, faults)), faults)
+    try:
+        return "failed" if questions.violation(time.monotonic() + seconds) else "verified"
+    except OutOfTimeError:
+        return "inconclusive"
+
+
+DESIGNS = {"shipped": _shipped, "solver": _solver_alone, "lazy": recheck_lazy, "unrolled": recheck_unrolled}
+
+
+def _grown() -> list[Case]:
+    """The cheapest way to carry each small record for two models to each larger group."""
+    cases = []
+    for record in read_records(OWN_RECORDS):
+        if len(record.models) > 1 and (n := record.models[0].n) <= 10:
+            for size in range(n + 1, 17):
+                models = [replace(model, n=size) for model in record.models]
+                text = resized(record.source, n, models)[0].source
+                cases += [(text, model, prove(text, model).outcome.value) for model in models]
+    return cases
 
 
 def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
@@ -45,6 +77,12 @@ def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
         [(case["source"], Model.parse(case["n"], case["fault"]), case["verdict"]) for case in cases]
         for cases in (ANSWERS, votes)
     )
+    finds: dict[str, list[Case]] = {}
+    for case in map(json.loads, lzma.decompress(FINDS.read_bytes()).splitlines()):
+        finds.setdefault(case["set"], []).append(
+            (case["source"], Model.parse(case["n"], case["fault"]), "verified")
+        )
+    ragged = [irregular_vote(f"{seed}/{number}") for number in range(20)]
     fresh = [
         (text, model, answer.outcome)
         for number in range(walks)
@@ -55,6 +93,9 @@ def _suites(seed: int, walks: int) -> dict[str, list[Case]]:
         "the search's records": [
             (text, model, "verified") for _, text, model in per_node.records(OWN_RECORDS)
         ],
+        "grown records": _grown(),
+        **finds,
+        "ragged votes": [(text, model, prove(text, model).outcome.value) for _, text, model in ragged],
         "votes with next": uneven,
         "fresh per-node passes": [case for case in fresh if case[2] == "verified"],
         "other fresh per-node": [case for case in fresh if case[2] != "verified"],
@@ -76,7 +117,7 @@ def _milliseconds(design: str, case: Case, seconds: float) -> tuple[float, bool]
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--against", type=click.Choice(["lazy", "unrolled"]), help="An earlier design to run too.")
+@click.option("--against", type=click.Choice([*DESIGNS][1:]), help="An earlier design to run too.")
 @click.option("--seed", default=0, help="Seeds the fresh protocols.")
 @click.option("--walks", default=20, help=f"Random walks of {WALK_LENGTH} fresh protocols each.")
 @click.option("--seconds", default=5.0, help="The limit for one protocol.")

@@ -12,7 +12,7 @@ from multiprocessing import Pool
 from typing import NamedTuple
 
 from rbfoundry.check import check
-from rbfoundry.check.orders import ORDERS
+from rbfoundry.check.orders import ORDERS, SWEEPING
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
@@ -129,6 +129,7 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     number = int(case.key, 16)
     searches = [("checker", Reduction.FULL, None, limits.full)]
     searches.append(("another order", Reduction.FULL, ORDERS[1 + number % (len(ORDERS) - 1)], limits.stage))
+    searches.append(("sweep", Reduction.FULL, SWEEPING, limits.stage))
     if case.n <= LARGEST_STAGED_GROUP:
         searches.append(("earlier stage", STAGES[number % len(STAGES)], None, limits.stage))
     if case.n <= LARGEST_LITERAL_GROUP:

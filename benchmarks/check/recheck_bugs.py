@@ -78,6 +78,8 @@ def _caught(bug: tuple[str, str, str, str]) -> bool:
 @click.option("--jobs", default=4, help="Bugs to try at once.")
 def main(jobs: int) -> None:
     """Plant each bug, and say whether the tests catch it."""
+    if _caught(("nothing", KERNEL, "Answer rule_out", "Answer rule_out")):
+        raise click.ClickException("the tests fail with no bug planted")
     missed = 0
     with ThreadPoolExecutor(jobs) as pool:
         for bug, caught in zip(BUGS, pool.map(_caught, BUGS), strict=True):

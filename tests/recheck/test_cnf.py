@@ -8,7 +8,7 @@ from rbfoundry.recheck.export.claims import claim_files
 from rbfoundry.recheck.export.cnf import LARGEST_CYCLE, TooLargeError, claim
 from rbfoundry.recheck.reader import Faults
 from testbed import cyclic, per_node
-from testbed.known import ANSWERS
+from testbed.known import ANSWERS, source
 
 
 def outcome(text, model):
@@ -56,3 +56,9 @@ def test_a_cycle_at_the_limit_is_written(monkeypatch):
     monkeypatch.setattr(cnf, "LARGEST_CYCLE", 11)
     with pytest.raises(TooLargeError, match="12 sends and locks"):
         outcome(one_cycle(3), Model.parse(4, "crash:1"))
+
+
+def test_a_large_symmetric_group_has_a_short_proof():
+    with Cadical195(bootstrap_with=claim(source("bracha"), 31, Faults(10, 0, False))) as solver:
+        solver.conf_budget(5_000)
+        assert solver.solve_limited() is False

@@ -1,8 +1,13 @@
+import math
 from collections import Counter
 
 import pytest
 
 from rbfoundry.recheck import recheck
+from rbfoundry.recheck.program import Program
+from rbfoundry.recheck.reader import Faults, read
+from rbfoundry.recheck.violations import Questions
+from rbfoundry.recheck.wiring import Wiring
 from testbed import cyclic
 from testbed.recheck_unrolled import recheck_unrolled
 
@@ -45,3 +50,20 @@ def test_a_cycle_through_large_quorums_with_no_symmetry_is_decided():
     on READY from 5 of all: relay ECHO to all
     """
     assert recheck(text, 15, 1, 1, False).outcome == "verified"
+
+
+def test_votes_in_which_every_node_has_its_own_trigger_need_few_circles(monkeypatch):
+    names = ["origin", *(f"r{rank}" for rank in range(1, 13))]
+    lines = ["protocol ragged", *(f"role {name} = 1" for name in names[1:]), "on broadcast: send A to all"]
+    lines += [
+        "on A from origin: send B to all",
+        "on B from 8 of all: send C to all",
+        "on C from 7 of all: deliver",
+    ]
+    for name in names:
+        lines.append(f"at {name} on C from 3 of {'+'.join(set(names) - {name})}: send C to all")
+    circles, forbid = [], Program.forbid_circle
+    monkeypatch.setattr(Program, "forbid_circle", lambda *given: circles.append(forbid(*given)))
+    faults = Faults(2, 0, False)
+    assert Questions(Wiring(13, read("\n".join(lines), 13, faults)), faults).violation(math.inf) is None
+    assert len(circles) <= 20

@@ -66,7 +66,7 @@ class Circles:
                 if lacking == true.intersection(family):
                     circle.update(family)
                     largest = max(largest, len(family) if lacking else 0)
-            if largest >= SMALLEST_FAMILY and sorted(circle) not in self._family_circles:
+            if largest >= SMALLEST_FAMILY and sorted(circle) not in self._family_circles + circles:
                 circles.append(sorted(circle))
         self._family_circles += circles
         return circles

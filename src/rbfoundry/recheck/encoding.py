@@ -6,11 +6,12 @@ each lock's value, and how many faulty senders' messages each node takes. The se
 there are no rounds and no bound on them. The numbered steps are those of the proof in export/ENCODING.md.j2.
 """
 
-from itertools import pairwise
+from collections.abc import Hashable
+from itertools import pairwise, product
 
 from rbfoundry.recheck.placement import Placement, choose_nodes, needs_every_fault
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, Test, ranks
+from rbfoundry.recheck.reader import Faults, Rule, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
 Lock = tuple[int, str]
@@ -31,8 +32,7 @@ class Encoding:
         self.takes: dict[tuple[int, str, int], list[int]] = {}
         # Whether every message on offer is taken.
         self.flooded = self.program.choice()
-        # For each value, the sends that have one type and trigger. Circles tend to be made of whole families.
-        self.families: list[dict[tuple[str, tuple[Test, ...]], list[int]]] = [{} for _ in self.values]
+        self._sends: list[list[tuple[Rule, int]]] = [[] for _ in self.values]  # by value, with their gates
         self._acts: dict[tuple[int, str, int, int], int] = {}
         self._senders: dict[tuple[Feeds, int], dict[int, int]] = {}
         self._offers: dict[tuple[Feeds, int], list[int]] = {}
@@ -61,6 +61,20 @@ class Encoding:
         """Whether these nodes are the liars and the faulty ones, for a placement that uses every fault."""
         liars, faulty = [*ranks(placement.liars)], [*ranks(placement.faulty)]
         return self.program.all([*(self.liar[n] for n in liars), *(self.faulty[n] for n in faulty)])
+
+    def families(self) -> list[list[list[int]]]:
+        """Ways to group each value's sends of a type: by the types that they test, and by their triggers.
+
+        Circles tend to be made of whole families. The choice of families affects only the time.
+        """
+        groups = []
+        for exact, sends in product((False, True), self._sends):
+            group: dict[Hashable, list[int]] = {}
+            for rule, gate in sends:
+                trigger = rule.tests if exact else frozenset(test.type for test in rule.tests)
+                group.setdefault((rule.type, trigger), []).append(gate)
+            groups.append([*group.values()])
+        return groups
 
     def acted(self, index: int, node: int, value: int) -> int:
         """Whether the node has made this rule's sends, or may deliver. Rules with one effect share it."""
@@ -165,7 +179,7 @@ class Encoding:
                         fires = program.any([fires, program.all([allowed, took[lock][1 - value]])])
                 program.derive(self.acted(index, node, value), fires)
                 if rule.type and fires in program.gates:
-                    self.families[value].setdefault((rule.type, rule.tests), []).append(fires)
+                    self._sends[value].append((rule, fires))
 
     def _sort_classes(self) -> None:
         """Within a class, the correct nodes' locks come in descending lexicographic order (step 9)."""

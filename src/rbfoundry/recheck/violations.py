@@ -29,7 +29,7 @@ class Questions:
 
     def __init__(self, wiring: Wiring, faults: Faults) -> None:
         self._encoding = encoding = Encoding(wiring, faults)
-        self._solver = Solver(encoding.program, 0, [[*group.values()] for group in encoding.families])
+        self._solver = Solver(encoding.program, 0, encoding.families())
         self._refuted: set[int] = set()
 
     def _play(self, solution: set[int]) -> str:

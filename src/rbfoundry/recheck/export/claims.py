@@ -20,7 +20,7 @@ ENCODER = (
 )
 # A proof grows by a few MB a second, so a longer one would be of no use in a folder.
 MOST_SECONDS_FOR_A_PROOF = 30.0
-CONFLICTS_BETWEEN_CLOCK_CHECKS = 20_000
+CONFLICTS_BETWEEN_CLOCK_CHECKS = 5_000
 
 
 class RefutedError(Exception):

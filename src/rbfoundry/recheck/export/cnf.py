@@ -17,6 +17,7 @@ from rbfoundry.recheck.wiring import Wiring
 
 # Ordering a cycle takes a third of the cube of its size in clauses.
 LARGEST_CYCLE = 200
+SMALLEST_FAMILY = 3
 
 
 class TooLargeError(Exception):
@@ -64,6 +65,9 @@ def claim(text: str, n: int, faults: Faults) -> list[list[int]]:
     """Clauses that have a solution exactly when some run of the protocol violates a property."""
     encoding = Encoding(Wiring(n, read(text, n, faults)), faults)
     encoding.program.forbid(-encoding.unsafe, -encoding.stuck)
+    for family in dict.fromkeys(tuple(family) for group in encoding.families() for family in group):
+        if len(family) >= SMALLEST_FAMILY:  # The order implies this, but only after trying every permutation.
+            encoding.program.forbid_circle(family)
     _order_cycles(encoding.program)
     return list(Clauses(encoding.program).new())
 
