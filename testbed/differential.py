@@ -36,7 +36,9 @@ STARTS = (
 STAGES = [stage for stage in Reduction if stage not in (Reduction.NONE, Reduction.FULL)]
 LIMITS = (Reason.STATE_LIMIT, Reason.MEMORY_LIMIT, Reason.TIME_LIMIT, Reason.TOO_LARGE)
 LARGEST_LITERAL_GROUP = 5
+SECONDS_FOR_A_FORCED_SWEEP = 0.2  # It can take a minute on a case for which the checker would not choose it.
 LARGEST_STAGED_GROUP = 8
+LARGEST_SWEPT_GROUP = 10
 LARGEST_PARENT_GROUP, LONGEST_PARENT = 9, 30  # in nodes and lines; these are quick to re-check
 NEIGHBOURS = 12
 UNANSWERED = Recheck("inconclusive", None, None, None, "not asked yet", "")
@@ -129,7 +131,8 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     number = int(case.key, 16)
     searches = [("checker", Reduction.FULL, None, limits.full)]
     searches.append(("another order", Reduction.FULL, ORDERS[1 + number % (len(ORDERS) - 1)], limits.stage))
-    searches.append(("sweep", Reduction.FULL, SWEEPING, limits.stage))
+    if case.n <= LARGEST_SWEPT_GROUP:
+        searches.append(("sweep", Reduction.FULL, SWEEPING, limits.stage))
     if case.n <= LARGEST_STAGED_GROUP:
         searches.append(("earlier stage", STAGES[number % len(STAGES)], None, limits.stage))
     if case.n <= LARGEST_LITERAL_GROUP:
@@ -144,8 +147,16 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     group = " (n under 4)" if case.n < 4 else ""
     for name, stage, order, most_states in searches:
         started = time.process_time()
+        seconds = SECONDS_FOR_A_FORCED_SWEEP if order is SWEEPING else None
         verdict = check(
-            protocol, model, reduce=stage, max_states=most_states, order=order, key=case.key, cost=costs
+            protocol,
+            model,
+            reduce=stage,
+            max_states=most_states,
+            seconds=seconds,
+            order=order,
+            key=case.key,
+            cost=costs,
         )
         tally[f"{name} CPU microseconds"] += round((time.process_time() - started) * 1e6)
         undecided = verdict.reason in LIMITS

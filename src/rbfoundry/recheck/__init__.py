@@ -1,4 +1,4 @@
-"""The independent re-checker: a second opinion on a protocol's text, by SAT solving.
+"""The independent re-checker: a second opinion on a protocol's text, by bounds and SAT solving.
 
 It shares no code with the checker, the parser or the step function, so that one bug cannot fool both.
 """

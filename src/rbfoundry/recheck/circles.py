@@ -56,7 +56,7 @@ class Circles:
 
     def _of_families(self, true: set[int], missing: Missing) -> list[list[int]]:
         """For each group, its missing gates and the whole of each family in which no gate is derived."""
-        circles = []
+        circles: list[list[int]] = []
         for group in self._families if len(self._family_circles) < MOST_FAMILY_CIRCLES else ():
             circle: set[int] = set()
             largest = 0

@@ -60,4 +60,4 @@ def recheck(
         return Recheck("inconclusive", None, None, None, f"the re-check stopped: {error}", build_id())
     if violation:
         return Recheck("failed", violation, count_messages(wiring), steps, "a run violates it", build_id())
-    return Recheck("verified", None, count_messages(wiring), steps, "unsatisfiable", build_id())
+    return Recheck("verified", None, count_messages(wiring), steps, "no run violates it", build_id())
