@@ -174,3 +174,14 @@ def test_a_searched_cell_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_
     world.submit("timed", n=8, seconds=1)
     world.run(timing.PATIENCE - timing.LONG_STRETCH + TICK)
     assert (world.costs("open"), world.costs("timed")) == ([], None)
+
+
+def test_a_first_protocol_that_only_just_fits_does_not_end_the_search_of_starved_workers():
+    world = asked(32, budget=48)
+    world.find(TWO_STEP)
+    for _ in range(8):
+        world.now += TICK
+        world.round(TICK / 10)
+    assert world.costs("r") is None
+    world.run(2 * TICK)
+    assert world.costs("r") == [(48, 2)]

@@ -113,6 +113,8 @@ class Cell:
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
         self.carrying: list[Carrying] = []
+        self.depths: dict[str, float] = {}
+        """The CPU time that each worker has given it, while it is active."""
         self.polished: Counter[tuple[int, int]] = Counter()
         """By cost, the tries that have been made at shortening its text."""
         self.advice, self.advised_at = Advice(), -math.inf
@@ -284,8 +286,10 @@ class Cell:
         if aim.is_over(question.budget, met):
             return 0.0
         if met and (cheapest := _cheapest(self._best, steps)):
-            own_stretch = stretches.for_budget(cheapest[0], question.budget)
-            return stretches.left(aim, min(self._stretch(steps, aim), own_stretch))
+            # A first protocol may only just meet a loose budget, and starved workers stand at it for long.
+            deep = replace(aim, seconds=min(aim.seconds, max(self.depths.values(), default=0.0)))
+            tight = stretches.left(deep, stretches.for_budget(cheapest[0], question.budget))
+            return min(stretches.left(aim, self._stretch(steps, aim)), tight)
         return math.inf
 
     def _stretch(self, steps: int, aim: Aim) -> float:

@@ -98,7 +98,7 @@ class Scheduler:
         news = was_ready != seat.is_ready(now)
         for scope, work in poll.work.items():
             seat.checked += work.effort.checked
-            news |= self.searches.heard(scope, work)
+            news |= self.searches.heard(stamp.worker, scope, work)
             if scope == seat.search and now - seat.since >= timing.STALL and scope in self.searches.active:
                 self.searches.active[scope].losses = 0
         for job_id, report in poll.jobs.items():

@@ -140,13 +140,14 @@ class Searches:
             cell.reviewed_at = -math.inf
         self._improved_at = -math.inf
 
-    def heard(self, scope: str, work: Work) -> bool:
+    def heard(self, worker: str, scope: str, work: Work) -> bool:
         """Returns whether a worker has brought news.
 
         It says nothing twice, so its finds are kept even before the ledger has told of their cell.
         """
         family = self._families.setdefault(scope[:-3], Family(scope[:-3]))
         cell = self.active[scope] = family.cell(int(scope[-2:]))
+        cell.depths[worker] = cell.depths.get(worker, 0.0) + work.effort.cpu_seconds
         if family.loaded:
             cell.spend(work.effort, work.last_failure)
         news = sum(cell.candidates.add(find, cell.entries) for find in work.finds)
@@ -202,6 +203,7 @@ class Searches:
                 cell.waiters or cell.workers or cell.candidates or cell.carrying or self._spare_jobs(cell)
             ):
                 del self.active[cell.scope]
+                cell.depths.clear()
                 if family.name not in self._recent:
                     self._forget(family.name)
 
