@@ -26,7 +26,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     meta, cursor = tables.meta, query.cursor
     fresh = cursor is None or not 0 <= meta.version - cursor.version < CHANGES_KEPT
     if cursor is None or fresh:
-        cursor = Cursor(meta.version, listing=(0, "") if query.leading else None)
+        cursor = Cursor(meta.version, listing=(0, ""))
     changes = Changes(
         cursor,
         fresh,
@@ -37,9 +37,12 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         meta.revoked,
         meta.restored_as,
     )
-    page = _Page(tables, changes, query.leading)
+    if not query.leading:
+        changes.cursor = Cursor(meta.version)
+        return changes
+    page = _Page(tables, changes)
     page.add("audit", BACKGROUND_AUDIT)
-    if fresh and query.leading:
+    if fresh:
         changes.recent = tables.recent.get("") or []
         for audit_id in meta.auditing:
             page.add("audit", audit_id)
@@ -80,9 +83,9 @@ def _log(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]]:
 
 
 class _Page:
-    def __init__(self, tables: Tables, changes: Changes, leading: bool) -> None:
+    def __init__(self, tables: Tables, changes: Changes) -> None:
         self.size = 0
-        self._tables, self._changes, self._leading = tables, changes, leading
+        self._tables, self._changes = tables, changes
         self._fronts = Fronts(tables)
         self._added: set[tuple[str, str]] = set()
 
@@ -112,7 +115,7 @@ class _Page:
         match subject:
             case "request":
                 record = changes.requests[name] = tables.requests[name]
-                if self._leading and not record.closed:
+                if not record.closed:
                     self._add_if_new(family_of(record.question.models()))
                 return record
             case "audit":
@@ -126,9 +129,9 @@ class _Page:
                 return job
             case "lease" if not (lease := tables.leases[name]).expired:
                 changes.leases.append(lease.stamp)
-            case "live" if self._leading:
+            case "live":
                 changes.attempts[name] = jobs.next_attempt(tables, name)
-            case "cell" if self._leading:
+            case "cell":
                 return changes.cells.setdefault(name, self._cell(name))
         return None
 

@@ -372,7 +372,7 @@ class Changes(Struct):
 class GetChanges(Query[Changes], frozen=True):
     """Waits while nothing has changed. Without a cursor, it starts afresh. It also asks for whole `families`.
 
-    A standby is not `leading`. It gets no listing and no cells.
+    A standby is not `leading`. It gets no items, and only what concerns the whole cluster.
     """
 
     cursor: Cursor | None
