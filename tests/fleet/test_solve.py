@@ -63,6 +63,12 @@ def test_most_time_goes_to_the_sizes_that_the_others_are_carried_from():
     assert [question.n for question in asked if question.seconds > 20] == [7, 8]
 
 
+def test_small_sizes_are_searched_even_if_resizing_has_made_them_all_alike():
+    groups = [Group(str(n), "row", n, ("byzantine:2",), 999, None) for n in range(7, 14)]
+    _, asked = solved(groups, lambda q: replace(RING, messages=5 * (q.n - 1) + 10))
+    assert [question.n for question in asked if question.seconds > 20] == [7, 8, 9, 10]
+
+
 def test_a_bound_on_steps_is_asked_for_and_not_shared():
     results, asked = solved(
         [group(40), group(40, max_steps=1)], lambda question: FLOODING if question.max_steps else RING

@@ -21,7 +21,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.coordinator.cell import SHORT_LINES, Carrying, Cell, Kin
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.language.theorems import lower_bound
+from rbfoundry.language.resize import large_enough
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find
 
@@ -181,10 +181,4 @@ class Family:
 
 @cache
 def _large_enough(family: str, steps: int) -> int:
-    """The size from which a group is taken to hold the best voters: one for each liar over the fewest."""
-    models = models_of(f"{family}/{MAX_NODES}")
-    faults, liars = max(model.f for model in models), max(model.liars for model in models)
-    limit = None if steps == MOST_STEPS else steps
-    sizes = range(faults + 2, MAX_NODES + 1)
-    possible = (n for n in sizes if lower_bound(models_of(f"{family}/{n}"), limit) is not None)
-    return next(possible, MAX_NODES) + max(liars, 1)
+    return large_enough(models_of(f"{family}/{MAX_NODES}"), None if steps == MOST_STEPS else steps)

@@ -17,6 +17,7 @@ from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
+from rbfoundry.language.resize import large_enough
 from rbfoundry.language.theorems import impossible_together, lower_bound
 
 MOST_OPEN = 256  # requests at a time: enough to fill a cluster, and far below an engineer's limit
@@ -112,7 +113,7 @@ def solve(
 
 
 def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:
-    """Those above the lower bound, unless they are just as far above it as the next smaller size.
+    """Those above the lower bound, except for large sizes that are as far above it as the next smaller.
 
     A listener costs what it adds to the bound, so such a one gains whenever the smaller one does.
     """
@@ -122,7 +123,8 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
         best = answer and next(iter(answer.protocols), answer.cheapest_over_budget)
         least = lower_bound(question.models(), question.max_steps) or 0
         gap = best.messages - least if best and question.in_time(best.steps) else math.inf
-        if gap == math.inf or 0 < gap != smaller.get(family):
+        small = question.n <= large_enough(question.models(), question.max_steps) + 1
+        if gap == math.inf or (gap > 0 and (small or gap != smaller.get(family))):
             yield question
         smaller[family] = gap
 

@@ -9,7 +9,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
+from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Action, Protocol, Rule, Test, mask, ranks
 from rbfoundry.language.cost import Cost, cost, floodable
 from rbfoundry.language.parse import parse
@@ -46,6 +46,17 @@ def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
         if least is not None and messages >= least:
             found.append(Resized(messages, steps, text))
     return sorted(dict.fromkeys(found), key=lambda one: (one.messages, one.steps))
+
+
+def large_enough(models: Sequence[Model], max_steps: int | None) -> int:
+    """The size from which a group is taken to hold the best voters, so that larger ones only add listeners.
+
+    It is a rule of thumb: the fewest nodes possible, and one more for each liar.
+    """
+    faults, liars = max(model.f for model in models), max(model.liars for model in models)
+    groups = ([replace(model, n=n) for model in models] for n in range(faults + 2, MAX_NODES + 1))
+    possible = (group[0].n for group in groups if lower_bound(group, max_steps) is not None)
+    return next(possible, MAX_NODES) + max(liars, 1)
 
 
 def savings(protocol: Protocol) -> tuple[int, ...] | None:
