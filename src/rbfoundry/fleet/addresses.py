@@ -29,6 +29,8 @@ def read_roster(entries: list[Entry], n: int) -> tuple[Member, ...]:
     """Raises Unsettled unless each of the `n` controllers has a row and an address of its own."""
     layout, members = entries[0].layout, dict[str, Member]()
     columns = layout.candidates.get("address", [])
+    if not entries[0].has_column("controller"):
+        raise Unsettled("a rollout needs a row for each controller, with its name and its address")
     if len(columns) != 1:
         choices = " or ".join(letter(column) for column in columns) or "NAME"
         raise Unsettled(f"say which column has the controllers' addresses, with --column address={choices}")
