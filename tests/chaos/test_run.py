@@ -180,7 +180,7 @@ def repeats_in_a_batch_taken_for_new(history: h.History) -> None:
 
 @shows_as(7, "did not know it for a repeat")
 def a_key_missing_from_the_index(history: h.History) -> None:
-    history.of(h.SentAgain)[-1].unknown.append(written(history).record.key)
+    history.of(h.Restored)[-1].unknown.append(written(history).record.key)
 
 
 @shows_as(8, "a calm run gives")

@@ -20,6 +20,7 @@ from rbfoundry.chaos.history import (
     StatusCall,
     WithdrawCall,
 )
+from rbfoundry.chaos.writers import WITHDRAWN_BUILD
 from rbfoundry.client import Client
 
 PAUSE_SECONDS, SURVEY_SECONDS = 0.2, 1.0
@@ -39,22 +40,24 @@ class _Job:
 
 
 class Engineer:
-    """Keeps a little work open until `stop` is set. `follow` then takes all of it to its end.
+    """Follows one of its routines until `stop` is set. `follow` then takes all its open work to its end.
 
     With `wait`, the call that submits a request waits for its answer, and so may go to both coordinators.
     """
 
-    def __init__(self, name: str, client: Client, history: Recorder, seed: int, wait: float = 0.0) -> None:
-        self.name, self.client, self._history, self._wait = name, client, history, wait
+    def __init__(
+        self, name: str, client: Client, history: Recorder, seed: int, stop: threading.Event, wait: float
+    ) -> None:
+        self.name, self.client, self._history, self._stop, self._wait = name, client, history, stop, wait
         self._random = Random(f"{seed}/{name}")
         self._jobs: list[_Job] = []
         self._open: list[_Job] = []
         self._keys: list[str] = []
         self._most_audited = 0
 
-    def work(self, stop: threading.Event) -> None:
+    def work(self) -> None:
         random = self._random
-        while not stop.wait(PAUSE_SECONDS):
+        while not self._stop.wait(PAUSE_SECONDS):
             if len(self._open) < MAX_OPEN:
                 if random.random() < 1 / 3:
                     self.begin(samples.check_question(random, sharded=False), doom=0.1)
@@ -65,9 +68,9 @@ class Engineer:
             self.follow()
             self._look_back()
 
-    def examine(self, stop: threading.Event) -> None:
+    def examine(self) -> None:
         """Keep one sharded check and one audit going."""
-        while not stop.wait(PAUSE_SECONDS):
+        while not self._stop.wait(PAUSE_SECONDS):
             if all(job.question for job in self._open) and self._most_audited < MAX_AUDITED:
                 self.begin(None)
             if not any(job.question for job in self._open):
@@ -75,31 +78,40 @@ class Engineer:
             self.follow()
             self._look_back()
 
-    def plan(self, stop: threading.Event) -> None:
+    def plan(self) -> None:
         """Do the main job: ask with default options, and then for a larger group at what that should cost."""
-        while not stop.wait(PAUSE_SECONDS):
-            self._answer(samples.default_question(self._random), stop)
+        while not self._stop.wait(PAUSE_SECONDS):
+            self._answer(samples.default_question(self._random))
             smaller = samples.default_question(self._random, growing=True)
-            for winner in self._answer(smaller, stop)[:1]:
-                self._answer(samples.larger_question(self._random, smaller, winner), stop)
+            for winner in self._answer(smaller)[:1]:
+                self._answer(samples.larger_question(self._random, smaller, winner))
 
-    def survey(self, stop: threading.Event) -> None:
+    def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
-        while not stop.wait(SURVEY_SECONDS):
+        while not self._stop.wait(SURVEY_SECONDS):
             with self._history.call(AtlasCall()) as call:
                 call.got = self.client.atlas()
-            self._answer(samples.borderline_question(self._random), stop)
+            self._answer(samples.borderline_question(self._random))
 
-    def doubt(self, stop: threading.Event, dispute: Callable[[api.Found], None]) -> None:
+    def doubt(self, dispute: Callable[[api.Found], None]) -> None:
         """Have a real winner disputed, and then keep reading its request and asking the same again."""
         doubted = None
-        while not stop.wait(SURVEY_SECONDS):
+        while not self._stop.wait(SURVEY_SECONDS):
             if doubted:
                 self._call(doubted, "read")
-                self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])), stop)
-            elif protocols := self._answer(samples.DOUBTED, stop):
+                self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])))
+            elif protocols := self._answer(samples.DOUBTED):
                 doubted = self._jobs[-1]
                 dispute(protocols[0])
+
+    def operate(self) -> None:
+        """Watch the status, and withdraw one of the writers' builds once it has saved something."""
+        call = WithdrawCall(WITHDRAWN_BUILD)
+        while not self._stop.wait(2 * PAUSE_SECONDS):
+            status = self.status()
+            if not call.got and status and any(build.id == WITHDRAWN_BUILD for build in status.builds):
+                with self._history.call(WithdrawCall(WITHDRAWN_BUILD)) as call:
+                    call.got = self.client.withdraw(WITHDRAWN_BUILD, dry_run=False)
 
     def begin(self, question: api.Question | api.CheckQuestion | None, doom: float = 0.0) -> _Job:
         """`doom` is the chance that it will be cancelled."""
@@ -137,17 +149,12 @@ class Engineer:
             call.got = self.client.show(key)
         return call
 
-    def withdraw(self, build: str) -> bool:
-        with self._history.call(WithdrawCall(build)) as call:
-            call.got = self.client.withdraw(build, dry_run=False)
-        return call.got is not None
-
-    def _answer(self, question: api.Question, stop: threading.Event) -> tuple[api.Found, ...]:
+    def _answer(self, question: api.Question) -> tuple[api.Found, ...]:
         """Its protocols, unless `stop` comes first."""
-        if stop.is_set():
+        if self._stop.is_set():
             return ()
         job = self.begin(question)
-        while not self.follow() and not stop.wait(PAUSE_SECONDS):
+        while not self.follow() and not self._stop.wait(PAUSE_SECONDS):
             pass
         request = self._call(job, "read").got
         return request.answer.protocols if isinstance(request, api.Request) and request.answer else ()

@@ -86,14 +86,8 @@ class Ended(Event):
     requests: list[api.Request]
     alarms: list[api.Alarm]
     learner: api.LearnerStatus | None
-
-
-class SentAgain(Event):
-    """All the `verdicts` that a ledger held were sent to it again, and it took `unknown` keys for new."""
-
-    ledger: str
-    verdicts: int
     unknown: list[str]
+    """The keys that the ledger took for new when all its verdicts were sent to it again."""
 
 
 class Restored(Event):
@@ -106,6 +100,7 @@ class Restored(Event):
     until: float
     verdicts: list[tuple[int, Mark]]
     requests: list[api.Request]
+    unknown: list[str]
 
 
 class NodeStarted(Event):

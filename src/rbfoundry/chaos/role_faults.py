@@ -8,7 +8,7 @@ import time
 from collections.abc import Sequence
 
 from rbfoundry import api
-from rbfoundry.chaos.record import ENGINEERS
+from rbfoundry.chaos.record import EXAMINER
 from rbfoundry.chaos.rig import LEARNER
 from rbfoundry.chaos.steps import OUTAGE_SECONDS, Steps
 from rbfoundry.chaos.writers import DOUBTING_BUILD
@@ -47,7 +47,7 @@ class RoleStriker(Steps):
             outages = [OUTAGE_SECONDS, OUTAGE_SECONDS, RIVAL_SECONDS, LEASE_SECONDS]
             outage = OUTAGE_SECONDS if turn < len(kinds) else random.choice(outages)
             during, directors = await self._sharded_checks() if of_workers else ([], [])
-            hit.update(name for name in during if name.startswith(ENGINEERS))
+            hit.update(name for name in during if name.startswith(EXAMINER))
             if of_workers and turn < len(kinds) and kind in ("pause", "cut off"):
                 victims, outage = directors or victims, RIVAL_SECONDS
             elif of_workers and kind == "cut off from its kind":

@@ -93,5 +93,5 @@ async def _restore_and_read(rig: Rig, backup: Path, since: float, until: float, 
     rig.start(REPLICAS)
     with contextlib.closing((catalog := connect(rig.layout)).ledger):
         _, verdicts, requests = await read_ledger(catalog)
-        log.add(Restored(since, until, [(place, Mark.of(record)) for place, record in verdicts], requests))
-        log.add(await send_again(catalog, backup.name, verdicts))
+        marks = [(place, Mark.of(record)) for place, record in verdicts]
+        log.add(Restored(since, until, marks, requests, await send_again(catalog, verdicts)))

@@ -5,6 +5,7 @@ They judge nothing.
 
 import asyncio
 import contextlib
+import threading
 import time
 from collections.abc import Collection, Sequence
 from random import Random
@@ -71,7 +72,7 @@ class Writer:
         self.to_dispute: list[api.Found] = []
         """Answers to `samples.DOUBTED`, which any thread may add."""
 
-    async def write(self, stop: asyncio.Event, rate: float) -> None:
+    async def write(self, stop: threading.Event, rate: float) -> None:
         began = time.monotonic()
         await self._join(new_life=True)
         await self._save_new()

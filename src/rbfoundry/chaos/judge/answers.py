@@ -20,7 +20,8 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
         problem = _problem(request, request.answer) if request.answer else "it has no answer"
         finding.demand(problem is None, f"request {name} is {request.state}, but {problem}")
     for done in facts.checks.values():
-        calm, got = _calm(done.question), done.verdict or {}
+        asked, got = done.question, done.verdict or {}
+        calm = _calm(asked.source, Model.parse(asked.n, asked.fault), asked.reduce)
         same = got["verdict"] == calm.outcome and (calm.outcome != "verified" or got["states"] == calm.states)
         if same and calm.accounts and calm.outcome == "verified":
             seen = _stored(Accounts.from_json(got["accounts"])) == _stored(calm.accounts)
@@ -66,10 +67,6 @@ def _stored(accounts: Accounts) -> Tally:
     return fold(Tally.plus, (account.stored for account in accounts.ranges), Tally())
 
 
-def _calm(question: api.CheckQuestion) -> Verdict:
-    return _checked(question.source, Model.parse(question.n, question.fault), question.reduce)
-
-
 @cache
-def _checked(source: str, model: Model, reduce: str | None) -> Verdict:
+def _calm(source: str, model: Model, reduce: str | None) -> Verdict:
     return check(parse(source, model), model, reduce=Reduction(reduce or Reduction.FULL))

@@ -3,7 +3,7 @@
 import hashlib
 from collections import Counter, deque
 
-from rbfoundry.chaos.history import SentAgain, Stored
+from rbfoundry.chaos.history import Ended, Restored, Stored
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.learner.learner import Learner
@@ -52,11 +52,10 @@ def _each_is_new_once(facts: Facts, finding: Finding) -> None:
             key in unsure or taken[key] == count,
             f"the {count} verdicts on {key[:16]} were taken for new {taken[key]} times",
         )
-    resent = facts.history.of(SentAgain)
-    for again in resent:
-        for key in again.unknown:
-            finding.breaches.append(f"{again.ledger} held {key[:16]}, and did not know it for a repeat")
-    finding.rests_on(sum(again.verdicts for again in resent), "verdicts read and sent back", 100)
+    ledgers: list[Ended | Restored] = [*facts.history.of(Ended), *facts.history.of(Restored)]
+    for key in (key for ledger in ledgers for key in ledger.unknown):
+        finding.breaches.append(f"a ledger held {key[:16]}, and did not know it for a repeat")
+    finding.rests_on(len(ledgers), "ledgers read and sent back")
 
 
 def _states(facts: Facts) -> list[tuple[int, int, str]]:
