@@ -61,6 +61,7 @@ class Run:
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
         world.sync_seconds = lambda name: 0.0005 + 0.0025 * world.random.random() + self.slow.get(name, 0)
+        world.puts_commits_off = seed % 3 == 0
         self.slowest = 0  # the longest such delay so far
         self.copies = {}  # by name: a disk, and the ids in flight on it
         self.unwell = set()  # have lost a disk, and hold one of the f places
@@ -322,9 +323,7 @@ class Run:
         world.run(self.slowest)
         self._outwait_overlap()
         trial, pair = shares.race, len(self.judge.correct) > 1
-        ample = all(
-            node.limits.history_bytes > 1 << 20 and node.limits.slots > 8 for node in self.judge.correct
-        )
+        ample = all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct)
         if what < 0.1 and pair and ample:
             trial = shares.slow_uplinks
         elif what > 0.85:

@@ -154,11 +154,16 @@ class Node(Party):
             self._flush_due = True
             self.world.at(self.world.now + self.world.turn_seconds, self._flush, self.machine)
 
-    def _flush(self, machine):
+    def _flush(self, machine, may_commit=False):
         if machine is not self.machine:
             return
         self._flush_due = False
+        machine.may_commit = may_commit or not self.world.puts_commits_off
         self._carry_out(machine.flush())
+        machine.may_commit = True
+        if machine.wants_commit:  # its frames have left, and more inputs or a power loss may come first
+            self._flush_due = True
+            self.world.at(self.world.now + self.world.turn_seconds, self._flush, machine, True)
         if self.reading and (machine.bookmark.ready or not self._waits):
             self._read()
         timing, now = self.limits.timing, self.world.now
@@ -232,6 +237,7 @@ class World:
         """`parties` maps a name to what makes its party from (world, name); the default is Node."""
         self.random, self.now, self.limits = random.Random(seed), 1000.0, limits or Limits()
         self.turn_seconds = 0.0002  # inputs that come this close together share a flush
+        self.puts_commits_off = False  # as a member with a quick disk does
         self.uplinks = {}  # bytes a second, by name; the default is no limit
         self.cut = set()  # frozenset pairs that cannot connect
         self.bytes_sent = {}  # by (sender, receiver), without packet overhead
