@@ -165,3 +165,17 @@ def test_health_warns_of_a_value_that_a_member_has_taken_and_cannot_deliver():
     world.partition([])
     world.run(1)
     assert (payloads(world["f"]), warnings(world)) == ([b"alarm"], [])
+
+
+def test_a_member_recovers_although_many_payloads_that_it_voted_for_were_lost_with_its_disk():
+    world = group(source("bracha"), "byzantine:1", names="abcd")
+    world.delay = lambda sender, receiver, frame: 1 if receiver == "a" else 0.001
+    world.isolate("a")
+    for number in range(40):
+        world["a"].broadcast(bytes([number]) * 600)
+    world.partition([])
+    world.run(0.5)
+    world.delay = lambda sender, receiver, frame: 0.001
+    put_back(world["a"])
+    world.run(10)
+    assert set(world["a"].machine.health().members.values()) == {"up"}

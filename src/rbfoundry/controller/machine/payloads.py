@@ -193,7 +193,8 @@ class Payloads:
             fetches = sorted(wanted, key=lambda fetch: fetch.slot)
             for fetch in fetches:
                 lowest = fetch.slot == stream.base
-                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD:
+                # An origin must try all that it has lost, to finish recovering.
+                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD and not stream.own:
                     break
                 for source in self._sources(fetch, now):
                     if running[source, lowest] < (1 if lowest else self._room(stream, source)):
