@@ -60,5 +60,5 @@ it to the first by its build, and reported a stale write saved. It now compares 
 
 ## What is still not judged
 
-- The clients' disputes avoid engineers' keys, and the withdrawn build is a writer's. So no answer is ever retracted in a run.
+- The withdrawn build is a writer's, so no answer is retracted by a withdrawal. One is [by a dispute](faults-that-missed.md).
 - On separate machines a sharded check lasts about a second, and none of 87 was seen to meet a fault that was not aimed. Such a run needs faults that wait for one, and a list of them.
