@@ -71,12 +71,16 @@ We made harder irregular votes than before: 150 random edits of a textbook proto
 
 | Eight from | Undecided in 10 s before | After | Slowest that is decided |
 |---|---|---|---|
-| Bracha | 0 | 0 | 3 s, as before |
-| Imbs-Raynal | 4 | 0 | 9 s |
+| Bracha | 0 | 0 | 2 to 3 s, as before |
+| Imbs-Raynal | 4 | 0 | 6 to 9 s |
 | `arx-4f` | 7 | 8 | |
 
-`arx-4f` has three votes in a row, and the one that was decided took 10 s. A larger budget for a sweep decided one of the eight in 3.6 s, but a state could then take seconds. A person proves these by counting: if one
+`arx-4f` has three votes in a row, and the one that was decided before took all of 10 s. A larger budget for a sweep decided one of the eight in 3.6 s, but a state could then take seconds. A person proves these by counting: if one
 node has 13 votes, every node has 11. Neither the states nor the sweep reason across nodes like that. It would be another reduction, for protocols that the
 search does not make. On a cluster such a check moves to shards.
 
-With the sweep forced on in every branch, no verdict differed from the re-checker's in four samples of 63,000 near misses in all. The last 21,000 were on the final kernel.
+Votes among peers got slower, because a sample of the sweep runs out of batches before it is turned down: the median of 20 irregular votes rose from 0.11 s to 0.21. One of them takes
+3 to 5 s, before and after, because the first sample underestimates it a thousand times over and no other order is tried.
+
+With the sweep forced on in every branch, no verdict differed from the re-checker's in four samples of 63,000 near misses in all. The last 21,000 were on the final kernel,
+as were 10,629 edits of the search's finds and the records, of which 3,437 pass.

@@ -38,6 +38,9 @@ Annealing leaves noise: a test may come to count a node that sends nothing. A la
 
 ## Results
 
+In 60 s each, 22 of the 23 records of over 20 lines reach two thirds of their lines, and at least 18 do in 8 s. `n8-76-at-2` falls from 73 lines to 18, and to 12 in 100 s.
+`n8-40-at-7` stayed at 31 of 45 in every run from 3 s to 100.
+
 On 17 held-out finds, rounds of 0.3, 1 and 8 s took 741 lines to 591, 501 and 399. The shorter texts are quicker to prove: 0.42 s in the checker against 0.68, and 1.25 s in the re-checker
 against 2.2. Two of the 17 got slower.
 
