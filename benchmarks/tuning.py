@@ -5,7 +5,8 @@ python -m benchmarks.tuning fit runs.jsonl ... > changes.json       one step fro
 python -m benchmarks.tuning compare '{}' '{"heat": 0.2}'            the same seeds under each
 
 Changes are JSON objects, by the name of a field of Tactics, Values or Odds. A run's loss is its best cost,
-averaged over several moments of its CPU time.
+averaged over several moments of its CPU time. Each of the three sets of tactics is fitted by itself, so give
+`sample` a pattern that selects its requests.
 """
 
 import json
@@ -26,7 +27,7 @@ import numpy as np
 from msgspec.structs import asdict
 
 from benchmarks.search import Request, costs_at
-from rbfoundry.search.nodes.tactics import Odds, Tactics, Values
+from rbfoundry.search.nodes.tactics import Odds, Tactics, Values, tactics_for
 from rbfoundry.search.searcher import Searcher
 
 TRAINING = [
@@ -43,7 +44,9 @@ TRAINING = [
     Request(11, "byzantine:3"),
     Request(9, "byzantine:2 crash:3"),
     Request(9, "byzantine:2 crash:3", 4),
+    Request(10, "byzantine:2 crash:3"),
     Request(13, "byzantine:2 crash:3"),
+    Request(16, "byzantine:2 crash:3"),
     Request(9, "byzantine:2", 4),
     Request(7, "crash:3,uniform", 3),
     Request(7, "crash:3,uniform", 4),
@@ -53,15 +56,22 @@ TRAINING = [
 ]
 MOMENTS = (0.5, 1.0, 1.0)  # as shares of a run
 VALUE_SPREAD, SCALE_SPREAD = 0.1, 0.5  # values are moved by adding, and all else by a factor
-SHARES = ("again", "twins", "fresh_share")
-FIXED = ("values", "odds", "seeded")
+SHARES = ("again", "twins", "fresh_share")  # which must stay under 1
+FIXED = ("values", "odds", "seeded", "brief_states")
 
 Changes = dict[str, float]
-DEFAULTS: Changes = {
-    **asdict(Values()),
-    **asdict(Odds()),
-    **{name: value for name, value in asdict(Tactics()).items() if name not in FIXED},
-}
+
+
+def fields_of(tactics: Tactics) -> Changes:
+    rest = {name: value for name, value in asdict(tactics).items() if name not in FIXED}
+    return asdict(tactics.values) | asdict(tactics.odds) | rest
+
+
+NAMES = list(fields_of(Tactics()))
+
+
+def shipped(request: Request) -> Changes:
+    return fields_of(tactics_for(request.goal.models))
 
 
 def tactics_with(changes: Changes) -> Tactics:
@@ -73,21 +83,21 @@ def tactics_with(changes: Changes) -> Tactics:
     return Tactics(*parts, **rest)
 
 
-def moved(changes: Changes, steps: list[float]) -> Changes:
+def moved(request: Request, changes: Changes, steps: list[float]) -> Changes:
     """Each step is in units of its spread."""
-    result = {**DEFAULTS, **changes}
-    for name, step in zip(DEFAULTS, steps, strict=True):
+    result = shipped(request) | changes
+    for name, step in zip(NAMES, steps, strict=True):
         if name in Values.__struct_fields__:
             result[name] += step * VALUE_SPREAD
         else:
             result[name] = min(
-                result[name] * math.exp(step * SCALE_SPREAD), 0.8 if name in SHARES else math.inf
+                result[name] * math.exp(step * SCALE_SPREAD), 0.95 if name in SHARES else math.inf
             )
     return result
 
 
 def loss(seconds: float, changes: Changes, request: Request, seed: int) -> float:
-    searcher = Searcher(request.goal, seed, tactics=tactics_with(changes))
+    searcher = Searcher(request.goal, seed, tactics=tactics_with(shipped(request) | changes))
     return statistics.fmean(costs_at(searcher, request, [seconds * share for share in MOMENTS]))
 
 
@@ -96,8 +106,10 @@ def sample_until(
 ) -> list[dict[str, object]]:
     runs: list[dict[str, object]] = []
     while time.time() + seconds < deadline:
-        steps, index = random.choices((-1, 0, 1), (2, 1, 2), k=len(DEFAULTS)), random.choice(only)
-        result = loss(seconds, moved(changes, [*steps]), TRAINING[index], random.getrandbits(60))
+        steps, index = random.choices((-1, 0, 1), (2, 1, 2), k=len(NAMES)), random.choice(only)
+        result = loss(
+            seconds, moved(TRAINING[index], changes, [*steps]), TRAINING[index], random.getrandbits(60)
+        )
         runs.append({"request": index, "steps": steps, "loss": result})
     return runs
 
@@ -128,6 +140,8 @@ def fit(files: list[TextIO], changes: str, stride: float) -> None:
     by_request = defaultdict(list)
     for run in map(json.loads, chain(*files)):
         by_request[run["request"]].append(run)
+    if len({tactics_for(TRAINING[index].goal.models) for index in by_request}) != 1:
+        raise click.ClickException("the runs must all be of requests that share one set of tactics")
     steps, ranks = [], []
     for index, runs in sorted(by_request.items()):
         losses = np.array([run["loss"] for run in runs])
@@ -141,10 +155,8 @@ def fit(files: list[TextIO], changes: str, stride: float) -> None:
         steps += [run["steps"] for run in runs]
     slopes = np.linalg.lstsq(np.array(steps), np.array(ranks))[0]
     scores = -slopes * math.sqrt(len(ranks) * 0.8) / np.std(ranks)
-    click.echo(
-        " ".join(f"{name} {score:+.1f}" for name, score in zip(DEFAULTS, scores, strict=True)), err=True
-    )
-    result = moved(json.loads(changes), [*stride * np.tanh(scores / 5)])
+    click.echo(" ".join(f"{name} {score:+.1f}" for name, score in zip(NAMES, scores, strict=True)), err=True)
+    result = moved(TRAINING[min(by_request)], json.loads(changes), [*stride * np.tanh(scores / 5)])
     click.echo(json.dumps({name: float(f"{value:.3g}") for name, value in result.items()}, separators=",:"))
 
 
