@@ -73,18 +73,10 @@ class Searcher:
         self._tactics, self._random = tactics, random
         self._is_for_rings = not any(model.liars or model.uniform for model in goal.models)
         self._settings = settings or Settings()
+        scout_start = tactics.scout_start * self._nodes.room
         self._parts = [
             _Part(self._roles.step, _ROLE_SECONDS, self._role_share, tactics.role_start),
-            _Part(
-                lambda: self._scout.step(),
-                _ROLE_SECONDS,
-                lambda: (
-                    tactics.scout_share
-                    if self._nodes.starts_seen > tactics.first_starts
-                    else tactics.first_scout_share
-                ),
-                tactics.scout_start,
-            ),
+            _Part(lambda: self._scout.step(), _ROLE_SECONDS, self._scout_share, scout_start),
             _Part(self._nodes.step, _NODE_SECONDS, lambda: 1.0),
         ]
         self._adapting = _Part(self._adapter.step, _NODE_SECONDS, self._adapter.share)
@@ -119,12 +111,12 @@ class Searcher:
         self._seeds = dict.fromkeys([*self._seeds, (source, n)][-_SEEDS_REMEMBERED:])
         try:
             protocol = parse(source, Model(n))
-            steps = cost(protocol, Model(n, crashes=max(model.f for model in self._goal.models))).steps
+            messages, steps = cost(protocol, Model(n, crashes=max(model.f for model in self._goal.models)))
         except InputError:  # a seed is only a hint
             return
         if steps is not None:
             self._roles.add_seed(protocol)
-            self._nodes.add_start(protocol, steps, from_ledger=True)
+            self._nodes.add_seed(protocol, messages, steps)
 
     def raise_bar(self, messages: int, steps: int) -> None:
         """A cost that someone has reached already. Only what improves on it is handed over."""
@@ -187,6 +179,10 @@ class Searcher:
 
     def _fewest_untrained(self, limit: int | None) -> float:
         return min(self._nodes.reach.within(limit), self._roles.reach.within(limit))
+
+    def _scout_share(self) -> float:
+        stocked = self._nodes.starts_seen > self._tactics.first_starts
+        return self._tactics.scout_share if stocked else self._tactics.first_scout_share
 
     def _role_share(self) -> float:
         """With many faults the walks are slow, and the role search often stays ahead."""

@@ -59,22 +59,31 @@ class NodeSearch:
         return self._groups(None, True)[-1].core if self.possible else 0
 
     @property
+    def room(self) -> float:
+        """From nearly 0 in the smallest group, which has few kinds of start, to 1 with two nodes more."""
+        return min(0.2 + 0.4 * (self._goal.n - self._smallest(None)), 1)
+
+    @property
     def ready(self) -> bool:
         return self.possible and bool(self._starts or self._arrivals)
 
-    def add_start(self, protocol: Protocol, steps: int, *, from_ledger: bool = False) -> None:
-        """A protocol for these faults in a group of any size. One too small to be right is ignored.
-
-        So is one from the role search with more senders than any core: cut down, it is hardly ever repaired.
-        """
-        if not self.possible or protocol.n < self._smallest(None):
-            return
-        senders = reduce(or_, (rule.at for rule in protocol.rules if rule.action is not Action.DELIVER), 0)
-        if from_ledger:
-            self._starts.add(LEDGER, Start(steps, cache(partial(to_net, protocol))))
-        elif senders.bit_count() <= self._groups_now(None)[-1].core:
+    def add_start(self, protocol: Protocol, steps: int) -> None:
+        """From the role search. Cut down to fewer senders, it would hardly ever be repaired."""
+        if self._can_use(protocol) and _senders(protocol) <= self._groups_now(None)[-1].core:
             self._arrivals.append((protocol, steps))
             self.starts_seen += 1
+
+    def add_seed(self, protocol: Protocol, messages: int, steps: int) -> None:
+        """A protocol from the ledger, for these faults in a group of any size."""
+        if self._can_use(protocol):
+            resized = messages + (self._goal.n - protocol.n) * self._whole.degree
+            fits = _senders(protocol) <= self._goal.n
+            self._starts.add(
+                LEDGER, Start(steps, cache(partial(to_net, protocol)), resized if fits else None)
+            )
+
+    def _can_use(self, protocol: Protocol) -> bool:
+        return self.possible and protocol.n >= self._smallest(None)
 
     def draw_start_size(self, limit: int | None) -> int:
         """A group in which it would be worth finding another start."""
@@ -173,7 +182,7 @@ class NodeSearch:
     def _share(self, line: Line) -> None:
         """A line as good as any becomes a start for other sizes and limits."""
         if line.best and line.best.messages <= self._best(line.steps):
-            self._starts.add(OWN, Start(line.best.steps, line.best.net))
+            self._starts.add(OWN, Start(line.best.steps, line.best.net, line.best.messages))
 
     def _stock(self, protocol: Protocol, steps: int) -> None:
         if net := to_net(protocol):
@@ -271,6 +280,12 @@ class NodeSearch:
         ]
         proved = min(no_dearer, key=lambda one: one.price, default=proved)
         return to_protocol(proved.whole_net(), locks_matter=self._whole.liars > 0)
+
+
+def _senders(protocol: Protocol) -> int:
+    return reduce(
+        or_, (rule.at for rule in protocol.rules if rule.action is not Action.DELIVER), 0
+    ).bit_count()
 
 
 def _messages(line: Line) -> int:

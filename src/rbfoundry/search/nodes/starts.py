@@ -21,6 +21,7 @@ _FAILED = 4.0  # how much dearer a start that was not repaired counts as ending
 class Start(NamedTuple):
     steps: int
     net: Callable[[], Net | None]  # worked out only if it is chosen
+    messages: int | None = None  # that it would take in the request's group, if it is the end of a descent
 
 
 class Shape(NamedTuple):
@@ -49,6 +50,11 @@ class Starts:
         return bool(self._stock)
 
     def add(self, kind: Kind, start: Start) -> None:
+        """A new best of its kind makes that kind worth trying afresh."""
+        rivals = self._rivals(kind, start.steps)
+        if start.messages is not None and start.messages < min(rivals, default=math.inf):
+            for key in [key for key in self._ends if key[1] == kind]:
+                del self._ends[key]
         self._stock[kind].append(start)
 
     def choose(self, limit: int | None, best: int) -> tuple[Kind, Start]:
@@ -56,7 +62,11 @@ class Starts:
         choices, odds = [], []
         for kind, starts in self._stock.items():
             shares = [self._tactics.late_odds ** max(one.steps - (limit or one.steps), 0) for one in starts]
-            scale = self._promise(kind, limit, best) * max(shares) / sum(shares)
+            timeliest = max(shares)
+            shares = [
+                share * self._standing(kind, one, limit) for share, one in zip(shares, starts, strict=True)
+            ]
+            scale = self._promise(kind, limit, best) * timeliest / sum(shares)
             choices += [(kind, start) for start in starts]
             odds += [scale * share for share in shares]
         return self._random.choices(choices, odds)[0]
@@ -65,6 +75,16 @@ class Starts:
         """Where a line's trial ended, or None if its start could not be repaired."""
         ends = self._ends[limit, kind]
         ends[:] = [*ends, messages][-4 * _KEPT :]
+
+    def _rivals(self, kind: Kind, steps: float) -> list[int]:
+        return [one.messages for one in self._stock[kind] if one.messages is not None and one.steps <= steps]
+
+    def _standing(self, kind: Kind, start: Start, limit: int | None) -> float:
+        """Less for each message that it takes beyond another of its kind that would do as well."""
+        if start.messages is None:
+            return 1
+        fewest = min(self._rivals(kind, max(start.steps, limit or math.inf)))
+        return math.exp((fewest - start.messages) / self._tactics.start_tolerance)
 
     def _promise(self, kind: Kind, limit: int | None, best: int) -> float:
         """A kind that keeps ending at one cost has shown what it can do, however good that is."""

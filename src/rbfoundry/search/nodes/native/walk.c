@@ -211,7 +211,7 @@ static int idle_lane(Walk *walk, int end) {
     return lane;
 }
 
-void walk_remember(Walk *walk, const Scenario *scenario) {
+static void remember(Walk *walk, const Scenario *scenario) {
     store(walk, walk->filled < walk->room ? walk->filled++ : idle_lane(walk, walk->room), scenario);
 }
 
@@ -329,7 +329,7 @@ WIDE static bool probe(Walk *walk) {
     scenario.kept ^= (scenario.kept ^ mutant.kept) & signals_of(net);
     for (int node = 0; node < net->group.size; node++)
         scenario.helps[node] ^= (scenario.helps[node] ^ mutant.helps[node]) & net->wiring.hears[node];
-    walk_remember(walk, &scenario);
+    remember(walk, &scenario);
     reassess(walk);
     memcpy(walk->progress->refuted, net->gate, sizeof net->gate);
     walk->progress->probe_hits++;
@@ -394,7 +394,7 @@ static bool is_refuted(Walk *walk, int index, int states) {
         memmove(placements + 1, placements, index * sizeof placement), *placements = placement;
     memcpy(walk->progress->refuted, walk->net.gate, sizeof walk->net.gate);
     walk->progress->refutations++;
-    walk_remember(walk, &refuter->found);
+    remember(walk, &refuter->found);
     reassess(walk);
     return true;
 }
@@ -514,7 +514,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         for (int node = 0; node < group->size; node++)
             scenario.helps[node] |=
                 scenario.placement.crashers & net->own[node] || roll_coin(&walk->dice) ? ~(Slots)0 : 0;
-        walk_remember(walk, &scenario);
+        remember(walk, &scenario);
     }
     return walk;
 }
