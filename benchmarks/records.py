@@ -6,7 +6,7 @@ python -m benchmarks.records --hardest --cluster HOST:PORT
 A NAME is any part of a file's name in testbed/data/records. Every answer is proved again.
 
 A running cluster remembers, and carries what it finds to other sizes. So start it on an empty ledger, and ask
-it for one record of each set of fault models, once: --hardest does that.
+it for one record of each set of fault models, once: --hardest does that. Its workers draw their own seeds.
 """
 
 import json
@@ -63,11 +63,11 @@ def main(
         request, runs = Request.of(record.models, record.steps, record.messages), []
         for seed in range(1 if cluster else seeds):
             with tempfile.TemporaryDirectory() as data:
-                local = ["--data", data, *(["--workers", workers] if workers else [])]
+                local = ["--data", data, "--seed", seed, *(["--workers", workers] if workers else [])]
                 runs.append(
                     ask(
                         request,
-                        ["--time", limit, "--seed", seed, *(["--cluster", cluster] if cluster else local)],
+                        ["--time", limit, *(["--cluster", cluster] if cluster else local)],
                     )
                 )
         waits, lines = zip(*sorted(runs), strict=True)
