@@ -98,3 +98,5 @@ Two near misses at n=13 under `byzantine:2,crash:1` now pass that run's limit of
 verified in 75 and 109 s. On 758 fresh passes with one role a node, the median rose from 58 to 166 ms and the p99 from
 0.32 to 1.9 s, so the target of 1 s there is missed too. Finding circles during the solver's propagation, in native code,
 is the likely way to win that back.
+
+That guess was tried, and [a branch and bound](recheck-branch-and-bound.md) did better.
