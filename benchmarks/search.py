@@ -180,7 +180,7 @@ def save_polished(folder: Path, seconds: float, record: Record) -> None:
 def main() -> None: ...
 
 
-@main.command("polish")
+@main.command()
 @click.option("--seeds", default=10)
 @cores_option
 def optima(seeds: int, cores: int) -> None:
@@ -277,7 +277,7 @@ def hunt(
     click.echo(f"{request}: {' '.join(f'{found.messages}@{found.steps}' for found in front)}")
 
 
-@main.command()
+@main.command("polish")
 @click.argument("source", type=click.Path(exists=True, path_type=Path))
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--seconds", default=10.0, help="For each file.")
