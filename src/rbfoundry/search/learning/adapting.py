@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rbfoundry.search.goal import Goal
-from rbfoundry.search.learning.library import Example, Library, Tolerance, family_of
+from rbfoundry.search.learning.library import Example, Library, Tolerance, family_of, needs_nets
 from rbfoundry.search.learning.transposing import Template
 from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.net import Net, delivery
@@ -63,7 +63,7 @@ class Settings(Struct, frozen=True):
     # An example's odds are multiplied by these.
     foreign: float = 0.5  # for other faults
     harder: float = 0.2  # for each liar and each fault that the goal has more
-    easier: float = 0.5  # or fewer
+    easier: float = 0.7  # or fewer
     late: float = 0.2  # for each step over the limit
     crowded: float = 0.3  # for each sender that finds no room
     dearness: float = 0.04  # 1/e for this share more messages than the best so far
@@ -74,7 +74,7 @@ class Settings(Struct, frozen=True):
     # Time, against 1 for the walks.
     least_share: float = 0.015
     leading_share: float = 1.6  # more while it has the cheapest net
-    leading_work: float = 500_000  # without a gain, after which that is halved
+    leading_work: float = 300_000  # without a gain, after which that is halved
     trial_share: float = 0.6  # more for a new line that does not lead yet
     repair_share: float = 0.6  # or for a try at an example with as many liars and faults as the goal
     trailing_work: float = 70_000  # without a gain, after which those two are a quarter
@@ -156,14 +156,13 @@ class Adapter:
         return work
 
     def _is_near(self, example: Example) -> bool:
+        """Nets in which a node hears too few others were hardly ever repaired, so they are not tried."""
         theirs, ours = Tolerance.of(example.family), self._tolerance
-        if not ours.liars:
-            return (
-                not theirs.liars
-                and any(one.uniform for one in self._family)
-                and abs(theirs.faults - ours.faults) <= 1
-            )
-        return theirs.liars > 0 and all(abs(a - b) <= 1 for a, b in zip(theirs, ours, strict=True))
+        if not needs_nets(self._family) or bool(theirs.liars) != bool(ours.liars):
+            return False
+        return theirs.degree >= ours.degree and all(
+            abs(a - b) <= 1 for a, b in zip(theirs, ours, strict=True)
+        )
 
     def _run(self) -> Iterator[int]:
         deepened = tried = 0

@@ -52,6 +52,11 @@ def family_of(models: Iterable[Model]) -> Family:
     return tuple(sorted({Faults.of(model) for model in models}))
 
 
+def needs_nets(family: Family) -> bool:
+    """Against crashes alone the role search finds the optimum at once."""
+    return any(one.liars or one.uniform for one in family)
+
+
 class Tolerance(NamedTuple):
     """The most liars, and the most faults in all, of any model in a family."""
 
@@ -100,7 +105,7 @@ class Library(Struct):
 
     def add(self, family: Family, n: int, source: str, messages: int, steps: int) -> None:
         """Keeps a protocol unless another does as well at its size, and drops those that it always beats."""
-        if not any(one.liars or one.uniform for one in family):  # The role search finds the optimum at once.
+        if not needs_nets(family):
             return
         others = [one for one in self.examples if one.family == family]
         if len(source) > _MOST_CHARACTERS or any(one.reaches(n, messages, steps) for one in others):
