@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from collections import Counter
 from random import Random
 
 import pytest
@@ -15,6 +16,7 @@ from rbfoundry.proof.prove import prove
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.net import delivery, reads
+from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Symmetry, Walk
 from rbfoundry.search.searcher import Searcher
@@ -218,3 +220,19 @@ def test_a_seed_that_cannot_be_made_right_only_costs_time(n, faults):
     searcher.add_seed("protocol p\non broadcast: send A to all, deliver\non A from all: deliver\n", n)
     searcher.add_seed("protocol p\non broadcast: send A to all\non A from all: deliver, send A to all\n", n)
     assert not gather(searcher, lambda total: total.found, generations=120).found
+
+
+def test_the_cheapest_seed_is_drawn_most_and_a_new_best_revives_its_kind():
+    starts = Starts(Tactics(), Random(1))
+    starts.add(OWN, Start(4, lambda: None))
+    for messages in (60, 58, 56, 50):
+        starts.add(LEDGER, Start(4, lambda: None, messages))
+    for _ in range(40):
+        starts.record(LEDGER, None, None)
+
+    def drawn():
+        return Counter(starts.choose(None, 50)[1].messages for _ in range(1000))
+
+    assert drawn()[None] > 900
+    starts.add(LEDGER, Start(4, lambda: None, 45))
+    assert drawn()[45] > 400

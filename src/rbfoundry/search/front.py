@@ -8,6 +8,7 @@ from rbfoundry.language.theorems import lower_bound
 from rbfoundry.search.goal import Goal, Target
 
 _UNASKED = 0.1  # the share of effort for limits on steps that no request has, once all are met
+_ROOMY = 1.45  # times the lower bound; a committee of voters costs 1.5 or more
 _CHEAPEST_END = 0.6  # and for no limit, when there is no request
 
 
@@ -36,6 +37,11 @@ class Front:
         """Whether it would be the first to meet some target, or could not be improved on."""
         met = any(messages <= budget and steps <= (limit or steps) for budget, limit in self._unmet())
         return met or not self.points or messages == self._bound(steps)
+
+    @property
+    def awaits_a_simple_answer(self) -> bool:
+        """Whether a target is unmet that is far enough above the lower bound for a few roles to meet."""
+        return any(budget >= _ROOMY * (self._bound(limit) or math.inf) for budget, limit in self._unmet())
 
     @property
     def settled(self) -> bool:

@@ -35,6 +35,8 @@ _ROLE_SECONDS = 3.5e-6  # about what one candidate of the role search takes
 _NODE_SECONDS = 0.5e-6  # and one unit of the walk's work
 _RING_SHARE = 30.0  # against crashes alone a ring is optimal, and only the role search makes rings
 _SCOUT_SHARE = 0.7  # of the steps, while there is an answer but no start
+_SIMPLE_SECONDS = 0.06  # that the role search may have to itself, for a target that it is likely to meet
+_MANY_FAULTS = 4  # from here on the walks are too slow to be given a lead
 _FIRST_TRIALS = 2  # lines that the walks get before they are compared with the role search
 _SEEDS_REMEMBERED = 1024
 
@@ -163,9 +165,10 @@ class Searcher:
         Until then the role search has all the time, or shares it with the scout if its answers are too large.
         """
         roles, scout, *_ = self._parts
-        if shared := self._nodes.ready:
+        hurried = self._referee.clock < _SIMPLE_SECONDS and self._referee.front.awaits_a_simple_answer
+        if shared := self._nodes.ready and not hurried:
             part = min(self._parts, key=lambda part: (part.head_start <= 0, part.used))
-        elif self._nodes.possible and self._referee.front.points and not self._is_for_rings:
+        elif self._nodes.possible and self._referee.front.points and not (hurried or self._is_for_rings):
             part = scout if self._random.random() < _SCOUT_SHARE else roles
         else:
             part = roles
@@ -188,10 +191,11 @@ class Searcher:
         """With many faults the walks are slow, and the role search often stays ahead."""
         if self._is_for_rings:
             return _RING_SHARE
-        limit = self._referee.front.choose_limit(self._random, only_asked=True)
-        beaten = self._nodes.reach.within(limit) < self._roles.reach.within(limit)
-        return (
-            self._tactics.role_share
-            if beaten or self._nodes.trials < _FIRST_TRIALS
-            else self._tactics.leading_role_share
-        )
+        front, tactics = self._referee.front, self._tactics
+        limit = front.choose_limit(self._random, only_asked=True)
+        if self._nodes.reach.within(limit) < self._roles.reach.within(limit):
+            return tactics.role_share
+        slow = any(model.liars and model.f >= _MANY_FAULTS for model in self._goal.models)
+        if slow or front.awaits_a_simple_answer or self._nodes.trials >= _FIRST_TRIALS:
+            return tactics.leading_role_share
+        return tactics.role_share
