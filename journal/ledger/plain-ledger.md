@@ -17,9 +17,9 @@ Single costs are CPU time on a busy 32-core machine, old and new in turn.
 | A pool of vetting processes with its own frames and restarts | `ProcessPoolExecutor` | 85 | Not measured alone. It is most of what is left of the loss below |
 | A frame parser on `asyncio.Protocol`, with classes for each end | asyncio's streams, with the same frames | 85 | None for one call at a time; 17 to 20 µs a call against 12 to 14 with 32 at a time |
 | Bulk held while three followers were 8 MiB behind | Nothing | 20 | See below |
-| The newest 4 MiB of log kept in memory; small memtables; pipelined snapshot chunks | The page cache; RocksDB's defaults; one 4 MiB chunk at a time | 55 | Too small to tell apart. A rebuild of 80 MB took 1.1 to 1.4 s, against 0.9 to 1.1 |
+| The newest 4 MiB of log kept in memory; small memtables; pipelined snapshot chunks | The page cache; RocksDB's defaults; one 4 MiB chunk at a time | 55 | A rebuild of 1.4 GB took 8.6 and 10.9 s, against 5.4 on another day. The rest is too small to tell apart |
 
-Together, on a quiet machine, they leave 21,700 to 25,200 verdicts a second in three runs. Side by side on a busy one it was 12,900 and 17,700, against 29,800 and 25,100.
+Together, on a quiet machine, they leave 21,700 to 25,200 verdicts a second in six runs, and the p99 at 10,000 a second is 81 to 96 ms, against 45 to 77. Side by side on a busy one it was 12,900 and 17,700, against 29,800 and 25,100.
 
 Followers apply a verdict in a twentieth of the time that vetting it takes, and apply no more than the leader. Three can only fall behind on sick machines, under a load
 that no search makes. One that is behind still does not stand for leader, and one that is far behind still copies the state. If three are behind and the

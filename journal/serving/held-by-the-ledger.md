@@ -35,12 +35,13 @@ The three parents load their libraries side by side, so only the slowest counts.
 controller and `cryptography` (75 ms), nor Jinja (35), nor Prometheus's library (20). Each is now loaded at its first use. Loading only the first late would have gained
 50 ms, since the coordinators would then have been last. A cluster that outlives its command still loads the live run beforehand. A command's own cluster pays for it when it first confirms a protocol, so a default request gains nothing there.
 
-On a quiet machine, in three alternating runs of `benchmarks.start_up`, the command took 503, 560 and 590 ms, against 349, 372 and 374 for 0.3.0.
+On a quiet machine, in two sets of three alternating runs of `benchmarks.start_up`, the command took 154, 188 and 216 ms longer than 0.3.0, and then 104, 114 and 202.
+The second set also has that day's changes to the search and the checkers.
 
 ## Ledger hits
 
 The load generator is not the limit: the coordinator is 85 to 95% busy, and already runs on uvloop. The theorems' bound and the query string are now cached, and a request that is closed at once
-no longer sets up a wait. Three runs on a quiet machine gave 3,650, 3,690 and 4,330 a second, with a p99 of 22 to 26 ms. That is within the spread of the earlier runs.
+no longer sets up a wait. Six runs on a quiet machine gave 3,630 to 4,330 a second, with a p99 of 22 to 30 ms. That is hardly beyond the spread of the earlier runs.
 
 | Not built | Why not |
 |---|---|
