@@ -24,6 +24,7 @@ deliveries. A rate of two in 100,000 had been luck.
 | 2169615, 3030529 | A warning for ever | The slot was stuck in a sealed epoch, but its broadcast had arrived in the next | The history notes that an id came again. A member that is absent from such an epoch shows as `behind` until then. |
 | 4175456 | 0.2 s added to a burst | Votes that had no room were asked for again after their senders had closed the slot | Stable slots are then fetched at once |
 | 5097073 | `recovering` for ever | Only 16 payloads ahead are fetched, and the first 16 had been lost with the origin's disk | An origin tries all its own |
+| 6095328 | Two members were a second late | They skipped at once only if every peer had pruned, and each was the other's peer | Peers that lack the value do not count |
 
 Seed 2169615 was also a fault of the scenario, which took a second disk on the strength of one member's health. It now
 needs everyone's, and so does the manual.

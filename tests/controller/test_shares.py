@@ -104,3 +104,13 @@ def test_a_member_that_had_no_room_for_votes_does_not_wait_for_them_once_their_s
     for number in range(8):
         world["a"].broadcast(b"%d" % number)
     assert world.until(lambda: len(payloads(world["d"])) == 8, 0.2, step=0.01)
+
+
+def test_two_members_that_lack_what_the_rest_have_pruned_do_not_wait_for_each_other():
+    world = group(source("bracha"), "byzantine:2", history_bytes=3000)
+    world.partition((one, other) for one in "ab" for other in "cdefg")
+    for number in range(20):
+        world["c"].broadcast(b"%d" % number)
+    world.run(2)
+    world.partition([])
+    assert world.until(lambda: payloads(world["a"])[-1:] == payloads(world["b"])[-1:] == [b"19"], 0.8)

@@ -190,7 +190,8 @@ class CatchUp:
         judges = self._epochs.judges(stream.name.epoch)
         peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
         pruned = [peer for peer in peers if peer.floor(stream.id) > start]
-        if len(pruned) == len(peers) and self._skip(stream, lag):
+        lacking = [peer for peer in peers if peer.outbox and peer.listed and peer.taken(stream.id) <= start]
+        if len({*pruned, *lacking}) == len(peers) and self._skip(stream, lag):
             return
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
