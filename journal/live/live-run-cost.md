@@ -72,6 +72,10 @@ in turn with the unchanged code, 10 to 14 runs each at n=16, under a load of two
 | Copying the heap in one call after the fork, as small or as huge pages | +15%; +11% | Dropped |
 | Filling the allocator's holes before the fork | 0 | Dropped |
 
+Meanwhile the controller's port went behind the connection gate, and its disk code changed, which took most of that gain back. Side by side on a quiet
+32-core machine, three times each, a single run cost the same before and after (1.11 to 1.30 CPU s, and 1.14 to 1.26). With 32 at once it went from 1.53 to 1.93 down to 1.48 to
+1.64, so the target of 1.5 is still just missed there. Blind runs caught the same 496 of 500 fresh near misses before and after.
+
 In a burst of 200 requests, about 45 runs took half of the cluster's CPU time. A worker is a larger parent than the benchmark, with 70 MB and 485
 mappings, and that adds about 0.25 CPU seconds to a run.
 
