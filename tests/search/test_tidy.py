@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import ORIGIN
+from rbfoundry.core.protocol import MAX_TESTS, ORIGIN, Action, Rule
+from rbfoundry.core.protocol import Test as Count
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
@@ -74,6 +76,14 @@ def test_a_record_is_halved_and_its_listeners_are_the_remaining_role(ticks):
 def test_a_text_that_cannot_be_shortened_is_left_alone(ticks):
     text = "protocol eager\non broadcast: send A to all\non A from all: send A to all, deliver\n"
     assert shortened(text, [Model(7, crashes=3)], 1000) is None
+
+
+def test_a_protocol_past_the_kernels_limits_is_refused():
+    """The search can build one, and the kernel would end the process."""
+    tests = tuple(Count(0, 1, 1 << rank) for rank in range(MAX_TESTS + 1))
+    rules = [Rule(ORIGIN, (), Action.SEND, 0, 0xFFF), Rule(0xFFF, tests, Action.DELIVER)]
+    with pytest.raises(InputError, match="than the language allows"):
+        polish(with_roles(12, rules), [Model(12, 1)], 1)
 
 
 def test_a_sweep_too_long_to_finish_ends_with_the_time(ticks):

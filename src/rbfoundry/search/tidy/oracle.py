@@ -16,8 +16,9 @@ from rbfoundry.check.orders import SWEEPING
 from rbfoundry.check.placements import placements
 from rbfoundry.check.space import lay_out
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import MAX_RULES, ORIGIN, Protocol
+from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, MAX_TYPES, ORIGIN, Protocol
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.search.tidy.lines import DELIVER, Line, Lines, lines_of, most_messages, rules_of
 
@@ -28,6 +29,9 @@ class Oracle:
     """For edits of `protocol` that split no class of its nodes. After `deadline` it accepts nothing."""
 
     def __init__(self, protocol: Protocol, models: Sequence[Model], deadline: float) -> None:
+        longest = max(len(rule.tests) for rule in protocol.rules)  # which no edit makes longer
+        if len(protocol.rules) > MAX_RULES or len(protocol.types) > MAX_TYPES or longest > MAX_TESTS:
+            raise InputError("the protocol has more rules, types or tests than the language allows")
         self._protocol, self._models = protocol, models
         self._worst = max(models, key=lambda model: model.f)
         self._cost = cost(protocol, self._worst)
