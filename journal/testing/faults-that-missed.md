@@ -28,7 +28,7 @@ take 80 to 150 s each on two cores that others were using too.
 
 | Test | What I found | Now |
 |---|---|---|
-| A rotten footer in a running leader | Dropped after it once gave no warning. That is no bug. With three files in level 0, the snapshot's flush starts a compaction, which reads the file through the open table and replaces it. It happened in about half of 14 tries, and the data was whole each time | Compaction is off in that case |
+| A rotten footer in a running leader | Dropped after it once gave no warning. That is no bug. With three files in level 0, the snapshot's flush starts a compaction, which reads the file through the open table and replaces it. It happened in 5 of 11 tries, and the data was whole each time | Compaction is off in that case |
 | Each instance of the live storm is finished | It cannot be demanded of an ordinary run: in 3 of 112, a member had fetched a value, or waited for its timer to do so, after the others had closed the slot | A test holds the progress reports back until the clocks run. Every instance was then finished in all runs, and a runtime that does not resend its votes is caught |
 | A peer that passes a flood on is not slowed | Eleven controllers in one process share one core, so none could use up its share there. And nothing tested the pacing that this rests on | In the simulator, a correct peer passes on at most 1,200 of a liar's 5,000 broadcasts a second. With pacing taken out it passes on over 2,000 |
 | A vetting process is lost | | The next commands come after each of five stages of noticing |
