@@ -18,3 +18,10 @@ def test_a_carried_text_waits_for_a_cheaper_one_only_if_that_proof_is_limited_to
     candidates.add(Find("carried", 144, 9, checked=False), [], carried=True)
     candidates.add(Find("carried and dearer", 150, 9, checked=False), [], carried=True)
     assert set(proved(candidates)) == {*large, "carried"}
+
+
+def test_a_resized_text_that_the_search_had_found_too_is_awaited_as_a_carried_one():
+    candidates = Candidates()
+    candidates.add(Find("text", 40, 4, checked=True), [])
+    candidates.add(Find("text", 40, 4), [], carried=True)
+    assert [(one.carried, one.owed) for one in candidates] == [(True, True)]

@@ -2,18 +2,20 @@
 
 import asyncio
 import os
+import signal
 
 import pytest
 
-from rbfoundry.catalog.records import unpack_verdict
+from rbfoundry.catalog.records import ResizeJob, unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
-from rbfoundry.worker import proving
+from rbfoundry.net.messages import JobOrder
+from rbfoundry.worker import jobs, proving
 from rbfoundry.worker.jobs import _for_caller
-from rbfoundry.worker.offload import ChildFailed, Offload
+from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime
 from testbed.check.sharp import hard_case
 from testbed.known import source
 
@@ -57,7 +59,7 @@ def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monke
 
 
 def test_a_child_ends_when_it_has_used_up_its_cpu_time():
-    with pytest.raises(ChildFailed, match="killed"):
+    with pytest.raises(OutOfTime):
         asyncio.run(Offload().in_child("loop", lambda: any(iter(int, 1)), bool, cpu_seconds=1))
 
 
@@ -77,3 +79,20 @@ def test_a_rechecker_that_crashes_after_a_pass_leaves_no_evidence(monkeypatch):
     monkeypatch.setattr(proving, "recheck", lambda *_, **__: os._exit(1))
     with pytest.raises(ChildFailed, match="without a result"):
         outcome(Shards())
+
+
+@pytest.mark.parametrize(
+    ("resize", "final", "setback"),
+    [
+        (lambda job: os.kill(os.getpid(), signal.SIGKILL), (), "crashed"),
+        (lambda job: os.kill(os.getpid(), signal.SIGKILL), ("crashed",), None),
+        (lambda job: any(iter(int, 1)), (), None),
+    ],
+    ids=["killed", "killed again", "out of time"],
+)
+def test_a_resizing_that_was_killed_is_not_taken_as_tried(monkeypatch, tmp_path, resize, final, setback):
+    monkeypatch.setattr(jobs, "_resize", resize)
+    monkeypatch.setattr(jobs.timing, "CARRY_CPU", 0.2)
+    order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, final, awaited=True)
+    prover = proving.Prover("worker", Shards(), Shards(), Offload())
+    assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback

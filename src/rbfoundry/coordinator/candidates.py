@@ -62,7 +62,10 @@ class Candidates:
         entry = Indexed(text_digest(find.source), find.messages, find.steps, lines, find.grown)
         new = Candidate(entry, find.source, find.checked, carried, owed=carried)
         sure = [*front, *(other.entry for other in self if other.checked and not carried)]
-        if entry.digest in self._all or entry.digest in self.rejected or any(map(new.is_beaten_by, sure)):
+        if known := self._all.get(entry.digest):
+            known.carried |= carried
+            known.owed |= carried
+        if known or entry.digest in self.rejected or any(map(new.is_beaten_by, sure)):
             return False
         for other in list(self) if new.checked else ():
             if other.is_beaten_by(entry) and not (other.started or other.carried):

@@ -5,7 +5,6 @@ Each saves its result, or is handed back so that another worker may try.
 
 import asyncio
 import logging
-import math
 import secrets
 import shutil
 import time
@@ -46,7 +45,7 @@ from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
-from rbfoundry.worker.offload import ChildFailed, Offload, Unable
+from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
 from rbfoundry.worker.proving import Prover, recheck_of
 from rbfoundry.worker.session import LeaseOver, Session
 
@@ -72,7 +71,7 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 return structs.replace(done, version=await _prove(job, nice, session, prover))
             case ResizeJob() | PolishJob():
                 write = partial(_resize, job) if isinstance(job, ResizeJob) else partial(_polish, job)
-                cpu_seconds = timing.CARRY_CPU + math.ceil(job.seconds if isinstance(job, PolishJob) else 0)
+                cpu_seconds = timing.CARRY_CPU + (job.seconds if isinstance(job, PolishJob) else 0)
                 finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice, cpu_seconds)
                 return structs.replace(done, finds=finds)
             case LiveJob():
@@ -90,10 +89,9 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         raise
     except Exception as error:
         _log.exception("a job failed", extra={"job": job.id})
-        # One that has used up its CPU time would only do so again.
-        limited = isinstance(job, ResizeJob | PolishJob) or (isinstance(job, ProveJob) and job.cpu_seconds)
-        final = (*order.final, "crashed") if limited else order.final
-        if not (isinstance(job, CellJob) and _setback(error) in final):
+        if not (
+            isinstance(job, CellJob) and (isinstance(error, OutOfTime) or _setback(error) in order.final)
+        ):
             return structs.replace(done, setback=_setback(error))
     return done
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import resource
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +21,10 @@ class ChildFailed(Exception):
 
 class Unable(ChildFailed):
     """The trouble is this machine's, such as a full disk, and says nothing of the computation."""
+
+
+class OutOfTime(ChildFailed):
+    """It used up its CPU time, and would only do so again."""
 
 
 class Offload:
@@ -45,7 +48,7 @@ class Offload:
         compute: Callable[[], R],
         kind: type[R] | Any,
         nice: int = 0,
-        cpu_seconds: int | None = None,
+        cpu_seconds: float | None = None,
     ) -> R:
         """The result of `compute`, which msgspec carries as a `kind`. Cancelling kills the child.
 
@@ -60,10 +63,12 @@ class Offload:
         finally:
             os.close(reading)
             os.kill(pid, signal.SIGKILL)
-            asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0)
+            reaped = asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0)
         try:
             problem, local, result = msgspec.msgpack.decode(output, type=tuple[str | None, bool, msgspec.Raw])
         except msgspec.DecodeError:
+            if os.waitstatus_to_exitcode((await reaped)[1]) == -signal.SIGPROF:
+                raise OutOfTime(f"the {name} used up its {cpu_seconds:g} s of CPU time") from None
             raise ChildFailed(
                 f"the {name} ended without a result: it crashed, was killed or ran out of memory"
             ) from None
@@ -72,14 +77,14 @@ class Offload:
         return msgspec.msgpack.decode(result, type=kind)
 
 
-def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: int | None) -> tuple[int, int]:
+def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: float | None) -> tuple[int, int]:
     """Returns the child's process id, and the pipe on which its answer comes."""
     reading, writing = os.pipe()
 
     def run() -> None:
         os.nice(nice)
         if cpu_seconds is not None:
-            resource.setrlimit(resource.RLIMIT_CPU, (cpu_seconds, cpu_seconds))
+            signal.setitimer(signal.ITIMER_PROF, cpu_seconds)  # Its signal ends the process.
         answer: tuple[str | None, bool, object]
         try:
             answer = None, False, compute()
