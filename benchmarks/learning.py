@@ -54,7 +54,8 @@ ARMS = {
     "off": "nothing",
     "on": "the learner's weights",
     "others": "the weights without the protocols for the request's own faults",
-    "seeds": "no weights, but the protocols for its own faults as plain seeds, as before there was a library",
+    "seeds": "no weights, but the protocols for its own faults as the coordinator's plain seeds",
+    "both": "the weights and those seeds, as in a cluster",
 }
 
 
@@ -74,9 +75,9 @@ def library(folder: Path) -> Library:
 
 def attempt(folder: Path, request: Request, arm: str, cap: float) -> tuple[float, bool]:
     family = family_of(request.goal.models)
-    examples = [one for one in library(folder).examples if arm == "on" or one.family != family]
-    weights = Library(examples).to_bytes() if arm in ("on", "others") else None
-    seeds = [one for one in ledger(folder) if arm == "seeds" and family_of(one.models) == family]
+    examples = [one for one in library(folder).examples if arm != "others" or one.family != family]
+    weights = Library(examples).to_bytes() if arm not in ("off", "seeds") else None
+    seeds = [one for one in ledger(folder) if arm in ("seeds", "both") and family_of(one.models) == family]
     seeds.sort(key=lambda one: (one.models[0].n > request.n, abs(one.models[0].n - request.n)))
     started, searcher = (
         time.process_time(),
@@ -105,7 +106,7 @@ def attempts_until(folder: Path, cap: float, deadline: float) -> list[dict[str, 
 
 
 def is_met(request: Request) -> bool:
-    """Whether training met its faults. If not, "others" is the same as "on", and "seeds" as "off"."""
+    """Whether training met its faults. If not, "seeds" is the same as "off", and the rest as "on"."""
     return any(one.faults == request.faults for one in TRAINING)
 
 
@@ -146,7 +147,7 @@ def report(files: Sequence[TextIO]) -> None:
     for request in REQUESTS:
         off, told = per_answer(attempts[str(request), "off"]), []
         for arm in ARMS:
-            runs = attempts[str(request), arm] or attempts[str(request), "on" if arm == "others" else "off"]
+            runs = attempts[str(request), arm] or attempts[str(request), "off" if arm == "seeds" else "on"]
             told.append(f"{arm} {per_answer(runs):.2f} s ({sum(met for _, met in runs)} of {len(runs)})")
             for group in ("all", "faults met in training" if is_met(request) else "new faults"):
                 gains[arm, group].append(off / per_answer(runs))
