@@ -24,6 +24,7 @@ import click
 from benchmarks.search import Request, confirm, cores_option, finds_in, per_answer, save, team
 from benchmarks.tuning import TRAINING
 from rbfoundry.check import check
+from rbfoundry.coordinator.family import MOST_SEEDS
 from rbfoundry.language.parse import parse
 from rbfoundry.learner.learner import Learner
 from rbfoundry.search.learning.library import Library, family_of
@@ -79,17 +80,13 @@ def attempt(folder: Path, request: Request, arm: str, cap: float) -> tuple[float
     weights = Library(examples).to_bytes() if arm not in ("off", "seeds") else None
     seeds = [one for one in ledger(folder) if arm in ("seeds", "both") and family_of(one.models) == family]
     seeds.sort(key=lambda one: (one.models[0].n > request.n, abs(one.models[0].n - request.n)))
-    started, searcher = (
-        time.process_time(),
-        Searcher(request.goal, random.SystemRandom().getrandbits(60), weights),
-    )
-    for seed in seeds[:8]:
+    started = time.process_time()
+    searcher = Searcher(request.goal, random.SystemRandom().getrandbits(60), weights)
+    for seed in seeds[:MOST_SEEDS]:
         searcher.add_seed(seed.source, seed.models[0].n)
     finds = finds_in(searcher, cap, request)
-    seconds, answers = (
-        time.process_time() - started,
-        [one for one in finds if request.best([one]) <= request.budget],
-    )
+    seconds = time.process_time() - started
+    answers = [one for one in finds if request.best([one]) <= request.budget]
     if answers:
         confirm(request, answers[-1])
     return seconds, bool(answers)
@@ -129,7 +126,7 @@ def train(folder: Path, seconds: float, part: tuple[int, int], cores: int) -> No
 @click.argument("folder", type=click.Path(exists=True, path_type=Path))
 @click.argument("out", type=click.File("a"))
 @click.option("--minutes", default=10.0)
-@click.option("--cap", default=4.0, help="CPU seconds for each search.")
+@click.option("--cap", default=6.0, help="CPU seconds for each search.")
 @cores_option
 def run(folder: Path, out: TextIO, minutes: float, cap: float, cores: int) -> None:
     library(folder)

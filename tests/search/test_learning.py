@@ -1,6 +1,7 @@
 """The library of the ledger's protocols, and how a search adapts them. Records stand in for a ledger."""
 
 import math
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -10,7 +11,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.search.learning import library as library_module
-from rbfoundry.search.learning.adapting import Adapter, Settings
+from rbfoundry.search.learning.adapting import Adapter
 from rbfoundry.search.learning.library import Faults, Library, Tolerance, family_of
 from rbfoundry.search.learning.transposing import Template
 from rbfoundry.search.nodes.export import to_protocol
@@ -121,7 +122,7 @@ def test_a_regular_net_is_transposed_to_a_right_one(n, liars):
 def test_an_example_is_adapted(example, goal):
     """No other search runs."""
     referee = Referee(goal, check, random := Random(0))
-    adapter = Adapter(goal, referee, lambda _: math.inf, tactics_for(goal.models), Settings(), random)
+    adapter = Adapter(goal, referee, lambda _: math.inf, tactics_for(goal.models), random)
     adapter.set_library(library_of([named(example)]))
     for _ in range(30_000):
         adapter.step()
@@ -135,7 +136,7 @@ def test_an_example_is_adapted(example, goal):
 
 def test_a_search_whose_examples_do_not_lead_gives_them_little_time():
     goal = goal_for(9, "byzantine:2", 1)
-    adapter = Adapter(goal, Referee(goal, check, Random(0)), lambda _: 40, Tactics(), Settings(), Random(0))
+    adapter = Adapter(goal, Referee(goal, check, Random(0)), lambda _: 40, Tactics(), Random(0))
     adapter.set_library(library_of([named("byzantine2-n7-56-at-3")]))
     shares = []
     for _ in range(300):
@@ -161,13 +162,18 @@ def test_a_library_can_come_and_go_during_a_search():
     assert finds(searcher, 400)
 
 
+def test_weights_of_an_earlier_format_open_as_untrained():
+    """Version 0.3 wrote them."""
+    assert Library.from_bytes((Path(__file__).parents[1] / "data/weights-format-2").read_bytes()) == Library()
+
+
 def test_some_searches_ignore_the_weights():
     heeding = sum(Searcher(goal_for(4, "byzantine:1", 9), seed).heeds_weights for seed in range(100))
     assert 75 < heeding < 97
 
 
 @pytest.mark.parametrize(
-    "damage", [lambda w: w[:5], lambda w: w[:-3], lambda w: b"\x03" + w, lambda w: w[::-1]]
+    "damage", [lambda w: w[:5], lambda w: w[:-3], lambda w: b"\x04" + w, lambda w: w[::-1]]
 )
 def test_damaged_weights_are_refused(damage):
     with pytest.raises(InputError, match="weights"):

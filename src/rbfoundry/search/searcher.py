@@ -19,7 +19,7 @@ from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal, Harvest, Target
-from rbfoundry.search.learning import adapting
+from rbfoundry.search.learning.adapting import Adapter
 from rbfoundry.search.learning.library import Library
 from rbfoundry.search.nodes.search import NodeSearch
 from rbfoundry.search.nodes.tactics import Tactics, tactics_for
@@ -61,7 +61,6 @@ class Searcher:
         *,
         settings: Settings | None = None,
         tactics: Tactics | None = None,
-        adaptation: adapting.Settings | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
         random, tactics = Random(seed), tactics or tactics_for(goal.models)
@@ -69,9 +68,7 @@ class Searcher:
         self._referee = Referee(goal, checker, random)
         self._nodes = NodeSearch(goal, self._referee, tactics, random)
         self._roles = RoleSearch(goal, self._referee, settings or Settings(), random, self._nodes.add_start)
-        self._adapter = adapting.Adapter(
-            goal, self._referee, self._fewest_untrained, tactics, adaptation or adapting.Settings(), random
-        )
+        self._adapter = Adapter(goal, self._referee, self._fewest_untrained, tactics, random)
         self._tactics, self._random = tactics, random
         self._is_for_rings = not any(model.liars or model.uniform for model in goal.models)
         self._settings = settings or Settings()

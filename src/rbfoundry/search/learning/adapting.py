@@ -45,12 +45,12 @@ _REPAIR_ODDS = Odds(
 )
 """No edit that takes a message away. With those, a wrong net sheds its layers until few attacks notice it."""
 _SERVINGS = 3  # tries at an example that is right already, since the listeners that it gains are drawn
-_SERVING_SHARE = 10.0
+_SERVING_SHARE = 10.0  # for those tries
 _READING_WORK, _GUESS_WORK = 12_000, 8000  # that take as long as it does to read a text, and to transpose
 
 
 class Settings(Struct, frozen=True):
-    """Lengths of time are in the walk's work."""
+    """Set by hand (journal/search/search-library.md). Lengths of time are in the walk's work."""
 
     repair: float = 3000  # edits for each try
     heat: float = 0.1
@@ -100,19 +100,21 @@ class _Source:
 
 
 class Adapter:
+    """One more part of a `Searcher`. What it finds goes to the referee, like any other candidate."""
+
     def __init__(
         self,
         goal: Goal,
         referee: Referee,
         rival: Callable[[int | None], float],
         tactics: Tactics,
-        settings: Settings,
         random: Random,
     ) -> None:
         """`rival` gives the fewest messages that the ordinary search has reached, within a limit on steps."""
         self._goal, self._front, self._rival = goal, referee.front, rival
         self._nodes = NodeSearch(goal, referee, tactics, random)
-        self._settings, self._random = settings, random
+        self._settings = settings = Settings()
+        self._random = random
         self._family = family_of(goal.models)
         self._tolerance, self._smallest = Tolerance.of(self._family), cache(goal.smallest_group)
         self._repairing = replace(

@@ -21,6 +21,7 @@ from rbfoundry.search.nodes.net import WIDTH, Net, owned_by, reads
 MOST_EXAMPLES = 96
 _MOST_CHARACTERS = 8000  # of one text
 _MOST_BYTES = 4 << 20  # of a library, unpacked
+_EARLIER_FORMATS = (b"\x01", b"\x02", b"\x03")  # first bytes of weights that held nothing that is still used
 
 _Count = Annotated[int, Meta(ge=0, le=MAX_NODES)]
 
@@ -131,6 +132,8 @@ class Library(Struct):
     @classmethod
     def from_bytes(cls, data: bytes) -> "Library":
         """Raises InputError on damage."""
+        if data[:1] in _EARLIER_FORMATS:
+            return cls()
         inflater = zlib.decompressobj()
         try:
             library = msgspec.msgpack.decode(inflater.decompress(data, _MOST_BYTES), type=cls)
