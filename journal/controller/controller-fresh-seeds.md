@@ -25,6 +25,8 @@ deliveries. A rate of two in 100,000 had been luck.
 | 4175456 | 0.2 s added to a burst | Votes that had no room were asked for again after their senders had closed the slot | Stable slots are then fetched at once |
 | 5097073 | `recovering` for ever | Only 16 payloads ahead are fetched, and the first 16 had been lost with the origin's disk | An origin tries all its own |
 | 6095328 | Two members were a second late | They skipped at once only if every peer had pruned, and each was the other's peer | Peers that lack the value do not count |
+| 8049930 | `recovering` for ever | The same as 5097073, behind a full quota | What an origin has lost needs no quota |
+| 8016276 | One member delivered alone | Beside f liars, a removed member was cut off while it was still fetching the payload for a vote that the rest needed. That is one fault too many, but an operator cannot see liars. | It stays connected for up to `overlap_seconds` more while any member reports a value that is not stable |
 
 Seed 2169615 was also a fault of the scenario, which took a second disk on the strength of one member's health. It now
 needs everyone's, and so does the manual.

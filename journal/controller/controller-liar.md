@@ -117,7 +117,7 @@ Without that rule both seeds pass, and it is gone.
 Seeds from 400,000 on then found another (411863 and 437366). After a lost disk with a slow clock, a liar withheld an old payload until the
 member gave up waiting for it, and the member dated new broadcasts below that old one. It now also rises above the values that more peers than there are liars have vouched for.
 
-With both fixes, 99,998 of the seeds 400,000 to 499,999 pass. The other two are not diagnosed, and neither is a wrong or lost delivery:
+With both fixes, 99,998 of the seeds 400,000 to 499,999 passed. [A later entry](controller-fresh-seeds.md) has the causes of the other two:
 
 | Seed | What the judge saw |
 |---|---|

@@ -93,9 +93,9 @@ We guessed that the delay was the work in flight, and for the median it was. The
 were saturated, so the rate itself had to come down. The price is that a correct origin is also held to 1,000 a second
 while others trickle. A smaller window (256 slots) was tried first; on a busy machine slower members kept falling out of it.
 
-Pacing starts when an origin passes half its allowance, which is too eager. In the first half second of a run at 5,000 a
-second it holds back the correct origin that sends half of them, which is the likely reason that the p99 there went from
-86-112 ms to 220-245. Starting only above the allowance should cure that.
+Pacing started when an origin passed half its allowance, which was too eager. In the first half second of a run at 5,000 a
+second it held back the correct origin that sends half of them, which is the likely reason that the p99 there went from
+86-112 ms to 220-245. It now [starts only above the allowance](controller-alarm-delay.md).
 
 ## Speed
 

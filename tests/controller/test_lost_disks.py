@@ -179,3 +179,15 @@ def test_a_member_recovers_although_many_payloads_that_it_voted_for_were_lost_wi
     put_back(world["a"])
     world.run(10)
     assert set(world["a"].machine.health().members.values()) == {"up"}
+
+
+def test_a_member_recovers_although_the_payloads_behind_a_lost_one_exceed_their_quota():
+    world = group(source("bracha"), "byzantine:1", names="abcd")
+    world["a"].limits = Limits(payload_bytes=8000)
+    world.uplinks = {"a": TWO_MBIT}
+    for size in 1 << 20, 3000, 3000, 3000, 3000:
+        world["a"].broadcast(bytes(size))
+    world.run(1)
+    put_back(world["a"])
+    world.run(20)
+    assert set(world["a"].machine.health().members.values()) == {"up"}

@@ -8,7 +8,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.wire import TAG, Chunk, Value, Want, encode, read_frame
 from testbed.controller.world import World
 from testbed.known import source
-from tests.controller.test_scenarios import TWO_MBIT, A, B, C, Liar, group, payloads, stream
+from tests.controller.test_scenarios import TWO_MBIT, A, B, C, Liar, group, payloads, stream, value
 
 
 def test_payloads_that_an_origin_left_undecided_do_not_slow_its_next_stream():
@@ -114,3 +114,20 @@ def test_two_members_that_lack_what_the_rest_have_pruned_do_not_wait_for_each_ot
     world.run(2)
     world.partition([])
     assert world.until(lambda: payloads(world["a"])[-1:] == payloads(world["b"])[-1:] == [b"19"], 0.8)
+
+
+def test_a_removed_member_stays_connected_for_a_while_if_its_vote_may_yet_be_needed():
+    """The liar b makes a alone deliver. c needs the vote of d, which is removed and has a slow disk."""
+    world = group(source("bracha"), "byzantine:1", "b", "abcd", overlap_seconds=30)
+    world.sync_seconds = lambda name: 12 if name == "d" else 0.001
+    for told, kind in ("ac", A), ("ac", B), ("a", C):
+        world["b"].vote(told, stream("b"), 0, kind, value(1, b"alarm"))
+    world.run(0.1)
+    assert (payloads(world["a"]), payloads(world["c"])) == ([b"alarm"], [])
+    world.add_epoch(source("bracha"), "byzantine:1", "abce")
+    world["e"].start(first_start=True)
+    for name in "ac":
+        world[name].move()
+    world.run(60)
+    assert payloads(world["c"]) == payloads(world["e"]) == [b"alarm"]
+    assert not world.connected("a", "d")

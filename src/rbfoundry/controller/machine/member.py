@@ -444,9 +444,13 @@ class Machine:
             if epoch.sealed_at is None:
                 continue
             lingered = now > epoch.sealed_at + self.limits.timing.drain
+            waited = now > epoch.sealed_at + self.limits.timing.drain + self.limits.overlap_seconds
             for peer in epoch.peers:
-                if peer.epoch == epoch.number and (lingered or peer in newest.peers):
-                    self._hang_up(peer)
+                # Beside f liars, a removed member's vote may be needed for what another has delivered.
+                if peer.outbox and peer.epoch == epoch.number:
+                    needed = not lingered or (not waited and self.streams.are_spreading(epoch))
+                    if peer in newest.peers or not needed:
+                        self._hang_up(peer)
             # Nothing that an epoch decides can be believed once the group may have more liars than it allows.
             if self.streams.are_drained(epoch) or (lingered and epoch.config.liars < newest.config.liars):
                 epochs.drop(epoch)

@@ -193,11 +193,15 @@ class Payloads:
             fetches = sorted(wanted, key=lambda fetch: fetch.slot)
             for fetch in fetches:
                 lowest = fetch.slot == stream.base
-                # An origin must try all that it has lost, to finish recovering.
-                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD and not stream.own:
-                    break
+                # An origin must try all that it has lost, to finish recovering. Its window bounds them.
+                lost = stream.own and any(
+                    vote[1] is fetch.candidate for vote in stream.instances[fetch.slot].recalled
+                )
+                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD and not lost:
+                    continue
                 for source in self._sources(fetch, now):
-                    if running[source, lowest] < (1 if lowest else self._room(stream, source)):
+                    room = 1 if lowest else _TRANSFERS if lost else self._room(stream, source)
+                    if running[source, lowest] < room:
                         running[source, lowest] += 1
                         self._start(fetch, source, now)
                         break

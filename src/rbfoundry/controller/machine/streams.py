@@ -191,6 +191,14 @@ class Streams:
             return None
         return None if epoch.config.liars and name.generation >= GENERATIONS else epoch
 
+    def are_spreading(self, epoch: Epoch) -> bool:
+        """Whether a present member says that it has taken a value in that epoch which is not stable."""
+        return any(
+            max([each.taken, *(peer.taken(each.id) for peer in self._epochs.newest.peers)]) > each.stable
+            for each in self
+            if each.epoch is epoch
+        )
+
     def are_drained(self, epoch: Epoch) -> bool:
         """Whether every member has sealed that epoch, and has taken the same values in its streams."""
         if epoch.config.uniform:
