@@ -15,6 +15,8 @@ trace also has an innocent cause. A false alarm costs one edit or option, and a 
 
 What remains cannot be seen by anyone: the last row of one group labelled as the next, with the same values. Only a size column shows it.
 
+A workbook with any grey style is now parsed a second time, as one with a struck-out style already was, which about doubles the time to read it.
+
 Both example inventories were also rewritten in 119 ways in which people save files. None was misread.
 
 ## A filter of our own, removed

@@ -116,6 +116,7 @@ def test_greyed_out_rows(tmp_path, grey):
     [
         (range(1, 9), {"font": Font(color="808080")}),
         ((2, 4, 6, 8), {"fill": PatternFill("solid", fgColor="F2F2F2")}),
+        ((3,), {"fill": PatternFill("none", fgColor="C0C0C0")}),
         ((1,), {"fill": PatternFill("solid", fgColor="C0C0C0")}),
         ((3,), {"font": Font(color="0000FF"), "fill": PatternFill("solid", fgColor="FFFF00")}),
     ],

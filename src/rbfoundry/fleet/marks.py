@@ -15,6 +15,7 @@ Marks = dict[int, dict[int, Mark]]
 _RELATION = "{*}Relationship"
 # Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
 _MAY_BE_MARKED = re.compile(rb"""hidden|strike|\sht\s*=\s*["'][^1-9]|\x00""")
+_SOLID_COLOUR = "{*}patternFill[@patternType='solid']/{*}fgColor"
 _PALETTE = {"22": "C0C0C0", "23": "808080", "55": "969696"}  # the greys among the indexed colours
 _THEME = {"0": "FFFFFF", "1": "000000", "2": "E7E6E6"}  # the usual background, text and second background
 
@@ -47,7 +48,7 @@ def _styles(root: Element) -> dict[str | None, Mark]:
             styles[str(number)] = "struck"
         elif any(_is_grey(one.find("{*}color")) for one in fonts[font : font + 1]):
             styles[str(number)] = "grey"
-        elif any(_is_grey(one.find("{*}patternFill/{*}fgColor")) for one in fills[fill : fill + 1]):
+        elif any(_is_grey(one.find(_SOLID_COLOUR)) for one in fills[fill : fill + 1]):
             styles[str(number)] = "shaded"
     return styles
 
@@ -56,7 +57,9 @@ def _is_grey(colour: Element | None) -> bool:
     if colour is None:
         return False
     code = colour.get("rgb") or _THEME.get(colour.get("theme", "")) or _PALETTE.get(colour.get("indexed", ""))
-    parts, tint = bytes.fromhex(code or "00")[-3:], float(colour.get("tint", 0))
+    if not code or not re.fullmatch("[0-9a-fA-F]{6,8}", code):
+        return False
+    parts, tint = bytes.fromhex(code[-6:]), float(colour.get("tint", 0))
     lightness = max(parts) + tint * (255 - max(parts) if tint > 0 else max(parts))
     return max(parts) - min(parts) <= 16 and 85 <= lightness <= 245
 
