@@ -10,6 +10,7 @@ import json
 import os
 import sys
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
@@ -78,8 +79,8 @@ def main(
     cases = _load_or_make(path, seed, wanted * 105 // 100, jobs)
     tally = Counter({"cases": len(cases), "cases with a disagreement": 0})
     disputed = []
-    with Pool(jobs) as pool:
-        results = pool.imap(partial(compare, limits=limits), cases, chunksize=20)
+    with ProcessPoolExecutor(jobs) as pool:  # A Pool would wait for ever if a checker ended its process.
+        results = pool.map(partial(compare, limits=limits), cases, chunksize=20)
         for done, (case, (counts, problems)) in enumerate(zip(cases, results, strict=True), 1):
             tally.update(counts)
             if problems:
