@@ -133,6 +133,11 @@ def test_a_vote_among_nodes_that_all_differ_elsewhere_stays_small():
     assert 3 * chosen.states < check(protocol, model, order=Order.PLAIN).states
 
 
+def test_a_space_too_vast_to_estimate_is_inconclusive_at_its_limit():
+    protocol, model = read(hard_case("vast-n16"), 16, "byzantine:2,crash:1")
+    assert check(protocol, model, max_states=1000).outcome == "inconclusive"
+
+
 @pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)
 def test_every_record_takes_under_100_000_states(record):
     for model in record.models:

@@ -74,8 +74,9 @@ def _sweeps_within(space: Any, branch: int, beam: int, states: int) -> bool:
 
 
 def _estimate(space: Any, branch: int, order: Order, beam: int, enough: int = 1 << 32) -> int:
+    """At most `enough`, which the kernel may overshoot by any amount, and which may not pass its default."""
     lib.space_set_order(space, branch, order)
     states: int = lib.space_estimate(space, branch, beam, enough)
     if states < 0:
         raise MemoryError("no memory for a sample of the states")
-    return states
+    return min(states, enough)
