@@ -22,7 +22,7 @@ from rbfoundry.search.goal import Goal, Harvest, Target
 from rbfoundry.search.learning.adapting import Adapter
 from rbfoundry.search.learning.library import Library
 from rbfoundry.search.nodes.search import NodeSearch
-from rbfoundry.search.nodes.tactics import Tactics, tactics_for
+from rbfoundry.search.nodes.tactics import Tactics, draw_tactics
 from rbfoundry.search.referee import Referee
 from rbfoundry.search.roles.scout import Scout
 from rbfoundry.search.roles.search import RoleSearch
@@ -63,7 +63,8 @@ class Searcher:
         tactics: Tactics | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
-        random, tactics = Random(seed), tactics or tactics_for(goal.models)
+        random = Random(seed)
+        tactics = tactics or draw_tactics(goal.models, random)
         self._goal, self.heeds_weights = goal, random.random() >= UNTRAINED_SHARE
         self._referee = Referee(goal, checker, random)
         self._nodes = NodeSearch(goal, self._referee, tactics, random)

@@ -5,6 +5,7 @@ The defaults were fitted by `benchmarks/tuning.py`.
 
 import math
 from collections.abc import Sequence
+from random import Random
 
 from msgspec import Struct
 
@@ -283,10 +284,43 @@ _NO_LIARS = Tactics(
 """A line reaches its end quickly, so many short ones do better than a few long ones."""
 
 
+_PATIENT = Tactics(
+    Values(inputs=0.05, broadcast_readers=-0.25),
+    patience=870,
+    raise_=0.83,
+    memory=20,
+    pool=380,
+    drift=25_000,
+    kick=10,
+    drift_heat=1,
+    drift_weight=1,
+    first_stall=110_000,
+    stall=120_000,
+    least_stall=1,
+    symmetric_share=0.15,
+    told_share=0.4,
+    imagined_share=0.01,
+    core_odds=1.1,
+    tight_odds=0.3,
+    fresh_share=0.49,
+    layer_odds=1,
+    scout_ceiling=1.5,
+)
+"""For the nets that have no symmetry, which long plain descents find sooner."""
+
+
 def tactics_for(models: Sequence[Model]) -> Tactics:
     if not any(model.liars for model in models):
         return _NO_LIARS
     return _THREE_FAULTS if any(model.f >= 3 for model in models) else Tactics()
+
+
+def draw_tactics(models: Sequence[Model], random: Random) -> Tactics:
+    """Some workers take a second set, where that finds nets which the usual one seldom does."""
+    usual = tactics_for(models)
+    if usual is _THREE_FAULTS:
+        return Tactics() if max(model.liars for model in models) == 1 and random.random() < 0.5 else usual
+    return _PATIENT if usual is not _NO_LIARS and random.random() < 0.4 else usual
 
 
 _NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
