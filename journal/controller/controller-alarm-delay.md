@@ -1,4 +1,4 @@
-# Winning back an alarm's delay, and not the highest rate
+# Winning back most of an alarm's delay, and not the highest rate
 
 ## The problem
 
@@ -42,7 +42,17 @@ members on each of four 8-core virtual machines, two alternating runs each:
 A thread for every sync is still slower (median 9.3 against 6.8). Direct I/O would save 20 µs of a sync's 170. The size of a round of the
 redo file, and the interpreter's switch interval, made no difference.
 
-Pacing now starts above an origin's allowance and ends below half of it. RATE5000
+Pacing now starts above an origin's allowance and ends below half of it. With the other changes, the p99 at 5,000 a second went from
+220-245 ms to 97-162, and beside two spamming liars from 62-88 to 25-54.
+
+Two sets of three runs alternated with 0.3.0, at 500 a second. They ran minutes apart, and the host's other tenants made the difference.
+
+| | 0.3.0: median; p99 | Now: median; p99 |
+|---|---|---|
+| A calm host | 3.8 to 4.3; 11.9, 13.6, 14.2 | 5.3 to 5.9; 15.0, 15.7, 17.4 |
+| A busier host | 4.6 to 4.8; 14.0, 16.2, 16.4 | 6.7 to 8.1; 21.8, 26.1, 27.4 |
+
+On the calm host the median is at the roofline. Four syncs meet a disturbance more often than two, so the tail stays above 0.3.0's.
 
 ## The rate
 
@@ -60,9 +70,12 @@ and it must stay until it is stable. Version 0.3.0 dropped its lighter instance 
 | And windows that ignore delay while the member is saturated (removed) | 6,900 to 7,300 |
 | And no windows at all | 7,800 |
 
+The final code, alternating with 0.3.0 on the busier host, carried 6,100 to 6,800 against 11,600 to 14,200. So the ratio is still about a half,
+and the gain is little more than the difference between hosts.
+
 SQLite stays in its thread although it was not the tail. It takes a sixth of the work off the loop, and a commit of 36 ms no longer stops a member.
 
 What would close the gap was not built. Many alarms in one instance would give several times 0.3.0's rate, but the specification makes each
 broadcast an instance, and the budget that the engineer asked for is per instance. A table of the step function's transitions would make an instance
 one small object, but Bracha's states at n=16 do not fit a table, so it needs two ways to vote. A native voter would no longer be the step function
-that the replayer runs. A program that needs more than 7,000 a second can pack its own alarms.
+that the replayer runs. A program that needs more than 6,000 a second can pack its own alarms.

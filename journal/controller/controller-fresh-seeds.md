@@ -37,6 +37,9 @@ anything. So each fault has a scripted test in `test_lost_disks.py` or `test_sha
 The first version of the new warning fired in 1 seed of 25,000, on values that a few members had taken in an epoch that
 was then dropped. Outside open epochs it now needs more holders than there are liars.
 
+After the last fix, seeds 9,000,000 to 9,099,999 ran for the first time, and all passed. The range before had two failures, so that is partly luck:
+about 1.5 million seeds ran in all, and the later ones still found a new fault every few hundred thousand.
+
 ## The five limits
 
 **A group of one on an old disk** was a fault. It believed its own clean stop, so a copy delivered unread events twice.
@@ -56,6 +59,8 @@ One peer 120 ms away fetches a file over 2 Mbit/s, in simulated time:
 | **And half the growth on long paths** | 19, 119 ms | 83% |
 
 The 16% was a surprise. A window left in one burst, whose own 20 ms in the queue stopped it from growing.
+The extra pings have a price where every peer is distant. At n=16 with 25 ms each way, a 256 KiB setting costs 1.21 copies and takes
+21 to 22 s, against 1.10 and 18 s before.
 
 **A lost disk with a wrong clock** is a true limit. Let x be accepted on a disk that then goes into a drawer, unsent, and
 y on another disk. When the first disk comes back, nothing but the two clocks says which came first. Numbering lives
