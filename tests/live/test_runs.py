@@ -320,7 +320,43 @@ async def test_a_faulty_nodes_machine_may_be_lost_at_any_point(tmp_path, order):
     await failing.close()
     assert result.outcome == "confirmed", result.summary()
     assert failing.struck
-    assert (result.drills > 0) == (order in (b"Attack", b"Straddle"))
+    assert result.drills > 0
+    assert result.placements_covered == result.placements
+    assert result.messages == result.expected_messages
+
+
+KILL_IN_THE_DRILLS = """
+import os, pathlib
+from rbfoundry.live.faults import DisturbedMachine
+honest, deaths = DisturbedMachine.enter_phase, pathlib.Path({deaths!r})
+def enter_phase(self, number):
+    if self.name == "n3" and len(deaths.read_text()) < {times}:
+        deaths.write_text(deaths.read_text() + "x")
+        {death}
+    honest(self, number)
+DisturbedMachine.enter_phase = enter_phase
+"""
+
+
+@pytest.mark.parametrize(
+    ("name", "times", "death", "outcome", "reason"),
+    [
+        ("bracha", 1, "os.kill(os.getpid(), 9)", "confirmed", "passed the audit"),
+        ("wrong-echo-quorum", 1, "os.kill(os.getpid(), 9)", "violated", "in drill"),
+        ("bracha", 99, "os.kill(os.getpid(), 9)", "unfinished", "nodes [3] were lost before the drills"),
+        ("bracha", 1, "raise KeyError", "unfinished", "node 3 stopped on an error"),
+    ],
+)
+def test_a_faulty_node_that_dies_in_the_drills_does_not_excuse_them(
+    tmp_path, monkeypatch, name, times, death, outcome, reason
+):
+    (deaths := tmp_path / "deaths").touch()
+    plant(monkeypatch, KILL_IN_THE_DRILLS.format(deaths=str(deaths), times=times, death=death))
+    result = run_live(source(name), Model.parse(5, "byzantine:1"), folder=tmp_path, faulty=[3], blind=True)
+    assert result.outcome == outcome, result.summary()
+    assert reason in result.reason
+    assert deaths.read_text()
+    assert result.placements_covered == (0 if outcome == "unfinished" else result.placements)
 
 
 async def test_nodes_run_on_other_hosts_for_callers_with_the_key(tmp_path):

@@ -19,10 +19,11 @@ from rbfoundry.language.parse import parse
 from rbfoundry.live.hints import find_hint
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, write_folder
-from rbfoundry.live.script import Script
+from rbfoundry.live.script import DrillsSpoiled, Script
 from rbfoundry.live.stage import NodeLost, Stage
 
 DEADLINE_SECONDS = 120.0
+_TRIES = 3  # at getting through the drills with every node
 
 
 async def run_live_async(
@@ -76,32 +77,42 @@ async def run_live_async(
     except BaseException:
         await local.close()
         raise
-    stage = Stage(protocol, model, seed, hosts or [local], seconds)
-    script, unfinished = Script(stage, protocol, seed, expected), ""
+    deadline = asyncio.get_running_loop().time() + seconds
+    false_starts: list[tuple[float, str]] = []
+    lost_machine = False
     try:
-        async with asyncio.timeout(seconds):
-            await (script.under_faults(faulty) if trace is None else script.along(trace))
-    except TimeoutError:
-        unfinished = f"the nodes were not quiet after {seconds:g} seconds"
-    except NodeLost as error:
-        unfinished = str(error)
+        for _ in range(_TRIES):
+            stage = Stage(protocol, model, seed, hosts or [local], seconds)
+            script, unfinished, spoiled = Script(stage, protocol, seed, expected), "", False
+            try:
+                async with asyncio.timeout_at(deadline):
+                    await (script.under_faults(faulty) if trace is None else script.along(trace))
+            except TimeoutError:
+                unfinished = f"the nodes were not quiet after {seconds:g} seconds"
+            except NodeLost as error:
+                unfinished, spoiled = str(error), isinstance(error, DrillsSpoiled)
+            finally:
+                files = await stage.close()
+            lost_machine |= stage.lost_machine
+            for (node, name), data in sorted(files.items()):
+                if name == "errors" and b"Traceback" in data:  # even in a faulty node, this is not injected
+                    unfinished, spoiled = f"node {node} stopped on an error: see node-{node}.txt", False
+            if not spoiled:
+                break
+            false_starts.append((0.0, f"a try was given up: {unfinished}"))
     finally:
-        try:
-            files = await stage.close()
-        finally:
-            await local.close()
+        await local.close()
     findings = sorted(
         script.findings, key=lambda found: (found.violation != violation, found.violation not in shown)
     )
-    for (node, name), data in sorted(files.items()):
-        if name == "errors" and b"Traceback" in data:  # even in a faulty node, this is not an injected fault
-            unfinished = f"node {node} stopped on an error: see node-{node}.txt"
     if not script.deliveries and not findings and not unfinished:
         unfinished = "no correct node delivered anything, so there was nothing to audit"
     if shown and not findings and not unfinished:
         unfinished = f"the trace shows {shown[0]} in the replayer, but the nodes' logs do not"
     if checked == "failed" and not findings and not unfinished:
         unfinished = "the re-checker found a violation, but no trace to it came in time: try a longer --time"
+    if not script.drills and not findings and not unfinished:
+        unfinished = "the drills were not judged"
     result = LiveResult(
         outcome="violated" if findings else "unfinished" if unfinished else "confirmed",
         violation=findings[0].violation if findings else None,
@@ -115,7 +126,7 @@ async def run_live_async(
         fault=model.fault,
         liars=stage.liars,
         crashers=stage.crashers,
-        faults=sorted(script.faults | ({"lost machine"} if stage.lost_machine else set())),
+        faults=sorted(script.faults | ({"lost machine"} if lost_machine else set())),
         drills=script.drills,
         placements=script.placements,
         placements_covered=script.placements_covered,
@@ -128,7 +139,7 @@ async def run_live_async(
         folder=str(folder),
     )
     try:
-        write_folder(result, text, script.timeline, files)
+        write_folder(result, text, false_starts + script.timeline, files)
     except OSError as error:
         if not findings:
             raise

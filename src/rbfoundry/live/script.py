@@ -24,6 +24,10 @@ _LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "si
 _Orders = dict[int, list[orders.Order]]
 
 
+class DrillsSpoiled(NodeLost):
+    """A faulty node failed too early. The drills need every node, so the run must begin again."""
+
+
 class Script:
     """`findings` is filled by the first audit that finds anything, and the run stops there."""
 
@@ -140,18 +144,21 @@ class Script:
                 await stage.settle()
         await self._tell({node: [orders.Do("EndDrills")] for node in stage.nodes})
         await stage.settle()
-        if len(stage.alive) < len(stage.nodes):  # a fault too many; the storm's audit covers the broadcasts
-            self._note("a node was lost, so the drills are not judged")
-            return True
+        self._need_everyone()
         if reconnections != stage.reconnections:
             raise NodeLost("a connection was reset during the drills, which may have lost their messages")
         if await self._audit(caught_up=False, drills=placed):
+            self._need_everyone()  # its log may have gone with it
             total = sum(status.votes for status in stage.statuses.values())
             self.messages = round(total / len(talkers))
             if total != self._expected * len(talkers):
                 detail = f"{len(talkers)} broadcasts took {total} messages, not {self._expected} each"
                 self.findings = [Finding("cost", detail)]
         return not self.findings
+
+    def _need_everyone(self) -> None:
+        if lost := sorted(set(self._stage.nodes) - self._stage.alive):
+            raise DrillsSpoiled(f"nodes {lost} were lost before the drills were judged")
 
     async def _storm(self, old: list[int]) -> bool:
         stage, rng = self._stage, self._rng
