@@ -72,7 +72,36 @@ Then I compared which examples to try, on 12 requests with new faults and about 
 The product also tries examples that trade a liar for a crash, since the first row was better than the second on the one family where those exist. Requests on which
 the adapter took no time at all measured 0.74 to 1.2, so that is the noise of a single request here.
 
-RESULTS
+## The final requests
+
+The budgets come from about 100 untrained searches each. Then each arm had about 230 searches of up to 6 s for each request, drawn at random on the same machines, and every
+answer was proved again. The first run is the clean test. The untrained search was improved while it ran, so I ran it again with that search and one more arm. The learning did not change in between.
+
+| The search is given | First run: all 16 | Second run: all 16 | Faults met in training | New faults | Slowest request |
+|---|---|---|---|---|---|
+| **The library** | 1.90 | **1.76** | 2.94 | 1.06 | 0.88; 0.74 in the first run |
+| The library without the request's own faults | 1.08 | 1.11 | 1.18 | 1.06 | 0.84 |
+| The coordinator's plain seeds | 1.16 | 1.16 | 1.34 | 1 | 0.53 |
+| The library and those seeds, as in a cluster | | 1.94 | 3.56 | 1.06 | 0.81 |
+
+**The aim of 3 is missed, and so is the floor of 0.9.** All of the gain is reuse of protocols, and nearly all of that is for the same faults. Saved traces give nothing, since nothing reads them now.
+
+- Three requests gain 6 to 17 times, because an example meets their budget at once. The one search in eight that ignores the library is in these figures, and takes most of their time.
+- Two gain from other faults: `byzantine:1,crash:1` in 3 steps by 3.9, and `byzantine:2` with `crash:3,uniform` by 1.9.
+- The other eleven lie between 0.88 and 1.16. My development figure of 10 for known faults was far too hopeful. There, most budgets happened to be ones that training had already reached.
+  Here an example is often a few messages too dear, and it takes time from the ordinary lines while it leads.
+
+I also asked the 16 of real clusters with 8 workers on 8 cores, with `--first`, after each had served the training requests for 4 s apiece. This is wall time, with 8 clusters in each arm.
+
+| The learner against | First run | Second run | Faults met in training | New faults |
+|---|---|---|---|---|
+| A cluster with the same history and no learner | 1.06 | 1.39 | 1.01 and 1.72 | 1.12 |
+| A cluster with no history | | 1.35 | 1.77 | 1.03 |
+
+Eight runs are few, as the two results show. The gain is smaller here because a wait has a floor of about 0.4 s, and because the coordinator carries protocols between sizes without the learner.
+
+I kept the library because it is the only thing with a ceiling above 2, it reaches other faults, and it ran at 0.74 and 0.88 at worst where plain seeds ran at 0.43 and 0.53. Next I would let it take over the coordinator's seeds
+from other sizes, so that the untrained searches are free of them too. That first needs the cause of the one request on which seeds do better: two models at n=10 in 3 steps, 2.5 against 1.1.
 
 ## What was deleted
 

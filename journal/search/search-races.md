@@ -1,5 +1,7 @@
 # What the ledger teaches the per-node search
 
+The races and attacks described here were later replaced by [a library of protocols](search-library.md).
+
 ## The problem
 
 In 0.3.0 the learner kept odds for the role search's edits and rules. They gave 1.1 to 1.6 times, the saved traces gave nothing, and 95% of the verdicts
