@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.wire import encode, read_value
 from testbed.controller.groups import MIXED
 from testbed.controller.world import World
@@ -99,6 +100,7 @@ def test_an_early_copy_of_an_empty_disk_does_not_outrank_later_settings():
     world["a"].broadcast(b"k=old")
     world.run(0.1)
     copy = world["a"].copy_disk()
+    put_back(world["a"])
     world.partition([])
     world.run(3)
     world["a"].broadcast(b"k=new")
@@ -191,3 +193,16 @@ def test_a_member_recovers_although_the_payloads_behind_a_lost_one_exceed_their_
     put_back(world["a"])
     world.run(20)
     assert set(world["a"].machine.health().members.values()) == {"up"}
+
+
+def test_a_withheld_payload_does_not_hide_an_origins_highest_version(monkeypatch):
+    world = group(source("bracha"), "byzantine:1", names="abcd")
+    world["a"].broadcast(b"k=old".ljust(600))
+    assert world.settle()
+    with monkeypatch.context() as patch:
+        patch.setattr(Payloads, "on_want", lambda *_: None)
+        world["a"].clock_offset = -300
+        put_back(world["a"])
+        world["a"].broadcast(b"k=new")
+        assert world.until(lambda: len(payloads(world["b"])) == 2, 30)
+    assert max(world["b"].events, key=lambda event: event.version).payload == b"k=new"

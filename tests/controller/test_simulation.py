@@ -25,11 +25,6 @@ def test_every_promise_holds(first):
     )
 
 
-@pytest.mark.parametrize("seed", [411863, 437366])
-def test_a_withheld_payload_does_not_hide_an_origins_highest_version(seed):
-    assert simulate(seed)["lost disks"]
-
-
 def test_a_seed_gives_the_same_run_again():
     runs = Run(7), Run(7)
     for run in runs:
