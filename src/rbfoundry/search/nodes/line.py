@@ -78,12 +78,8 @@ class Line:
             yield self._slice()
             if walk.lows != lows:
                 lows, gained = walk.lows, walk.progress.moves
-        if (
-            self.best
-            and self.best.brief
-            and self.best.messages < self.ceiling
-            and self._is_timely(last := walk.last())
-        ):
+        unconfirmed = self.best and self.best.brief and self.best.messages < self.ceiling
+        if unconfirmed and self._is_timely(last := walk.last()):
             self.best = last  # It was news, and no full proof came of it, so it is probably wrong.
 
     def _patience(self, rank: int, stall: float) -> float:

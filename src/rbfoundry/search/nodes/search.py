@@ -44,9 +44,7 @@ class NodeSearch:
         self._arrivals: deque[tuple[Protocol, int]] = deque(maxlen=_LINES)  # starts not yet read as nets
         self._starts = Starts(tactics, random)
         self._visits: Counter[tuple[int | None, int]] = Counter()  # excursions, by limit and cost
-        self._slices: Counter[tuple[int | None, bool]] = (
-            Counter()
-        )  # by limit on steps, and whether in a trial
+        self._slices: Counter[tuple[int | None, bool]] = Counter()  # by limit, and whether in a trial
         self._steps = self._run()
 
     @property
@@ -134,8 +132,7 @@ class NodeSearch:
 
     def _follow(self, line: Line, *, in_trial: bool) -> Iterator[None]:
         line.bar = self._best(line.steps) or LATE
-        known = min(self.reach.within(line.steps), self._referee.front.fewest(line.steps), LATE)
-        line.ceiling = int(known) - (self._random.random() > _EQUAL_SHARE)
+        line.ceiling = self._ceiling(line.steps)
         for found in line.excursion():
             self._slices[line.steps, in_trial] += 1
             for proved in found:
@@ -146,6 +143,13 @@ class NodeSearch:
         if line.best and not line.best.fits:
             self._drop(line)
         self._visits[line.steps, _messages(line)] += 1
+
+    def _ceiling(self, limit: int | None) -> int:
+        """The most messages that are worth a full proof. A net that the checker failed must not lower it."""
+        known, own = self._referee.front.fewest(limit), self.reach.within(limit)
+        if own > self._goal.budget:  # Such nets never reach the front.
+            known = min(known, own)
+        return int(min(known, LATE)) - (self._random.random() > _EQUAL_SHARE)
 
     def _offer(self, proved: Proved, line: Line) -> None:
         self.reach.note(proved.messages, proved.steps)
@@ -198,18 +202,12 @@ class NodeSearch:
             tactics = replace(tactics, late_price=math.inf)
         group = self._draw_group(limit, senders)
         if group.core > self._goal.n:
-            tactics = replace(
-                tactics,
-                values=replace(tactics.values, senders=tactics.values.senders + tactics.outsize_price),
-            )
+            values = replace(tactics.values, senders=tactics.values.senders + tactics.outsize_price)
+            tactics = replace(tactics, values=values)
         if senders > group.core:
             net = net.resized(group.core, whole.degree, whole.liars, random)
-        net, symmetry = (
-            net.resized(
-                group.size, whole.degree, whole.liars, random, tactics.told_share * self._leeway(limit)
-            ),
-            ASYMMETRIC,
-        )
+        told, symmetry = tactics.told_share * self._leeway(limit), ASYMMETRIC
+        net = net.resized(group.size, whole.degree, whole.liars, random, told)
         if random.random() < tactics.symmetric_share:
             net, symmetry = self._draw_symmetry(net, group.core)
         walk = Walk(group, tactics, limit, random.getrandbits(64))
@@ -227,11 +225,8 @@ class NodeSearch:
         ]
         [group] = self._random.choices(roomy, odds)
         larger = group._replace(imagined=max(group.core + _LISTENERS - n, 0))
-        return (
-            larger
-            if larger.walkable and self._random.random() < tactics.imagined_share * self._leeway(limit)
-            else group
-        )
+        wanted = self._random.random() < tactics.imagined_share * self._leeway(limit)
+        return larger if wanted and larger.walkable else group
 
     def _leeway(self, limit: int | None) -> float:
         """A listener that hears the fewest messages often needs a step more."""
@@ -260,9 +255,8 @@ class NodeSearch:
     def _groups_for(self, limit: int | None, mature: bool) -> list[Group]:
         """Those that can stand for the whole, smallest first."""
         tactics, whole, smallest = self._tactics, self._whole, self._smallest(limit)
-        spare = tactics.spare_for_liars * whole.liars + tactics.spare_for_crashes * (
-            whole.faults - whole.liars
-        )
+        crashes = whole.faults - whole.liars
+        spare = tactics.spare_for_liars * whole.liars + tactics.spare_for_crashes * crashes
         n, largest = self._goal.n, smallest + round(spare) + mature * whole.faults
         groups = (Group(self._goal.models, core, max(core - n, 0)) for core in range(smallest, largest + 1))
         walkable = [group for group in groups if group.walkable]
@@ -273,19 +267,15 @@ class NodeSearch:
         walk.resume(proved)
         for _ in range(min(round(self._referee.clock * _SHORTENING_RATE), _MOST_SHORTENING)):
             walk.run(SLICE)
-        no_dearer = [
-            one
-            for one in walk.take_cheapest()
-            if one.messages <= proved.messages and one.steps <= proved.steps
-        ]
+        usable = (one for one in walk.take_cheapest() if one.fits and not one.brief)
+        no_dearer = [one for one in usable if one.messages <= proved.messages and one.steps <= proved.steps]
         proved = min(no_dearer, key=lambda one: one.price, default=proved)
         return to_protocol(proved.whole_net(), locks_matter=self._whole.liars > 0)
 
 
 def _senders(protocol: Protocol) -> int:
-    return reduce(
-        or_, (rule.at for rule in protocol.rules if rule.action is not Action.DELIVER), 0
-    ).bit_count()
+    places = (rule.at for rule in protocol.rules if rule.action is not Action.DELIVER)
+    return reduce(or_, places, 0).bit_count()
 
 
 def _messages(line: Line) -> int:
