@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from rbfoundry.recheck.program import FALSE, Program
 
 # A circle of whole families stands for the many that differ only in their nodes, but it is costly to state.
-MOST_FAMILY_CIRCLES = 16
+MOST_FAMILY_CIRCLES = 64
 # Without a family of this size, the smallest circles teach the solver more.
 SMALLEST_FAMILY = 3
 
