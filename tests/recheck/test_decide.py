@@ -1,5 +1,6 @@
 import math
 import random
+import runpy
 import shutil
 import subprocess
 import sys
@@ -231,15 +232,35 @@ def test_what_cannot_be_read_is_inconclusive(text, n):
     assert recheck(text, n, 1, 0, False).outcome == "inconclusive"
 
 
-@pytest.mark.parametrize("name", ["encoding.py", "bounds.py", "native/bounds.c", "native/bounds.h"])
-def test_the_build_covers_every_deciding_module(tmp_path, name):
-    shutil.copytree(PACKAGE / "recheck", tmp_path / "rbfoundry" / "recheck")
-    shutil.copy(PACKAGE / "__init__.py", tmp_path / "rbfoundry")
+def build_of(folder):
     command = [sys.executable, "-c", "from rbfoundry.recheck import build_id; print(build_id())"]
-    assert subprocess.check_output(command, cwd=tmp_path, text=True).strip() == build_id()
-    with (tmp_path / "rbfoundry" / "recheck" / name).open("a") as module:
+    return subprocess.check_output(command, cwd=folder, text=True).strip()
+
+
+@pytest.fixture
+def copy(tmp_path):
+    folder = shutil.copytree(PACKAGE / "recheck", tmp_path / "rbfoundry" / "recheck")
+    shutil.copy(PACKAGE / "__init__.py", folder.parent)
+    assert build_of(tmp_path) == build_id()
+    return folder
+
+
+@pytest.mark.parametrize("name", ["encoding.py", "bounds.py"])
+def test_the_build_covers_every_deciding_module(tmp_path, copy, name):
+    with (copy / name).open("a") as module:
         module.write("# changed\n")
-    assert subprocess.check_output(command, cwd=tmp_path, text=True).strip() != build_id()
+    assert build_of(tmp_path) != build_id()
+
+
+def test_the_build_names_the_c_that_was_compiled_and_not_the_c_on_disk(tmp_path, copy):
+    with (copy / "native/bounds.c").open("a") as kernel:
+        kernel.write("/* changed */\n")
+    assert build_of(tmp_path) == build_id()
+    built = runpy.run_path(str(copy / "native/build.py"))["ffibuilder"].compile(
+        tmpdir=str(tmp_path / "build")
+    )
+    shutil.copy(built, next(copy.glob("_native*.so")))
+    assert build_of(tmp_path) != build_id()
 
 
 def test_imports_nothing_else_of_the_product():

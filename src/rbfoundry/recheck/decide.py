@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from rbfoundry.recheck._native import ffi, lib
 from rbfoundry.recheck.cost import count_messages, count_steps
 from rbfoundry.recheck.reader import Faults, UnreadableError, read
 from rbfoundry.recheck.solver import SOLVER, NoAnswerError
@@ -14,7 +15,6 @@ from rbfoundry.recheck.violations import find_violation
 from rbfoundry.recheck.wiring import Wiring
 
 DEFAULT_SECONDS = 600.0
-TRUSTED_FILES = ("*.py", "native/*.[ch]")
 
 
 class Recheck(NamedTuple):
@@ -30,11 +30,10 @@ class Recheck(NamedTuple):
 
 @functools.cache
 def build_id() -> str:
-    """A hash of the sources that decide a verdict and of the solver's version."""
-    digest = hashlib.sha256(SOLVER.encode())
-    for pattern in TRUSTED_FILES:
-        for path in sorted(Path(__file__).parent.glob(pattern)):
-            digest.update(hashlib.sha256(path.read_bytes()).digest())
+    """A hash of the Python sources, of the C that the loaded module was made from, and of the solver."""
+    digest = hashlib.sha256(SOLVER.encode() + ffi.string(lib.sources_digest))
+    for path in sorted(Path(__file__).parent.glob("*.py")):
+        digest.update(hashlib.sha256(path.read_bytes()).digest())
     return f"recheck-{digest.hexdigest()[:16]}"
 
 
