@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import traceback
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from operator import lt
@@ -59,10 +60,10 @@ class Actor(Controller):
         self._epoch = setup.group.epoch  # that all are known to have
         self._setup, self._names = setup, setup.group.names
         self._bundle = Bundle("", len(self._names), ())
-        self._log = (folder / LOG).open("a+b", buffering=0)
         self._read_up_to = 0
         self._unsent: list[bytes] = []
-        self._stirred, self._ordered = asyncio.Event(), asyncio.Event()
+        self._ordered = asyncio.Event()
+        self._awaited: tuple[Callable[[], bool], asyncio.Future[None]] | None = None
         super().__init__(
             self._bundle,
             setup.group,
@@ -83,9 +84,10 @@ class Actor(Controller):
     def start_program(self, tasks: asyncio.TaskGroup) -> None:
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
-        machine.prepare(self._setup.seed, self._stirred.set)
+        machine.prepare(self._setup.seed, self._stir)
         self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
+        self._log = self._resources.enter_context(self._folder.with_name(LOG).open("a+b", buffering=0))
         self._log.seek(0)
         data = self._log.read()
         self._log.truncate(data.rfind(b"\n") + 1)
@@ -100,7 +102,7 @@ class Actor(Controller):
         async for event in self.deliveries(after):
             self._lines.append(_line_of(event))
             self._read_up_to = event.position
-            self._stirred.set()
+            self._stir()
 
     async def _send_broadcasts(self) -> None:
         while await self._ordered.wait():
@@ -132,13 +134,13 @@ class Actor(Controller):
                 self._unsent += order.payloads
                 self._ordered.set()
             case orders.Do("CopyDisk"):
-                await self._rest()
+                await self._until(self._is_at_rest)
                 self._copy_disk()
             case orders.Disturb():
                 machine.reorders = True
                 machine.voting.crashers = tuple(self._names[node] for node in order.crashers)
             case orders.Do("Die"):
-                await self._rest()
+                await self._until(self._is_at_rest)
                 self._die()
             case orders.Park():
                 machine.park(order)
@@ -198,10 +200,14 @@ class Actor(Controller):
             os.kill(os.getpid(), signal.SIGKILL)
 
     async def _await(self, order: orders.Await) -> None:
+        def has_all() -> bool:
+            return not any(map(lt, self.machine.received, order.frames)) and self._connected() == order.peers
+
+        if has_all():
+            return
         try:
             async with asyncio.timeout(_AWAIT_SECONDS):
-                while self._connected() != order.peers or any(map(lt, self.machine.received, order.frames)):
-                    await self._next_change()
+                await self._until(has_all)
         except TimeoutError:
             for node in ranks(self._connected() & ~order.peers):  # a machine that lost power closed nothing
                 self.links.drop(self._names[node])
@@ -211,23 +217,33 @@ class Actor(Controller):
         peers = self.machine.peers.connected()
         return mask(self._names.index(peer.name) for peer in peers if peer.epoch >= self._epoch)
 
-    async def _next_change(self) -> None:
-        self._stirred.clear()
-        await self._stirred.wait()
+    async def _until(self, holds: Callable[[], bool]) -> None:
+        """It is tested after each flush. To wake this task for that would cost another turn of the loop."""
+        while not holds():
+            self._awaited = holds, self._loop.create_future()
+            try:
+                await self._awaited[1]
+            finally:
+                self._awaited = None
 
-    async def _rest(self) -> None:
-        """Wait until this node and its program have done all that they can."""
+    def _stir(self) -> None:
+        if self._awaited is not None:
+            holds, future = self._awaited
+            if not future.done() and holds():
+                future.set_result(None)
+
+    def _is_at_rest(self) -> bool:
+        """Whether this node and its program have done all that they can."""
         machine = self.machine
-        while (
+        return not (
             machine.unflushed
             or machine.syncing
             or (machine.bookmark.ready and self._read_up_to < machine.log.durable)
             or (self._unsent and machine.has_room())
-        ):
-            await self._next_change()
+        )
 
     async def status(self) -> Status:
-        await self._rest()
+        await self._until(self._is_at_rest)
         self._write_log()
         machine = self.machine
         status = Status(
@@ -260,7 +276,7 @@ def _complain(text: str) -> None:
     os.write(2, text.encode(errors="replace"))
 
 
-async def _act(folder: Path, control: socket.socket, listening: socket.socket) -> None:
+async def act(folder: Path, control: socket.socket, listening: socket.socket) -> None:
     """Read the setup, then obey orders until the host goes away."""
     reader, writer = await asyncio.open_unix_connection(sock=control)
     setup = _decode_setup(await orders.read_framed(reader))
@@ -287,6 +303,7 @@ def warm_up() -> None:
     """Each library sets itself up once, before the nodes are forked."""
     AESGCM(hmac.digest(b"", b"", "sha256")).encrypt(bytes(12), b"", None)
     "".encode("idna")
+    split_address("127.0.0.1:1")  # compiles its patterns
 
 
 def be_node(folder: Path, control: int, listening: int) -> None:
@@ -299,6 +316,6 @@ def be_node(folder: Path, control: int, listening: int) -> None:
     gc.disable()  # the process lives for a few hundred frames
     try:
         # The host sees the end only when `control` itself closes, which is after any traceback is written.
-        uvloop.run(_act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
+        uvloop.run(act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
     except BaseException:
         _complain(traceback.format_exc())

@@ -22,7 +22,8 @@ from rbfoundry.live.liar import FORKED, Liar
 from rbfoundry.live.orders import Decided, Drills, Line, Park, fingerprint
 
 _PARKED_SHARE = 0.15  # of the streams, at each node
-# Under a clock that stands still a link's window only grows. Starting it here saves a tenth of the frames.
+# A link's window grows while the clock stands still, and shrinks when it jumps. Held here, it spares the run
+# some 550 frames that hold only a ping or a pong.
 _WINDOW_BYTES = 1 << 20
 
 
@@ -128,7 +129,7 @@ class DisturbedMachine(Machine):
     def connect(self, name: str, epoch: int) -> bool:
         welcome = super().connect(name, epoch)
         if welcome and (outbox := self.peers[name].outbox):
-            outbox.window = _WINDOW_BYTES
+            outbox.window = outbox._smallest_window = _WINDOW_BYTES
             self.reconnections += 1
             self.unflushed = True
         return welcome

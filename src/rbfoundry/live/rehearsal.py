@@ -1,0 +1,72 @@
+"""Takes the template through one small run, with the nodes as its own tasks.
+
+Python rewrites a function's bytecode, and fills its caches, during the first calls. Done here once, that is
+inherited by every node that is forked later, which saves about 6% of each run.
+"""
+
+import asyncio
+import gc
+import socket
+from contextlib import suppress
+from pathlib import Path
+from signal import Signals
+from tempfile import TemporaryDirectory
+
+import uvloop
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.live.actor import act
+from rbfoundry.live.forker import Forker
+from rbfoundry.live.host import LocalHost
+from rbfoundry.live.run import run_live_async
+
+_PROTOCOL = "protocol rehearsal\non broadcast: send A to all\non A from 1 of all: send A to others, deliver\n"
+_MODEL = Model.parse(9, "crash:0")  # What a node calls once is rewritten after eight calls. None may die.
+_SECONDS = 10
+
+
+class _Tasks(Forker):
+    def __init__(self) -> None:
+        self.ended = False
+        self._nodes: dict[int, asyncio.Task[None]] = {}
+
+    def start_node(self, index: int, folder: Path, control: socket.socket, listening: socket.socket) -> None:
+        line = control.dup()
+
+        def hang_up(_: object) -> None:
+            with line, suppress(OSError):
+                line.shutdown(socket.SHUT_WR)
+
+        self._nodes[index] = asyncio.create_task(act(folder, control.dup(), listening.dup()))
+        self._nodes[index].add_done_callback(hang_up)
+
+    def signal(self, index: int, folder: Path, number: Signals) -> None:
+        if number == Signals.SIGKILL:
+            self._nodes[index].cancel()
+
+    async def close(self) -> None:
+        pass
+
+
+class _Host(LocalHost):
+    def forker(self, nodes: int = 1) -> Forker:
+        self._forker = self._forker or _Tasks()
+        return self._forker
+
+
+async def _run(folder: Path) -> str:
+    hosts = [_Host(folder / "nodes")]
+    result = await run_live_async(_PROTOCOL, _MODEL, folder=folder, hosts=hosts, blind=True, seconds=_SECONDS)
+    return result.outcome
+
+
+def rehearse() -> str:
+    """Returns the outcome. A failure costs only speed."""
+    try:
+        with TemporaryDirectory() as folder:
+            return uvloop.run(_run(Path(folder)))
+    except (OSError, InputError):
+        return "unfinished"
+    finally:
+        gc.collect()
