@@ -86,6 +86,42 @@ mappings, and that adds about 0.25 CPU seconds to a run.
 | Running a small group in the parent first, so that nodes inherit specialised bytecode | 6% of the CPU time, for 0.16 s once | Dropped. It needs a second way to run nodes |
 | Reusing node processes from run to run | Perhaps a third, by the profile, but only if runs take turns | Not built. A run would no longer start from nothing |
 
+## A node's whole life
+
+The controller's gate and disk code were blamed for the lost gain, so a node was profiled from fork to exit, at n=16 on a busy machine.
+
+| Part | Cost |
+|---|---|
+| The fork | 4% of the run |
+| From the fork to a running controller | 10 ms of a node's 70 or so, and 1,400 of its 2,200 page faults |
+| The first connections | 12 ms |
+| The drills and the calm act | 14 ms |
+| The storm, up to the first jump of the clock | 21 ms |
+| Page faults in the kernel, across all these | 15% of the run |
+| The gate's own code; creating and opening SQLite | About 2 to 4%; 2% of the nodes' time |
+| Garbage collection, TLS | None. The first is off, and links have a handshake of their own, whose keys take 2% |
+
+So the gate and the disk cannot account for 9% by themselves. Part of that gain was probably noise: **on a busy machine, alternating runs do not resolve 5%**.
+A setting that did nothing at all (`UV_USE_IO_URING=0`, which this libuv ignores) showed -7% over 12 pairs, and one change gave between -4.5 and +1.6%
+in batches of 18 to 48. Running the variants *at the same time on the same four cores* is better: two copies of the same code differed by 1.4%.
+
+| 24 runs each, at the same time | `run_live` | From the template |
+|---|---|---|
+| Before | 1.62 and 1.64 CPU s | 1.40 |
+| Links' windows stay wide after a jump of the clock (6% fewer frames), a node's wait is tested without waking its task, and two patterns are compiled before the fork | **1.56** | |
+| Also, the template first takes itself through a small run | | **1.26** |
+| Both, and three forkers side by side | 1.62 | 1.32, or 1.36 without the small run |
+
+The columns were measured at different times, and cannot be compared with each other.
+
+- The small run was dropped above, when each worker would have paid for it. The template pays 0.26 CPU s, once for each machine.
+- Three forkers cut the wall time of a lone run by 0 to 11%, since sixteen forks in a row take a quarter of it or more. They cost 4% more CPU time,
+  which is what a burst waits for. They were built and taken out again.
+- With 64 slots in place of 32, the flood causes no round of reports, which saves 6% more of the frames. But then no slot closes in the middle of the storm,
+  so it tests less. Not done.
+
+Blind runs catch the same 496 of 500 near misses as before.
+
 ## What went wrong
 
 - Two planted bugs were not caught at first. The liars attacked in the same breath as the change of epoch, which replaces

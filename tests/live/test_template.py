@@ -1,6 +1,5 @@
 """Workers get their nodes from a small template process, and do without it when it is gone."""
 
-import asyncio
 import os
 import signal
 import time
@@ -81,35 +80,3 @@ def test_the_rehearsal_is_a_whole_run_and_leaves_nothing_behind(tmp_path, monkey
 def test_the_template_is_safe_to_fork(template):
     assert template.num_threads() == 1
     assert template.net_connections("tcp") == []
-
-
-@pytest.mark.parametrize("victim", ["none", "forker", "assistant"])
-async def test_a_large_group_is_forked_by_several_and_ends_with_any(tmp_path, victim):
-    before, started = set(psutil.Process().children(recursive=True)), []
-
-    def midway():
-        started.extend(set(psutil.Process().children(recursive=True)) - before)
-        forkers = sorted(
-            (one for one in started if one.children()), key=lambda one: one.ppid() != os.getpid()
-        )
-        assert len(forkers) == 3
-        if victim != "none":
-            forkers[victim == "assistant"].kill()
-
-    host = Watching(tmp_path / "nodes")
-    host.midway = midway
-    host.forker(13)
-    model = Model.parse(13, "crash:0")
-    result = await run_live_async(source("eager"), model, folder=tmp_path, hosts=[host], blind=True)
-    await host.close()
-    assert result.outcome == ("confirmed" if victim == "none" else "unfinished")
-    assert len(started) == 16
-    while any(map(is_running, started)):
-        await asyncio.sleep(0.05)
-
-
-def is_running(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False

@@ -4,8 +4,6 @@ A host with threads may not fork. One without gains too, since each fork would s
 
 A fork costs more the larger the process, and a worker is three times the size that a node needs. So the
 workers of a machine get their forkers from one small process, the template. Without it, a run makes its own.
-
-Sixteen forks in a row would take a third of a run's time, so a forker with many nodes forks assistants.
 """
 
 import asyncio
@@ -28,8 +26,7 @@ from rbfoundry.system.processes import Child, fork, spawn
 
 _MESSAGE_BYTES = 8192
 
-_START, _ASSIST = 0, -1  # in place of a signal's number
-_NODES_EACH = 6  # see journal/live/live-run-cost.md
+_START = 0  # in place of a signal's number
 
 _decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's folder, and a signal for it
 _PEER = struct.Struct("iII")  # a process, its user and its group
@@ -44,52 +41,42 @@ class Forker:
     started, shows as the end of its `control` socket.
     """
 
-    def __init__(self, nodes: int = 1) -> None:
-        """`nodes` is how many it will probably be asked for at once."""
+    def __init__(self) -> None:
         self.ended = False
         self._wait: Callable[[], object] = lambda: None
-        self._lines = [_call_template() or self._start()]  # to it, and then to its assistants
-        for _ in range((nodes - 1) // _NODES_EACH):
-            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            self._lines.append(ours)
-            with theirs, suppress(OSError):  # If it has ended, the first node's start will say so.
-                socket.send_fds(self._lines[0], [msgspec.msgpack.encode((b"", _ASSIST))], [theirs.fileno()])
-
-    def _start(self) -> socket.socket:
-        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        if line := _call_template():
+            self._line = line
+            return
+        self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             if threading.active_count() == 1:  # saves importing everything again: 0.2 s
                 self._wait = partial(os.waitpid, fork(_forker_on(theirs)), 0)
             else:
                 self._wait = spawn(serve, str(theirs.fileno()), keep=[theirs.fileno()]).wait
-        return ours
 
-    def start_node(self, index: int, folder: Path, control: socket.socket, listening: socket.socket) -> None:
-        self._send(index, folder, _START, [control.fileno(), listening.fileno()])
+    def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
+        self._send(folder, _START, [control.fileno(), listening.fileno()])
 
-    def signal(self, index: int, folder: Path, number: signal.Signals) -> None:
-        self._send(index, folder, int(number), [])
+    def signal(self, folder: Path, number: signal.Signals) -> None:
+        self._send(folder, int(number), [])
 
     async def close(self) -> None:
         """Returns once it and all its nodes are gone."""
         if not self.ended:
-            for line in self._lines:
-                line.shutdown(socket.SHUT_WR)
-            self._lines[0].setblocking(False)
+            self._line.shutdown(socket.SHUT_WR)
+            self._line.setblocking(False)
             with suppress(ConnectionError):
-                await asyncio.get_running_loop().sock_recv(self._lines[0], 1)
+                await asyncio.get_running_loop().sock_recv(self._line, 1)
             self._reap()
 
     def _reap(self) -> None:
         self.ended = True
-        for line in self._lines:
-            line.close()
+        self._line.close()
         self._wait()
 
-    def _send(self, index: int, folder: Path, number: int, descriptors: list[int]) -> None:
-        line = self._lines[-1 - index % len(self._lines)]
+    def _send(self, folder: Path, number: int, descriptors: list[int]) -> None:
         try:
-            socket.send_fds(line, [msgspec.msgpack.encode((os.fsencode(folder), number))], descriptors)
+            socket.send_fds(self._line, [msgspec.msgpack.encode((os.fsencode(folder), number))], descriptors)
         except ConnectionError:
             self._reap()
             raise ConnectionError("the process that starts nodes has ended") from None
@@ -151,34 +138,24 @@ def serve(descriptor: str, niceness: int = 0) -> None:
     # A node that is sent a frame then waits for its turn on a busy core, and finds several frames to answer.
     with suppress(OSError):  # Some sandboxes have one policy only.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    host = socket.socket(fileno=int(descriptor))
     warm_up()
-    _obey(int(descriptor))
-
-
-def _obey(line: int) -> None:
-    host = socket.socket(fileno=line)
-    children: dict[int, bytes] = {}  # folders, by process ids that are not waited for yet, and so not reused
+    nodes: dict[int, bytes] = {}  # folders, by process ids that are not waited for yet, and so not reused
     try:
         while (received := socket.recv_fds(host, _MESSAGE_BYTES, 2))[0]:
             (folder, number), descriptors = _decode_request(received[0]), received[1]
-            if number in (_START, _ASSIST):
-                while children and (ended := os.waitpid(-1, os.WNOHANG)[0]):
-                    del children[ended]
-                if number == _START:
-                    child = Child(
-                        "live node", partial(be_node, Path(os.fsdecode(folder)), *descriptors), descriptors
-                    )
-                else:
-                    child = Child("live forker", partial(_obey, *descriptors), descriptors)
-                children[fork(child)] = folder
+            if number == _START:
+                while nodes and (ended := os.waitpid(-1, os.WNOHANG)[0]):
+                    del nodes[ended]
+                run = partial(be_node, Path(os.fsdecode(folder)), *descriptors)
+                nodes[fork(Child("live node", run, descriptors))] = folder
                 for one in descriptors:
                     os.close(one)
             else:
-                for pid in (pid for pid in children if children[pid] == folder):
+                for pid in (pid for pid in nodes if nodes[pid] == folder):
                     os.kill(pid, number)
     finally:
-        for pid, folder in children.items():
-            if folder:  # An assistant has none. It ends with its own line, once its nodes are gone.
-                os.kill(pid, signal.SIGKILL)
-        for pid in children:
+        for pid in nodes:
+            os.kill(pid, signal.SIGKILL)
+        for pid in nodes:
             os.waitpid(pid, 0)

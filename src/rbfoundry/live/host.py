@@ -37,7 +37,6 @@ class Host(Protocol):
 
 @dataclass
 class _Node:
-    index: int
     folder: Path
     listening: socket.socket  # held across the node's restarts, so that its port stays its own
     expiry: asyncio.TimerHandle
@@ -61,12 +60,12 @@ class LocalHost:
         self._closed = False
         self._expiries: set[asyncio.Task[None]] = set()
 
-    def forker(self, nodes: int = 1) -> Forker:
+    def forker(self) -> Forker:
         """Started at the first call, which is quickest while this process has no other thread."""
         if self._closed:
             raise ConnectionError("the host is closed")
         if self._forker is None or self._forker.ended:
-            self._forker = Forker(nodes)
+            self._forker = Forker()
         return self._forker
 
     async def call(self, request: bytes) -> bytes:
@@ -105,7 +104,7 @@ class LocalHost:
             if request.action == "kill":
                 await self._kill(node)
             else:
-                self.forker().signal(index, folder, _SIGNALS[request.action])
+                self.forker().signal(folder, _SIGNALS[request.action])
         elif isinstance(request, orders.ReadLog):
             return (folder / (LOG if request.name == "log" else ERRORS)).read_bytes()
         else:
@@ -130,7 +129,7 @@ class LocalHost:
             (folder := self._folder_of(run, index)).mkdir(parents=True, exist_ok=True, mode=0o700)
             listening = self._listen([port] if port else self._ports)
             self._nodes[run, index] = _Node(
-                index, folder, listening, asyncio.get_running_loop().call_later(seconds, expire)
+                folder, listening, asyncio.get_running_loop().call_later(seconds, expire)
             )
         return self._nodes[run, index]
 
@@ -150,7 +149,7 @@ class LocalHost:
             with theirs:
                 control = await asyncio.open_unix_connection(sock=ours)
                 try:
-                    self.forker().start_node(node.index, node.folder, theirs, node.listening)
+                    self.forker().start_node(node.folder, theirs, node.listening)
                 except OSError:
                     control[1].close()
                     raise
@@ -173,7 +172,7 @@ class LocalHost:
             (reader, writer), node.control = node.control, None
             with suppress(OSError):
                 if self._forker is not None:
-                    self._forker.signal(node.index, node.folder, signal.SIGKILL)
+                    self._forker.signal(node.folder, signal.SIGKILL)
                     async with node.turn:
                         await reader.read()
             writer.close()

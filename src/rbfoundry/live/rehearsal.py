@@ -1,7 +1,7 @@
 """Takes the template through one small run, with the nodes as its own tasks.
 
 Python rewrites a function's bytecode, and fills its caches, during the first calls. Done here once, that is
-inherited by every node that is forked later, which saves about 6% of each run.
+inherited by every node that is forked later, which saves 3 to 7% of each run.
 """
 
 import asyncio
@@ -29,28 +29,28 @@ _SECONDS = 10
 class _Tasks(Forker):
     def __init__(self) -> None:
         self.ended = False
-        self._nodes: dict[int, asyncio.Task[None]] = {}
+        self._nodes: dict[Path, asyncio.Task[None]] = {}
 
-    def start_node(self, index: int, folder: Path, control: socket.socket, listening: socket.socket) -> None:
+    def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
         line = control.dup()
 
         def hang_up(_: object) -> None:
             with line, suppress(OSError):
                 line.shutdown(socket.SHUT_WR)
 
-        self._nodes[index] = asyncio.create_task(act(folder, control.dup(), listening.dup()))
-        self._nodes[index].add_done_callback(hang_up)
+        self._nodes[folder] = asyncio.create_task(act(folder, control.dup(), listening.dup()))
+        self._nodes[folder].add_done_callback(hang_up)
 
-    def signal(self, index: int, folder: Path, number: Signals) -> None:
+    def signal(self, folder: Path, number: Signals) -> None:
         if number == Signals.SIGKILL:
-            self._nodes[index].cancel()
+            self._nodes[folder].cancel()
 
     async def close(self) -> None:
         pass
 
 
 class _Host(LocalHost):
-    def forker(self, nodes: int = 1) -> Forker:
+    def forker(self) -> Forker:
         self._forker = self._forker or _Tasks()
         return self._forker
 

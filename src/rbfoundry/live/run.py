@@ -70,7 +70,7 @@ async def run_live_async(
     local = LocalHost(folder / "nodes")
     try:
         if not hosts:
-            local.forker(model.n)  # before the checkers' threads
+            local.forker()  # before the checkers' threads
         if trace is None and not blind:
             checked, trace = await find_hint(text, protocol, model, seconds)
         shown = replay(protocol, model, trace) if trace is not None else ()
