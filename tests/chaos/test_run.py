@@ -134,6 +134,13 @@ def a_violated_live_run(history: h.History) -> None:
     call.got = replace(call.got, front=(replace(found, proofs=(proof,)),))
 
 
+@shows_as(5, "without all its drills")
+def a_live_run_whose_drills_were_not_judged(history: h.History) -> None:
+    for shown in Facts(history).handed_out().values():
+        for run in (proof.live for _, proof in shown if proof.live):
+            run.report["placements_covered"] = 0
+
+
 @shows_as(5, "no run had confirmed")
 def an_answer_before_its_live_run(history: h.History) -> None:
     call = first_answer(history, lambda r: r.front and r.id.startswith("planner") and not r.question.first)

@@ -120,6 +120,9 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
         finding.demand(
             run.outcome != "violated", f"the live run in {run.folder} on {run.worker}: {run.report}"
         )
+        if run.outcome == "confirmed":  # No group of the load has too many placements to cover.
+            whole = 0 < run.report["placements"] == run.report["placements_covered"]
+            finding.demand(whole, f"the live run in {run.folder} was confirmed without all its drills")
     for request in facts.end.requests if facts.end else ():
         winner = request.answer.protocols[:1] if request.answer and not request.answer.retracted else ()
         ran = all(proof.live for found in winner for proof in found.proofs)
