@@ -90,3 +90,11 @@ take a few ms, but it would be a second way to count in trusted code, so we left
 so we ran each bug of the kernel against the right kernel on 80,000 protocols, and put the shortest protocol that shows it
 in `testbed/data/rare-violations.jsonl`. The rarest showed in 41 of them. A further bug, asking for three nodes in a
 violation, showed in none. The condition that it changed was always true, and is gone.
+
+The differential run has no disagreement in 210,000 new cases. It found two other faults. The checker ended its process on
+some protocols at n=16, which is mended. And one near miss that had taken 0.3 s was undecided after 150 s: grouping the
+sends in two ways had halved the allowance of 16 family circles, and it needed 18. The allowance is now 64. It is still a
+cliff, past which only the smallest circles are forbidden.
+
+A review found that the build named the C on disk, so a stale module's passes would have carried a newer build's name. The
+module now holds the hash of its own sources.
