@@ -24,6 +24,9 @@ The same tests took minutes on two cores, and nothing hung. Faults of workers ai
 machine each fault sent the check back to its start: one needed 79 s, and lost 3.3 million states on the way. A check that has been hit may now end in peace. The five planted tests
 take 80 to 150 s each on two cores that others were using too.
 
+One of them often takes 180 s more. With voting before recovery planted, the cluster may never come to rest, and the recorder rightly waits out its patience. In the run that I
+traced, a search went on that no client was waiting for, as a lost cancel would cause. I had blamed the plant's effect on blank disks, but a narrower plant did the same, so it is unchanged.
+
 ## The five weaker tests
 
 | Test | What I found | Now |
