@@ -29,3 +29,49 @@ These runs cannot tell the host's share from the code's.
 
 One run of `benchmarks.fleet --groups 20` printed its costs and then ended without the rollout's result or an error, probably at the
 120 s that it was allowed. A separate run with no such limit wrote all the folders, and started 20 groups from them. The Baseline commit was not timed.
+
+## Again, with the faster search, proofs and live runs
+
+The method and the kind of machine are the same: three alternating runs, with the new commit's `benchmarks/mixes.py` under both releases. The seeds were
+9101 to 9103 for 8704235, which ran alone, 9201 to 9203 for 28ece43, and 9301 to 9303 for 25eff8b. Only the last has the final changes to the live run.
+Every run is listed, in order. Every answer was proved again, and none was wrong. Bold is a missed target, or slower than 0.3.0.
+
+| What | 7a4463d (0.3.0) | New | Commit |
+|---|---|---|---|
+| `tight`, worst wait (9 requests begun, and 54) | No protocol after its 120 s, in every run | 3.28, 1.72, 2.46 s; all met | 25eff8b |
+| The nine tight requests that both were asked | 3 met in 10.0 to 10.3 s, 3 `none-found`, 3 stopped after a minute or so | All met, in 0.27 to 1.15 s | 25eff8b |
+| `settled`, worst wait (12 and 60 requests) | 10.6, 10.1, 10.1 s | 0.30, 0.30, 0.28 s | 25eff8b |
+| `burst`, p99 | 23.1, 19.1, 19.1 s | **5.28**, 4.13, 4.90 s | 25eff8b |
+| Its worst cost over the record; answers dearer than an earlier one | 35, 28, 35%; 1 of 600 | 10, 10.5, 10%; none | 25eff8b |
+| The example fleet; its worst group | Not run | 55.0, 53.1, 53.1 s; **5.0%** each time | 25eff8b |
+| `open`, worst wait (12 and 24 requests) | 11.4, 10.4, 10.8 s | 3.30, 3.53, 3.60 s | 28ece43 |
+| Its worst cost over the record | 7.7, 22.5, 22.0% | 1.9, 2.5, 1.3% | 28ece43 |
+| `open --unseen`, worst wait | Not run | 3.74, 3.77, 3.72 s | 28ece43 |
+| `burst --unseen`, p99 | Not run | **6.61**, 4.44, **5.04** s | 28ece43 |
+| `mix`, p99 of loose requests; of those with a protocol | Not run | 2.07, 2.66, 2.70 s; 2.07, 7.95, 3.04 s | 28ece43 |
+| Of all; of an open budget again | Not run | 24.1, 24.1, 23.9 s; 24, 20, 28 ms | 28ece43 |
+| `faults`, p99 of loose requests, and of those with a protocol | Not run | 2.22, 3.39, 2.77 s | 28ece43 |
+| Of all; of an open budget again | Not run | 24.7, 25.0, 24.0 s; 28, 32, 13 ms | 28ece43 |
+| `first`, median; p99 | 45, 36, 33 ms; 101, 93, 70 ms | **53, 49, 51 ms**; 97, **120, 92** ms | 28ece43 |
+| Its median cost over the record | 25, 36, 18% | 0% | 28ece43 |
+| `hits`, a second; p99 | 1,411, 1,538, 1,189; 67, 70, 108 ms | **4,170, 4,642, 4,321**; 23, 21, 21 ms | 28ece43 |
+| The example fleet; its worst group | Not run | **60.4**, 59.5, 59.0 s; **5.0%** each time | 8704235 |
+| `open`, worst wait; worst cost | Not run | 3.62, 3.70, 3.80 s; 2.5, 5.0, 1.5% | 8704235 |
+
+The old release waits 10 s for every request and 120 s for a miss. So it got 4 samples of `settled` and `open` a run, and no mix, fleet or unseen models.
+Its `tight` was stopped after 200 s each time, with four, two and three of its six requests begun. It has no p99, only the waits above.
+
+The CPU seconds that each run waited for the host, out of 1,600 to 7,400 used:
+
+| Set | 7a4463d | New |
+|---|---|---|
+| 8704235 | | 319, 113, 90 |
+| 28ece43 | 209, 23, 1 | 91, 18, 25 |
+| 25eff8b | 337, 9, 2 | 2, 2, 1 |
+
+The fleet's 6 s gain between the first set and the last may come from the quieter host or from the live run, and these runs cannot tell which. Its cost missed
+the target in all six, with 42 messages for `byzantine:2` at n=7 or 8. The plain burst's 5.28 s came on a quiet host, so the host does not explain it.
+Against the first comparison, a burst's worst answer is much cheaper (it was 20 to 32% over the record), but its p99 is no better (it was 4.1 to 4.5 s).
+
+`tight` flatters one case. For two models above n=9, its record is 76 with listeners added, which the fleet beat by 7 to 14%. That concerns 8 of the 54 requests.
+Only two requests fell on `byzantine:2` at n=7 or 8, neither at the record itself, and one of them was the slowest of all. The records there take tens of seconds.
