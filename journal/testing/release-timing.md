@@ -75,3 +75,9 @@ Against the first comparison, a burst's worst answer is much cheaper (it was 20 
 
 `tight` flatters one case. For two models above n=9, its record is 76 with listeners added, which the fleet beat by 7 to 14%. That concerns 8 of the 54 requests.
 Only two requests fell on `byzantine:2` at n=7 or 8, neither at the record itself, and one of them was the slowest of all. The records there take tens of seconds.
+
+### The Baseline commit
+
+d739433, with its `up` [patched as before](baseline.md#against-the-baseline), alternated with 25eff8b on `tight --samples 3`, which asks six requests. The seeds were 9401 to 9403,
+the host was quiet, and each run was stopped after 75 s. The Baseline met three requests, all at an easy optimum, in 10.7 to 11.0 s. In each run it then came to
+`byzantine:1,crash:1`, and had no answer after the 50 to 75 s that were left. The new code met those three in 0.7 to 1.4 s, and all 18, with worst waits of 1.38, 1.38 and 2.02 s.
