@@ -80,4 +80,4 @@ Only two requests fell on `byzantine:2` at n=7 or 8, neither at the record itsel
 
 d739433, with its `up` [patched as before](baseline.md#against-the-baseline), alternated with 25eff8b on `tight --samples 3`, which asks six requests. The seeds were 9401 to 9403,
 the host was quiet, and each run was stopped after 75 s. The Baseline met three requests, all at an easy optimum, in 10.7 to 11.0 s. In each run it then came to
-`byzantine:1,crash:1`, and had no answer after the 50 to 75 s that were left. The new code met those three in 0.7 to 1.4 s, and all 18, with worst waits of 1.38, 1.38 and 2.02 s.
+`byzantine:1,crash:1`, and had no answer after the 50 to 75 s that were left. The new code met the three unanswered ones in 0.7 to 1.4 s, and all 18, with worst waits of 1.38, 1.38 and 2.02 s.
