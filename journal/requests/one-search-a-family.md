@@ -71,6 +71,17 @@ Not built: carrying lazily on a crowded cluster. By the job counts it would save
   for a seventh fewer lines, so no request waits for it.
 - Running the two checkers side by side is gone. The checker now takes at most 0.13 s on the finds for which that was built.
 
+## On 504 workers
+
+One mix with unseen models, while the leader, the active coordinator and 13 worker machines were cut off at its peak, had a p99 of 4.5 s for loose budgets. A like
+mix had taken 16 s. The faster checkers arrived at the same time, so the scheduler's own part in that is not known. A series of runs on the hardest records was
+lost after its first two: the workers had been given new Python with an old native module, and none started. The next run should stop at the first empty `status`.
+
+## Left
+
+The example fleet ends at 42 messages against 40 for `byzantine:2` at n=7 or 8, in six runs of six. Giving every small size its time cured a 12% case, but those
+records take 23 to 25 s of all 32 cores, and a fleet gives each cell about a fifth of that.
+
 ## A mistake worth keeping
 
 The first version looked for a family's smallest group by building its models at every size from 2, which raises for two liars. The unit tests all used
