@@ -55,9 +55,9 @@ def read_without_confirming(patch):
 def forget_sessions(patch):
     once = state.State._once
 
-    def forgetful(self, command, op, changes):
+    def forgetful(self, command, format, op, changes):
         fresh = state.Command(b"%d" % op, 0, 0, command.time, command.role, command.payload)
-        return once(self, fresh, op, changes)
+        return once(self, fresh, format, op, changes)
 
     patch.setattr(state.State, "_once", forgetful)
 

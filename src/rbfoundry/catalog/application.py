@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, views, withdrawals
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.earlier import Earlier, Supervise, upgrade
+from rbfoundry.catalog.earlier import Earlier, Supervise, tables_for_command, tables_for_query
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
 from rbfoundry.catalog.requests import Requests
@@ -48,9 +48,7 @@ class Catalog:
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with _rejecting():
-            tables = Tables(store, context.time, context.memory)
-            if not (tables.meta.upgraded or context.findings):  # Up to format 3, every entry had findings.
-                upgrade(tables)
+            tables = tables_for_command(store, context)
             message = _logged(command, context.findings)
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
@@ -61,7 +59,7 @@ class Catalog:
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         with _rejecting():
-            tables, message = Tables(store), decode(query, c.AnyQuery)
+            tables, message = tables_for_query(store), decode(query, c.AnyQuery)
             answer = encode(result := _answer(tables, message))
         match result:  # A caller may wait for any of these to end.
             case api.Request(closed=False, id=name):

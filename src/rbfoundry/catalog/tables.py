@@ -21,7 +21,7 @@ from rbfoundry.catalog.records import (
     decode,
     encode,
 )
-from rbfoundry.ledger.application import Reader, Store
+from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
 
 META_KEY = b"meta"
 VERSION_KEY = b"version"
@@ -90,7 +90,11 @@ class _Declared(Generic[T]):
 
 
 class Tables:
-    """The catalog as one command or query sees it. `now` is the time that the log gave the command."""
+    """The catalog as one command or query sees it. `now` is the time that the log gave the command.
+
+    `format` is that of the command's entry. An earlier release's entry is applied again after an upgrade, and
+    must do what it did then, so a rule that changes keeps its old branch for the lower formats.
+    """
 
     # Only ever added to, like the verdicts themselves, which `sequence` keeps under "v".
     keys = _Declared[list[KeyEntry]]("k")
@@ -116,10 +120,18 @@ class Tables:
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
     leases = _Declared[Lease]("lease")  # by worker
     builds = _Declared[api.Build]("build")
+    converted = _Declared[bool]("converted")  # format: the rows of earlier ones have been brought up to it
     changes = _Declared[list[tuple[Subject, str]]]("change")
 
-    def __init__(self, reader: Reader, now: float = 0.0, memory: dict[type, Any] | None = None) -> None:
+    def __init__(
+        self,
+        reader: Reader,
+        now: float = 0.0,
+        memory: dict[type, Any] | None = None,
+        format: int = FORMAT_VERSION,
+    ) -> None:
         self.reader = reader
+        self.format = format
         self.memory = {} if memory is None else memory
         self.now = now
         stored = reader.get(META_KEY)

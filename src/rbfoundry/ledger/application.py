@@ -6,6 +6,8 @@ Owns the contract only. The log never looks inside a command, a query or an answ
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
+FORMAT_VERSION = 5
+"""Of a ledger's folders and entries. It rises whenever a release changes what a command does."""
 MAX_COMMAND_BYTES = 8 << 20
 RESERVED_PREFIX = b"\x00"
 """Keys that start with this byte belong to the log."""
@@ -29,6 +31,8 @@ class Context(NamedTuple):
     memory: dict[type, Any] | None = None
     """The exception: this replica's own, kept between commands until it opens another table. Nothing in it is
     undone with a command, and it may change how long one takes but never what it does."""
+    format: int = FORMAT_VERSION
+    """That of the release which logged the command. It must do now what it did then. 2 stands for 1 too."""
 
 
 class Wait(NamedTuple):

@@ -13,6 +13,7 @@ from typing import Any, Protocol
 import msgspec
 
 from rbfoundry.ledger.application import (
+    FORMAT_VERSION,
     RESERVED_PREFIX,
     Application,
     Context,
@@ -28,8 +29,8 @@ _BASIS_KEY = RESERVED_PREFIX + b"basis"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
 _FEW_SLOTS = 64
-_MARK, _FORMAT_3_MARK = b"\x04", b"\x03"
-"""Starts each entry. A replica of an earlier release stops at it, and so cannot misread it."""
+_MARK = bytes([FORMAT_VERSION])
+"""From format 3 on, an entry starts with its format. An earlier release stops at that byte."""
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger(__name__)
 
@@ -74,6 +75,13 @@ class Outcome(msgspec.Struct, array_like=True, frozen=True, tag=True, gc=False):
 
 _decode_command = msgspec.msgpack.Decoder(Command).decode
 _decode_outcome = msgspec.msgpack.Decoder(Outcome).decode
+
+
+def _logged(body: bytes) -> tuple[Command, int]:
+    """An entry's command and format."""
+    if body[0] <= FORMAT_VERSION:
+        return _decode_command(body[1:]), body[0]
+    return _decode_command(body), 2
 
 
 def applied_position(table: Reader) -> Position:
@@ -145,9 +153,7 @@ class State:
         """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
         batch = Transaction(self._table)
         outcomes = [
-            self._once(_decode_command(entry.body.lstrip(_MARK + _FORMAT_3_MARK)), op, batch)
-            if entry.body
-            else Outcome()
+            self._once(*_logged(entry.body), op, batch) if entry.body else Outcome()
             for op, entry in enumerate(entries, self.applied.op + 1)
         ]
         position = Position(entries[-1].view, self.applied.op + len(entries))
@@ -167,7 +173,7 @@ class State:
             return _rejection(error)
         return answer if isinstance(answer, Wait) else Outcome(answer)
 
-    def _once(self, command: Command, op: int, batch: Transaction) -> Outcome:
+    def _once(self, command: Command, format: int, op: int, batch: Transaction) -> Outcome:
         """Run a command unless its client's session, which holds the outcomes still awaited, has seen it."""
         session = _SESSION_PREFIX + command.client
         slot = session + _NUMBER.pack(command.number)
@@ -184,7 +190,7 @@ class State:
 
         transaction = Transaction(batch)
         try:
-            context = Context(op, command.time, command.role, command.findings, self._memory)
+            context = Context(op, command.time, command.role, command.findings, self._memory, format)
             outcome = Outcome(bytes(self._application.apply(transaction, command.payload or b"", context)))
             transaction.validate()
             batch.changes.update(transaction.changes)

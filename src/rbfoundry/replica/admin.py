@@ -10,6 +10,7 @@ from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.commands import Restored
 from rbfoundry.catalog.records import encode
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.health import ReplicaStatus, main_identity
 from rbfoundry.ledger.state import LAST_APPLIED, Command
@@ -106,7 +107,7 @@ async def _copy(client: LedgerClient, folder: Path) -> int:
     if health.leader is None:
         raise LedgerUnavailable(health.explanation)
     channel = client.channels[health.leader - 1]
-    borrow = wire.Borrow(saved, layout.FORMAT_VERSION)
+    borrow = wire.Borrow(saved, FORMAT_VERSION)
     loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False))
     layout.state_folder(folder, label).mkdir()

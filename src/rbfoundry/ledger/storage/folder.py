@@ -16,11 +16,10 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.system.durable import make_folder, sync_path, write_file
 
-FORMAT_VERSION = 4
-"""Each format reads the rows and entries of those before it. Opening a folder raises its format."""
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 ASIDE_PREFIX = "set-aside-"
@@ -32,6 +31,7 @@ class Label(msgspec.Struct, frozen=True):
     """The content of the meta file."""
 
     format: int = FORMAT_VERSION
+    """Each format reads the rows and entries of those before it. Opening a folder raises its format."""
     meta: Meta = Meta()
     state: int = 0
     """Numbers the folder that holds the application's state. Installing a snapshot raises it."""

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import DiskUnusable, Meta, Position
 from rbfoundry.ledger.state import applied_position, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
@@ -57,11 +58,11 @@ class Volume:
         applied = applied_position(self.table)
         self.log = SegmentLog(folder, applied, self._floor)
         undo.callback(self.log.close)
-        if label.format != layout.FORMAT_VERSION:  # From now on an earlier release refuses the folder.
+        if label.format != FORMAT_VERSION:  # From now on an earlier release refuses the folder.
             note_upgrade(self.table, label.format)
             self.table.flush(wait=True)
             layout.write_floor(folder, self._floor)
-            self._relabel(replace(label, format=layout.FORMAT_VERSION))
+            self._relabel(replace(label, format=FORMAT_VERSION))
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         self._durable = self._flushing = applied.op
         for leftover in (*folder.glob("state-[0-9]*"), *folder.glob("lent-*")):

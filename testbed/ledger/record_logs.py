@@ -1,0 +1,49 @@
+"""A pytest plugin that records what a release's catalog does, for later releases to replay.
+
+In a checkout of that release, with this file on the path:
+
+    LOGS=catalog-logs-format-4.xz pytest -p record_logs tests/catalog
+
+It writes a MessagePack list with one item for each in-memory ledger of those tests: the test's name, the
+entries, each one's outcome, and the rows at the end.
+"""
+
+import lzma
+import os
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from rbfoundry.ledger.state import State
+
+MOST_ROWS, MOST_BYTES = 2000, 1_400_000
+
+_logs: list[tuple[str, list, list, dict]] = []
+
+
+@pytest.fixture(autouse=True)
+def record(request, monkeypatch):
+    apply, seen = State.apply, {}
+
+    def recording(state, *entries):
+        outcomes, changed = apply(state, *entries)
+        bodies, results = seen.setdefault(state, ([], []))
+        bodies += [entry.body for entry in entries]
+        results += outcomes
+        return outcomes, changed
+
+    monkeypatch.setattr(State, "apply", recording)
+    yield
+    if "monkeypatch" in request.function.__code__.co_varnames:  # It may have changed a limit.
+        return
+    for state, (bodies, results) in seen.items():
+        rows = dict(state._table.scan(b""))
+        whole = len(bodies) == state.applied.op  # Some begin as copies.
+        natural = not any("application failed" in (outcome.rejection or "") for outcome in results)
+        if whole and natural and len(rows) <= MOST_ROWS and sum(map(len, bodies)) <= MOST_BYTES:
+            _logs.append((request.node.name, bodies, results, rows))
+
+
+def pytest_sessionfinish():
+    Path(os.environ["LOGS"]).write_bytes(lzma.compress(msgspec.msgpack.encode(_logs)))

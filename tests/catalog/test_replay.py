@@ -1,0 +1,57 @@
+"""An entry that 0.4.0 logged does today what it did then, since its answer may have been acknowledged.
+
+testbed/ledger/record_logs.py recorded the logs from that release (4f8a40f). They are never recorded again.
+"""
+
+import lzma
+from pathlib import Path
+
+import msgspec
+
+from rbfoundry.catalog.application import Catalog
+from rbfoundry.ledger.disk import Entry
+from rbfoundry.ledger.state import Outcome, State
+from testbed.ledger.memory import MemoryTable
+
+LOGS = Path(__file__).parents[1] / "data" / "catalog-logs-format-4.xz"
+Log = tuple[str, list[bytes], list[Outcome], dict[bytes, bytes]]
+
+
+def unpacked(stored: bytes) -> object:
+    try:
+        return msgspec.msgpack.decode(stored[1:]) if stored[:1] == b"\x01" else stored
+    except msgspec.DecodeError:
+        return stored
+
+
+def without_new_fields(now: object, then: object) -> object:
+    """A record may have gained fields at its end. A list must be as long as it was."""
+    if isinstance(now, dict) and isinstance(then, dict):
+        return {key: without_new_fields(now[key], then[key]) for key in now if key in then}
+    if isinstance(now, list) and isinstance(then, list):
+        if len(set(map(type, then))) > 1:
+            now = now[: len(then)]
+        return [*map(without_new_fields, now, then), *now[len(then) :]]
+    return now
+
+
+def table_of(key: bytes) -> bytes:
+    return key.partition(b"/")[0]
+
+
+def test_the_logs_of_format_4_replay_to_the_same_outcomes_and_rows():
+    logs = msgspec.msgpack.decode(lzma.decompress(LOGS.read_bytes()), type=list[Log])
+    old_tables = {table_of(key) for *_, rows in logs for key in rows}
+    assert len(logs) >= 70
+    for name, bodies, outcomes, rows in logs:
+        state = State(table := MemoryTable(), Catalog())
+        for op, (body, then) in enumerate(zip(bodies, outcomes, strict=True), 1):
+            (now,), _ = state.apply(Entry(1, body))
+            assert (now.rejection is None) == (then.rejection is None), (name, op)
+            answer = unpacked(then.answer)
+            assert without_new_fields(unpacked(now.answer), answer) == answer, (name, op)
+        assert {key for key in table.pairs if table_of(key) in old_tables} == rows.keys(), name
+        for key, stored in rows.items():
+            if not key.startswith(b"\0"):
+                row = unpacked(stored)
+                assert without_new_fields(unpacked(table.pairs[key]), row) == row, (name, key)
