@@ -3,18 +3,21 @@
 import atexit
 import gc
 import os
+import signal
 import sys
-
-from rbfoundry.cli.main import cli
 
 
 def main() -> None:
+    if sys.argv[1:2] == ["node"]:  # A reload that comes during the start waits until the node can obey it.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     _open_closed_streams()
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.
     gc.set_threshold(100_000, 50, 100)
     atexit.register(gc.freeze)  # Python would search every object for cycles on its way out.
     # Each worker has one core, and a thread pool in each would only fight over it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from rbfoundry.cli.main import cli
+
     cli(prog_name="rbfoundry")
 
 

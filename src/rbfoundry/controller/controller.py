@@ -101,7 +101,7 @@ class Controller:
                 self._syncer = Syncer()
                 resources.callback(self._syncer.stop)
             self._save_now()
-            self._running = True
+            self._running, self._dialed_epoch = True, self.machine.saved_epoch
             self._synced.set()
             self.links.start(listening)
             self.wake()
@@ -243,8 +243,12 @@ class Controller:
                 self._loop.call_soon(self.on_confirmed, value_id)  # after whoever waits for its acceptance
         for text in effects.alarms:
             self._on_alarm(text)
+        machine, bookmark = self.machine, self.machine.bookmark
+        if self._running and machine.saved_epoch > self._dialed_epoch:
+            self._dialed_epoch = machine.saved_epoch
+            self.links.on_new_epoch()
         if (
-            news := (self.machine.log.durable, self.machine.bookmark.ready, self.machine.saved_epoch)
+            news := (machine.log.durable, bookmark.opened, bookmark.ready, machine.saved_epoch)
         ) != self._told:
             self._told = news
             self._news.set()
@@ -308,7 +312,8 @@ class Controller:
         self._told = None
         self.wake()
         while self._running:
-            if position == self.machine.log.durable or (after is None and not bookmark.ready):
+            may_read = bookmark.opened and (after is not None or bookmark.ready)
+            if position == self.machine.log.durable or not may_read:
                 self._news.clear()
                 await self._news.wait()
                 continue
@@ -341,11 +346,10 @@ class Controller:
         self._check_running()
         if not self.machine.epochs.check(config):
             self._run(self.machine.reconfigure, config)
-            while self._running and self.machine.saved_epoch < config.group.epoch:
-                self._news.clear()
-                await self._news.wait()
-            self._check_running()
-            self.links.on_new_epoch()
+        while self._running and self.machine.saved_epoch < config.group.epoch:
+            self._news.clear()
+            await self._news.wait()
+        self._check_running()
 
     def health(self) -> Health:
         return self.machine.health()

@@ -1,145 +1,164 @@
 """A controller as a process: broadcasts come from standard input, and events go to standard output.
 
-Threads do the reading and writing, so a program that is slow on either pipe never holds up the group.
+Threads do the reading and writing, so a program that is slow on any pipe never holds up the group.
 """
 
 import asyncio
 import base64
 import binascii
 import os
+import select
 import signal
-import sys
 import threading
+from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import CancelledError
 from contextlib import suppress
-from queue import SimpleQueue
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event, Missed
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.output import Output
 from rbfoundry.core.errors import InputError
 
 Load = Callable[[], tuple[Bundle, Group, Keys]]
 
 _MAX_LINE_BYTES = 2 * MAX_PAYLOAD
 _READ_BYTES = 64 << 10
-_UNWRITTEN_BYTES = 1 << 20  # past this, input and deliveries wait for the reader
-_HEALTH_SECONDS = 0.25
+# A slow reader holds back the log, which is on disk. Input waits only for the replies to earlier input.
+_UNWRITTEN_EVENT_BYTES, _UNWRITTEN_REPLY_BYTES = 256 << 10, 1 << 20
+_UNWRITTEN_ALARM_BYTES = 64 << 10  # later ones are only in `health`
+_HEALTH_SECONDS, _TAKEN_SECONDS = 0.25, 0.1
 _DRAIN_SECONDS = 2.0
 
 
 class Daemon:
     """A payload that starts with `urgent` takes the urgent lane."""
 
-    def __init__(
-        self,
-        controller: Controller,
-        load: Load,
-        *,
-        after: int | None,
-        binary: bool,
-        urgent: bytes | None = None,
-    ) -> None:
-        self._urgent = urgent
-        controller.on_confirmed = lambda confirmed: self._emit({"event": "confirmed", "id": confirmed})
-        self._controller, self._load, self._after, self._binary = controller, load, after, binary
-        self._lines: list[bytes] = []
-        self._unwritten = 0
-        self._output: SimpleQueue[tuple[bytes, int]] = SimpleQueue()
-        self._written, self._stop, self._reload = asyncio.Event(), asyncio.Event(), asyncio.Event()
-        self._line_number = self._position = 0
-        self._output_error: str | None = None
+    def __init__(self, load: Load, *, after: int | None, binary: bool, urgent: bytes | None = None) -> None:
+        self._load, self._after, self._binary, self._urgent = load, after, binary, urgent
+        self._stop, self._reload = asyncio.Event(), asyncio.Event()
+        self._output, self._errors = Output(1, self._on_output_lost), Output(2)
+        self._output_error: OSError | None = None
+        self._line_number = 0
+        self._untaken: deque[tuple[int, int]] = deque()  # each event's end in the output, and its position
+        self._handled = self._before_last_read = 0  # positions
+        self._replies: deque[tuple[int, int]] = deque()  # each unwritten one's end in the output, and size
+        self._reply_bytes = 0
 
-    async def run(self) -> None:
+    def tell_operator(self, text: str) -> None:
+        """A line on standard error."""
+        if self._errors.given - self._errors.written < _UNWRITTEN_ALARM_BYTES:
+            self._errors.write(f"{text}\n".encode(errors="replace"))
+
+    async def flush_errors(self) -> None:
+        await _flush(self._errors)
+
+    async def run(self, controller: Controller) -> None:
         """Until SIGTERM or SIGINT. Raises ControllerStopped if the node fails, or its output does."""
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._controller = asyncio.get_running_loop(), controller
+        controller.on_confirmed = lambda confirmed: self._reply({"event": "confirmed", "id": confirmed})
         for number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(number, self._stop.set)
         self._loop.add_signal_handler(signal.SIGHUP, self._reload.set)
-        async with self._controller:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
+        async with controller:
+            self._output.blank_torn_event()
             jobs: list[Coroutine[Any, Any, object]] = [self._deliver(), self._watch(), self._reconfigure()]
             tasks = [asyncio.create_task(job) for job in (*jobs, self._stop.wait())]
-            for pump in (self._read_input, self._write_output):
-                threading.Thread(target=pump, daemon=True).start()
+            following = asyncio.create_task(self._follow_reader())
+            threading.Thread(target=self._read_input, daemon=True).start()
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in tasks:
                 task.cancel()
-            await self._flush()
-        await self._flush()  # closing saves the last broadcasts, which are then reported as accepted
+            self._stop.set()
+            await following
+        await _flush(self._output)  # closing saves the last broadcasts, which are then reported as accepted
         for task in done:
             task.result()
         if self._output_error is not None:
             raise ControllerStopped(
-                f"the controller stopped, as its output cannot be written: {self._output_error}"
+                f"the controller stopped, as its output cannot be written: {self._output_error.strerror}"
             )
 
-    async def _flush(self) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_DRAIN_SECONDS):
-                await asyncio.sleep(0)
-                await self._drain(0)
-
     def _emit(self, event: object) -> None:
-        if not self._lines:
-            self._loop.call_soon(self._hand_over)
-        self._lines.append(msgspec.json.encode(event) + b"\n")
-        self._unwritten += len(self._lines[-1])
+        self._output.write(msgspec.json.encode(event) + b"\n")
 
-    def _hand_over(self) -> None:
-        self._output.put((b"".join(self._lines), self._position))
-        self._lines.clear()
+    def _reply(self, event: object) -> None:
+        start = self._output.given
+        self._emit(event)
+        self._replies.append((self._output.given, self._output.given - start))
+        self._reply_bytes += self._replies[-1][1]
+        self._forget_written_replies()
 
-    async def _drain(self, limit: int = _UNWRITTEN_BYTES) -> None:
-        while self._unwritten > limit:
-            self._written.clear()
-            await self._written.wait()
+    def _forget_written_replies(self) -> None:
+        while self._replies and self._replies[0][0] <= self._output.written:
+            self._reply_bytes -= self._replies.popleft()[1]
 
-    def _on_written(self, size: int, position: int) -> None:
-        self._controller.handled(position)
-        self._unwritten -= size
-        self._written.set()
+    def _on_output_lost(self, error: OSError) -> None:
+        self._output_error = self._output_error or error
+        self._stop.set()
 
-    def _write_output(self) -> None:
-        with suppress(RuntimeError):  # the loop has closed
-            while True:
-                data, position = self._output.get()
-                try:
-                    rest = memoryview(data)
-                    while rest:
-                        rest = rest[os.write(sys.stdout.fileno(), rest) :]
-                except OSError as error:
-                    self._output_error = error.strerror
-                    self._loop.call_soon_threadsafe(self._stop.set)
-                    position = 0
-                self._loop.call_soon_threadsafe(self._on_written, len(data), position)
+    async def _follow_reader(self) -> None:
+        """Call each event handled once the program can have it, until a moment after the stop."""
+        try:
+            while not self._stop.is_set():
+                await self._note_taken()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._stop.wait(), _TAKEN_SECONDS)
+            deadline = self._loop.time() + _DRAIN_SECONDS
+            await _flush(self._output)
+            await self._note_taken()
+            while self._untaken and self._output_error is None and self._loop.time() < deadline:
+                await asyncio.sleep(_TAKEN_SECONDS / 10)
+                await self._note_taken()
+        except OSError as error:
+            self._on_output_lost(error)
+            if self._handled and not self._output.is_file:  # it may have died on what it read last
+                self._controller.machine.bookmark.take_back(self._before_last_read)
+
+    async def _note_taken(self) -> None:
+        taken = await self._output.taken()
+        if self._untaken and self._untaken[0][0] <= taken:
+            self._before_last_read = self._handled or self._controller.machine.bookmark.handled
+            while self._untaken and self._untaken[0][0] <= taken:
+                self._handled = self._untaken.popleft()[1]
+            self._controller.handled(self._handled)
 
     def _read_input(self) -> None:
         """The node goes on running when its input ends: the others still need it."""
         rest = b""
-        with suppress(OSError, RuntimeError, CancelledError):
-            while data := os.read(0, _READ_BYTES):
-                *lines, rest = (rest + data).split(b"\n")
-                rest = rest[:_MAX_LINE_BYTES]  # still too long to be accepted
-                asyncio.run_coroutine_threadsafe(self._broadcast(lines), self._loop).result()
+        with suppress(RuntimeError, CancelledError):  # the node has stopped
+            try:
+                while data := _read_some():
+                    *lines, rest = (rest + data).split(b"\n")
+                    rest = rest[:_MAX_LINE_BYTES]  # still too long to be accepted
+                    asyncio.run_coroutine_threadsafe(self._broadcast(lines), self._loop).result()
+            except OSError as error:
+                text = f"standard input cannot be read, so no more lines are broadcast: {error.strerror}"
+                self._loop.call_soon_threadsafe(self._controller.alarm, text)
+                return
             if rest:
                 asyncio.run_coroutine_threadsafe(self._broadcast([rest]), self._loop).result()
 
     async def _broadcast(self, lines: list[bytes]) -> None:
         for line in lines:
-            await self._drain()
+            if self._reply_bytes > _UNWRITTEN_REPLY_BYTES:
+                await self._output.wait_until_written(self._replies[len(self._replies) // 2][0])
+                self._forget_written_replies()
             self._line_number += 1
             try:
                 payload = self._payload(line.removesuffix(b"\r"))
                 urgent = self._urgent is not None and payload.startswith(self._urgent)
                 saved = await self._controller.submit(payload, urgent=urgent)
             except InputError as error:
-                self._emit({"event": "refused", "line": self._line_number, "error": str(error)})
+                self._reply({"event": "refused", "line": self._line_number, "error": str(error)})
             else:
                 saved.add_done_callback(self._acceptance(self._line_number))
 
@@ -154,15 +173,15 @@ class Daemon:
     def _acceptance(self, line: int) -> Callable[[asyncio.Future[str]], None]:
         def report(saved: asyncio.Future[str]) -> None:
             with suppress(ControllerStopped):
-                self._emit({"event": "accepted", "line": line, "id": saved.result()})
+                self._reply({"event": "accepted", "line": line, "id": saved.result()})
 
         return report
 
     async def _deliver(self) -> None:
         async for event in self._controller.deliveries(self._after, confirm=False):
-            self._position = event.position
             self._emit(self._printable(event))
-            await self._drain()
+            self._untaken.append((self._output.given, event.position))
+            await self._output.wait_until_written(self._output.given - _UNWRITTEN_EVENT_BYTES)
 
     def _printable(self, event: Event) -> dict[str, Any]:
         fields: dict[str, Any] = msgspec.to_builtins(event, builtin_types=[bytes])
@@ -178,11 +197,11 @@ class Daemon:
         shown = None
         while True:
             health = self._controller.health()
-            state = health.epoch, health.faults_left, health.members, health.alarms, health.warnings
+            state = replace(health, backlog_bytes=0, messages_sent=0, messages_received=0)
             if shown != state:
                 shown = state
                 self._emit(health)
-                await self._drain()
+                await self._output.wait_until_written(self._output.given)
             await asyncio.sleep(_HEALTH_SECONDS)
 
     async def _reconfigure(self) -> None:
@@ -193,3 +212,18 @@ class Daemon:
                 await self._controller.reconfigure(*await asyncio.to_thread(self._load))
             except InputError as error:
                 self._controller.alarm(f"the new configuration is refused, and the old one runs on: {error}")
+
+
+def _read_some() -> bytes:
+    while True:
+        try:
+            return os.read(0, _READ_BYTES)
+        except BlockingIOError:
+            select.select([0], [], [])
+
+
+async def _flush(output: Output) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_DRAIN_SECONDS):
+            await asyncio.sleep(0)
+            await output.wait_until_written(output.given)

@@ -60,22 +60,31 @@ def command(
     move to a new epoch.
     """
     load = partial(load_member, protocol, group_file, keys_file)
-    controller = Controller(
-        *load(),
-        data,
-        first_start=first_start,
-        listening=listen,
-        limits=Limits(history_bytes=history << 20),
-        on_alarm=lambda text: click.echo(printable(f"ALARM: {text}"), err=True),
-    )
+    files = load()
     gc.freeze()
     gc.set_threshold(50_000)
-    prefix = None if urgent is None else os.fsencode(urgent)
-    try:
-        uvloop.run(Daemon(controller, load, after=after, binary=binary, urgent=prefix).run())
-    except ControllerStopped as error:
-        click.echo(printable(f"error: {error}"), err=True)
-        sys.exit(1)
+
+    async def serve() -> int:
+        prefix = None if urgent is None else os.fsencode(urgent)
+        daemon = Daemon(load, after=after, binary=binary, urgent=prefix)
+        controller = Controller(
+            *files,
+            data,
+            first_start=first_start,
+            listening=listen,
+            limits=Limits(history_bytes=history << 20),
+            on_alarm=lambda text: daemon.tell_operator(printable(f"ALARM: {text}")),
+        )
+        try:
+            await daemon.run(controller)
+        except ControllerStopped as error:
+            daemon.tell_operator(printable(f"error: {error}"))
+            return 1
+        finally:
+            await daemon.flush_errors()
+        return 0
+
+    sys.exit(uvloop.run(serve()))
 
 
 def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bundle, Group, Keys]:

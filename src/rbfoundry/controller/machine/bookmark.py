@@ -12,28 +12,39 @@ class Bookmark:
     def __init__(self, store: Store, commits: Commits, doubt: Doubt, position: int) -> None:
         self._store, self._commits, self._doubt, self._started_at = store, commits, doubt, position
         self.handled, offered = read_note(store, "bookmark", tuple[int, int | None], (0, None))
-        self.offered = self._offered_before = position if offered is None else offered
+        self.offered = position if offered is None else offered
         self._replayed = read_note(store, "replayed", int, 0)
+        # The last position that a program can have from this disk. A life with no reader does not raise it,
+        # since it may refill a lost or old disk, in another order than the program's position counts in.
+        (reach,) = read_note(store, "reach", tuple[int | None], (None,))
+        self._reach = position if reach is None else reach
+        write_note(store, "reach", (self._reach,))
+        self._opened_at = 0  # the commit that notes a reader
         self._recovered = False
         self._ready_at: int | None = 0  # a commit, or None while the peers have not answered
         self._save(None)
 
     def begin(self, after: int | None) -> int:
-        """The position to read from. Without `after`, wait until `ready` first."""
-        position = self.handled if after is None else after
-        end = max(self._started_at, self.offered)
-        if not 0 <= position <= end:
+        """The position to read from. Wait until `opened` first, and without `after` until `ready` too."""
+        if after is not None and not 0 <= after <= self._reach:
             raise InputError(
-                f"the position is {position}: expected 0 to {end}, where this disk's log ends. "
-                "If the disk is an old copy, start without a position"
+                f"the position is {after}: expected 0 to {self._reach}, the last that this disk can have "
+                "given out. If the disk is new or an old copy, start without a position"
             )
+        if not self._opened_at:
+            write_note(self._store, "reach", (None,))
+            self._opened_at = self._commits.want()
         if after is None:
             self._doubt.lose_position()
             self._ready_at = None
             self._settle()
         else:
             self._doubt.positioned = True
-        return position
+        return self.handled if after is None else after
+
+    @property
+    def opened(self) -> bool:
+        return self._opened_at <= self._commits.durable
 
     @property
     def ready(self) -> bool:
@@ -41,13 +52,17 @@ class Bookmark:
 
     def offer(self, event: Event) -> Event:
         """What to hand to the program for `event`."""
-        self.offered = max(self.offered, event.position)
+        self.offered, self._reach = max(self.offered, event.position), max(self._reach, event.position)
         if event.position <= self._replayed and isinstance(event, Delivery):
             return Replayed(event.position, event.origin, event.id, event.payload, event.version)
         return event
 
     def handle(self, position: int) -> None:
         self.handled = max(self.handled, min(position, self.offered))
+
+    def take_back(self, position: int) -> None:
+        """The program may not be done with the events after `position` after all."""
+        self.handled = min(self.handled, position)
 
     def on_recovered(self) -> None:
         self._recovered = True
@@ -65,14 +80,14 @@ class Bookmark:
         """What was offered before is replayed, even if the program saves a position in the middle of it."""
         if self._recovered and self._ready_at is None:
             self._distrust()
-            self._replayed = max(self._replayed, self._offered_before)
+            self._replayed = max(self._replayed, self.offered)
             write_note(self._store, "replayed", self._replayed)
             self._ready_at = self._commits.want()
 
     def _distrust(self) -> None:
         """Only the peers can show that no later life has offered what this disk says was never offered."""
         if not self._doubt.closed_cleanly:
-            self.offered, self._offered_before = max(self.offered, self._started_at), self._started_at
+            self.offered = max(self.offered, self._started_at)
 
     def _save(self, offered: int | None) -> None:
         self._saved = self.handled

@@ -1,0 +1,117 @@
+"""A process's output, written by a thread, and how much of it the program on the other side has taken.
+
+A finished write proves little. Bytes in a pipe die with its reader, and bytes in a file with the power.
+"""
+
+import asyncio
+import fcntl
+import os
+import select
+import stat
+import sys
+import termios
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from errno import EPIPE
+from queue import SimpleQueue
+
+_EVENT_START = b'{"event":'
+_LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
+
+
+class Output:
+    """Nothing is written after a write has failed, so what the reader gets has no hole."""
+
+    def __init__(self, descriptor: int, on_error: Callable[[OSError], object] = lambda error: None) -> None:
+        self.given = self.written = 0  # bytes
+        self._descriptor, self._on_error = descriptor, on_error
+        self._mode = os.fstat(descriptor).st_mode
+        self._synced = 0
+        self._failed = False
+        self._lines: list[bytes] = []
+        self._batches: SimpleQueue[bytes] = SimpleQueue()
+        self._loop, self._progress = asyncio.get_running_loop(), asyncio.Event()
+        threading.Thread(target=self._write_batches, daemon=True).start()
+
+    @property
+    def is_file(self) -> bool:
+        return stat.S_ISREG(self._mode)
+
+    def write(self, line: bytes) -> None:
+        """Never waits. The lines of one turn of the event loop share a write."""
+        if not self._lines:
+            self._loop.call_soon(self._hand_over)
+        self._lines.append(line)
+        self.given += len(line)
+
+    async def wait_until_written(self, count: int) -> None:
+        """Also returns if they never will be."""
+        while self.written < count and not self._failed:
+            self._progress.clear()
+            await self._progress.wait()
+
+    async def taken(self) -> int:
+        """How many bytes are on the disk, or have been read. Raises OSError if the disk or reader is lost."""
+        written = self.written
+        if self.is_file:
+            if written > self._synced:
+                await asyncio.to_thread(os.fdatasync, self._descriptor)
+                self._synced = written
+            return written
+        unread = 0
+        if stat.S_ISFIFO(self._mode) or stat.S_ISSOCK(self._mode):
+            request = termios.FIONREAD if stat.S_ISFIFO(self._mode) else termios.TIOCOUTQ
+            unread = int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
+        # Only now, since a socket that loses its reader drops what was unread.
+        poll = select.poll()
+        poll.register(self._descriptor, 0)
+        if poll.poll(0):
+            raise OSError(EPIPE, os.strerror(EPIPE))
+        return max(written - unread, 0)
+
+    def blank_torn_event(self) -> None:
+        """Overwrite half an event at a file's end with spaces, so that the next one makes a line of JSON.
+
+        Cutting it off would make `tail -f` print the whole file again.
+        """
+        if not self.is_file:
+            return
+        with suppress(PermissionError), open(f"/proc/self/fd/{self._descriptor}", "r+b") as file:
+            file.seek(max(file.seek(0, os.SEEK_END) - _LONGEST_LINE_BYTES, 0))
+            tail = file.read().rpartition(b"\n")[2].lstrip(b" ")
+            if tail and _EVENT_START.startswith(tail[: len(_EVENT_START)]):
+                file.seek(-len(tail), os.SEEK_END)
+                file.write(b" " * len(tail))
+
+    def _hand_over(self) -> None:
+        self._batches.put(b"".join(self._lines))
+        self._lines.clear()
+
+    def _write_batches(self) -> None:
+        with suppress(RuntimeError):  # the loop has closed
+            try:
+                while True:
+                    rest = memoryview(self._batches.get())
+                    while rest:
+                        count = self._write_some(rest)
+                        rest = rest[count:]
+                        self._loop.call_soon_threadsafe(self._on_written, count)
+            except OSError as error:
+                self._loop.call_soon_threadsafe(self._on_failed, error)
+
+    def _write_some(self, data: memoryview) -> int:
+        try:
+            return os.write(self._descriptor, data)
+        except BlockingIOError:
+            select.select([], [self._descriptor], [])
+            return 0
+
+    def _on_written(self, count: int) -> None:
+        self.written += count
+        self._progress.set()
+
+    def _on_failed(self, error: OSError) -> None:
+        self._failed = True
+        self._progress.set()
+        self._on_error(error)

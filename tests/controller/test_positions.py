@@ -1,0 +1,66 @@
+"""A position counts only in the log that gave it out, and no reader gets a second `Delivery` unasked."""
+
+import asyncio
+
+import pytest
+
+from rbfoundry.controller.events import Delivery, Replayed
+from rbfoundry.core.errors import InputError
+from tests.controller.rig import Rig, numbered, until
+
+
+@pytest.mark.parametrize("crash", [False, True])
+@pytest.mark.parametrize("disk", ["lost", "old"])
+async def test_a_position_stays_refused_after_lives_that_only_refilled_the_disk(tmp_path, disk, crash):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        if disk == "old":
+            rig.copy_disk("b")
+        await rig.send("a", numbered(5))
+        await until(lambda: len(rig.events["b"]) == 5)
+        await rig.stop("b")
+        rig.lose_disk("b")
+        for _ in range(2):
+            await rig.start("b", read=False)
+            await until(lambda: rig.machine("b").log.durable == 5)
+            await rig.stop("b", crash=crash)
+        await rig.start("b", read=False)
+        with pytest.raises(InputError, match="position is 3: expected 0 to 0"):
+            await anext(rig.nodes["b"].deliveries(after=3))
+
+
+async def test_a_position_that_was_given_out_just_before_a_crash_is_accepted(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("b")
+        await rig.start("b", read=False)
+        await rig.send("a", numbered(2))
+        await until(lambda: rig.machine("b").log.durable == 2)
+        first = await anext(rig.nodes["b"].deliveries(after=0))
+        await rig.stop("b", crash=True)
+        await rig.start("b", after=first.position)
+        await until(lambda: rig.payloads("b") == numbered(2)[1:])
+
+
+async def test_a_second_iterator_replays_what_the_first_was_given(tmp_path):
+    async with Rig(tmp_path) as rig:
+        rig.readers["b"].cancel()
+        rig.readers["b"] = asyncio.create_task(asyncio.sleep(0))
+        await rig.send("a", numbered(2))
+        first = await anext(rig.nodes["b"].deliveries())
+        second = rig.nodes["b"].deliveries()
+        again, following = await anext(second), await anext(second)
+        assert [type(event) for event in (first, again, following)] == [Delivery, Replayed, Delivery]
+        assert again.id == first.id != following.id
+
+
+async def test_a_cancelled_reconfigure_still_dials_the_new_member(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.settle()
+        rig.new_epoch("eager", "abcd")
+        call = asyncio.create_task(rig.nodes["a"].reconfigure(*rig.files("a")))
+        await asyncio.sleep(0)
+        call.cancel()
+        for name in "abc":
+            await rig.nodes[name].reconfigure(*rig.files(name))
+        await rig.start("d", first_start=True)
+        await until(lambda: rig.nodes["d"].health().members["a"] == "up")
