@@ -1,0 +1,20 @@
+# Rows under a second header are read by the first header's columns
+
+Status: open
+
+Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
+
+**Promise.** A second header, even with its columns in another order, applies to the rows below it.
+
+**How it shows.**
+
+- Under `Group,Controllers,Max crashes,Budget` comes a second table, `Group,Size,Max liars,Message budget`. All are usual names. Its group with
+  2 liars is read as `crash:2` with no problem, so it is searched and served. Only the header row itself is flagged, as a group called "Group".
+- The same happens if `--column budget=Allowance` names a title that only the first header has.
+- With `--column budget=D` and a second header whose columns have changed places, the limit on steps is read as the budget, and is lost as a limit.
+  Nothing is flagged.
+
+**Cause.** `Layout.restarted_at` in `fleet/columns.py` knows a header only by two titles that equal the first header's. It also returns None, which means
+a data row, when an override is missing from the row. `_layout` applies a letter to every header.
+
+**Script.** [second_header_unseen.py](scripts/clients/second_header_unseen.py). Control: second headers that repeat the titles, in their places.
