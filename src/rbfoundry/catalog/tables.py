@@ -116,6 +116,9 @@ class Tables:
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")
     checks = _Declared[CheckRecord]("check")
+    relied = _Declared[dict[str, str]](
+        "relied"
+    )  # check: the key that each build gave it, before it was redone
     audits = _Declared[api.Audit]("audit")
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
     leases = _Declared[Lease]("lease")  # by worker

@@ -53,6 +53,8 @@ def review(tables: Tables) -> None:
         size += _size(record)
         if isinstance(record, CheckRecord):
             if jobs.is_doubted(tables, record):
+                if tables.format >= 5:
+                    tables.relied.put(name, _keys_by_build(tables, record))
                 jobs.reopen_check(tables, record)
             continue
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
@@ -90,17 +92,19 @@ def _relying(
     for table, name, record in _records(tables, *start[:2]):
         first = start[2] if (table, name) == start[:2] else ""
         if isinstance(record, CheckRecord):
-            yield (
-                (table, name, ""),
-                _size(record),
-                *((record.key, name) if build in record.builds else ("", "")),
-            )
+            given = _keys_by_build(tables, record).get(build)
+            yield (table, name, ""), _size(record), *(("", "") if given is None else (given, name))
             continue
         yield (table, name, first), _size(record), "", ""
         for key in sorted({p.key for p in record.proofs if build in (p.checker_build, p.rechecker_build)}):
             yield (table, name, max(first, key)), 0, key, ""
             for handed, answer in tables.handed.items(f"{key}/", start=first):
                 yield (table, name, handed), 1, key, answer
+
+
+def _keys_by_build(tables: Tables, check: CheckRecord) -> dict[str, str]:
+    """Of every result that the check has had."""
+    return (tables.relied.get(check.job.id) or {}) | dict.fromkeys(check.builds, check.key)
 
 
 def _records(tables: Tables, table: str, start: str) -> Iterator[tuple[str, str, Text | CheckRecord]]:

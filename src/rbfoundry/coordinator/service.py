@@ -29,7 +29,6 @@ from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
 
 MAX_SHARDS = 4096
-MOST_RELYING = 100_000
 
 R = TypeVar("R")
 _log = logging.getLogger(__name__)
@@ -138,16 +137,17 @@ class Service:
     async def withdraw(self, engineer: api.Engineer, build: str, dry_run: bool) -> api.Withdrawal:
         if not (dry_run or engineer.operator):
             raise api.Forbidden("withdrawing a build takes an operator's token; anyone may ask for a dry run")
-        found = [await self._reliance(build)]
-        if not dry_run:  # It queues checks again, which then no longer name the build, so both lists count.
-            found += [await self._call(c.Withdraw(build, engineer.name)), await self._reliance(build)]
-        return replace(_joined(found), dry_run=dry_run)
-
-    async def _reliance(self, build: str) -> api.Withdrawal:
-        pages = [await self._call(c.PreviewWithdrawal(build))]
-        while pages[-1].next and sum(len(page.withdrawal.requests) for page in pages) < MOST_RELYING:
-            pages.append(await self._call(c.PreviewWithdrawal(build, pages[-1].next)))
-        return _joined([page.withdrawal for page in pages])
+        if not dry_run:
+            await self._call(c.Withdraw(build, engineer.name))
+        requests: dict[str, None] = {}
+        keys: dict[str, None] = {}
+        start = None
+        while True:
+            page = await self._call(c.PreviewWithdrawal(build, start))
+            requests |= dict.fromkeys(page.withdrawal.requests)
+            keys |= dict.fromkeys(page.withdrawal.keys)
+            if (start := page.next) is None:
+                return replace(page.withdrawal, dry_run=dry_run, requests=tuple(requests), keys=tuple(keys))
 
     async def alarms(self, limit: int = 100) -> list[api.Alarm]:
         return await self._call(c.ListAlarms(limit))
@@ -189,9 +189,3 @@ class Service:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)
-
-
-def _joined(parts: list[api.Withdrawal]) -> api.Withdrawal:
-    requests = dict.fromkeys(request for part in parts for request in part.requests)
-    keys = dict.fromkeys(key for part in parts for key in part.keys)
-    return replace(parts[-1], requests=tuple(requests), keys=tuple(keys))

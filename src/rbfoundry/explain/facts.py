@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, ranks
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
 from rbfoundry.core.step import Node, Program
 from rbfoundry.explain.words import counted
 from rbfoundry.language.cost import floodable
@@ -64,32 +64,44 @@ def most_messages(protocol: Protocol, model: Model) -> int | None:
     if floodable(protocol, model):
         return None
     values = _relayed_values(protocol, model.liars)
-    reach: dict[tuple[int, int, Action], int] = {}
+    reach: dict[tuple[int, int, bool, bool], int] = {}
     for rule in protocol.rules:
         for rank in ranks(rule.at) if rule.action is not Action.DELIVER else ():
-            place = (rank, rule.type, rule.action if rule.tests else Action.SEND)
+            each_value = rule.action is Action.RELAY and bool(rule.tests)
+            place = (rank, rule.type, each_value, _adds_a_value(protocol, rule))
             reach[place] = reach.get(place, 0) | rule.targets(rank) & ~(1 << rank)
     return sum(
-        targets.bit_count() * (values if action is Action.RELAY else 1)
-        for (_, _, action), targets in reach.items()
+        targets.bit_count() * (values if each_value else 1)
+        for (_, _, each_value, _), targets in reach.items()
+    )
+
+
+def _adds_a_value(protocol: Protocol, rule: Rule) -> bool:
+    """Whether `rule` relays the broadcast's value though the origin's lock of that type may hold another."""
+    if rule.action is not Action.RELAY or rule.tests:
+        return False
+    return any(
+        other.action is Action.SEND and other.type == rule.type and other.tests and other.at & ORIGIN
+        for other in protocol.rules
     )
 
 
 def _relayed_values(protocol: Protocol, liars: int) -> int:
     """A bound on the values that correct nodes relay. Each one's first relay uses up some nodes' locks."""
     lockers = [0] * len(protocol.types)
+    twice = {rule.type for rule in protocol.rules if _adds_a_value(protocol, rule)}  # at the origin
     for rule in protocol.rules:
         if rule.action is Action.SEND or (rule.action is Action.RELAY and not rule.tests):
             lockers[rule.type] |= rule.at
-    every_lock = sum(nodes.bit_count() for nodes in lockers)
+    every_lock = sum(nodes.bit_count() for nodes in lockers) + len(twice)
+
+    def locks(test: Test) -> int:
+        second = test.type in twice and bool(test.senders & ORIGIN)
+        return (lockers[test.type] & test.senders).bit_count() + second
 
     def first_relays(rule: Rule) -> int:
         return min(
-            (
-                (lockers[test.type] & test.senders).bit_count() // (test.count - liars)
-                for test in rule.tests
-                if test.count > liars
-            ),
+            (locks(test) // (test.count - liars) for test in rule.tests if test.count > liars),
             default=every_lock,
         )
 

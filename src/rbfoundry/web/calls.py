@@ -1,6 +1,7 @@
 """Reads the parts of an HTTP call, and makes its reply."""
 
 import asyncio
+from collections.abc import Collection
 from functools import lru_cache
 from typing import Annotated, NamedTuple, TypeVar
 from urllib.parse import parse_qsl
@@ -60,6 +61,19 @@ class Call(NamedTuple):
     def query(self) -> Query:
         return _parsed(self.request.rel_url.raw_query_string)
 
+    def require_only(self, parameters: Collection[str]) -> None:
+        """A parameter that the call would ignore, or that is given twice, may have been meant to stop it."""
+        for name in self.request.query:
+            if name not in parameters:
+                expected = f"one of {', '.join(parameters)}" if parameters else "none"
+                raise InputError(f"this call has no query parameter {name[:80]!r}: expected {expected}")
+            if len(self.request.query.getall(name)) > 1:
+                raise InputError(f"the query parameter {name!r} is given twice: expected it once")
+
+    async def require_no_body(self) -> None:
+        if self.request.body_exists and (await _read(self.request)).strip() not in (b"", b"{}", b"null"):
+            raise InputError("this call takes no body")
+
 
 @lru_cache(maxsize=16)
 def _parsed(text: str) -> Query:
@@ -69,14 +83,18 @@ def _parsed(text: str) -> Query:
         raise InputError(f"the query {text[:200]!r} is not valid: {error}") from error
 
 
-async def body(request: web.Request, kind: type[T]) -> T:
+async def _read(request: web.Request) -> bytes:
     try:
         async with asyncio.timeout(None if request.content.is_eof() else timeouts.BODY_ARRIVAL):
-            data = await request.read()
+            return await request.read()
     except TimeoutError:
         raise web.HTTPRequestTimeout from None
     except (web.RequestPayloadError, OSError) as error:
         raise InputError(f"the body did not arrive whole: {error}") from error
+
+
+async def body(request: web.Request, kind: type[T]) -> T:
+    data = await _read(request)
     try:
         return msgspec.json.decode(data.decode("utf-8-sig"), type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

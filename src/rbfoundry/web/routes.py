@@ -44,11 +44,23 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
     ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
 }
+_WITH_BODY = ("POST", "requests"), ("PUT", "requests/{name}"), ("PUT", "checks/{name}")
+_WAITING = *_WITH_BODY, ("GET", "requests/{name}"), ("GET", "checks/{name}"), ("GET", "audits/{name}")
+_PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
+    **dict.fromkeys(_WAITING, ("wait",)),
+    ("GET", "requests"): ("engineer", "open", "limit", "before", "text", "n", "outcome"),
+    ("GET", "atlas"): ("after",),
+    ("GET", "alarms"): ("limit",),
+}
 
 
 def _route(method: str, path: str, answer: _Answer) -> web.RouteDef:
     async def handle(request: web.Request) -> web.Response:
-        return reply(await answer(Call(request)))
+        call = Call(request)
+        call.require_only(_PARAMETERS.get((method, path), ()))
+        if (method, path) not in _WITH_BODY:
+            await call.require_no_body()
+        return reply(await answer(call))
 
     return web.route(method, f"/api/v1/{path}", handle)
 

@@ -2,6 +2,7 @@
 // keeps the part marked data-live fresh, sends forms to the HTTP API and steps through counterexamples.
 
 const REFRESH_MS = 700;
+const SLOW_REFRESH_MS = 2000; // of an answer, which changes only if it is put in doubt or beaten
 const RETRY_MS = 2000;
 const ALARM_REFRESH_MS = 5000;
 const CALL_TIMEOUT_MS = 20000;
@@ -89,7 +90,9 @@ async function showPage() {
         if (html !== shown) draw(html, shown === null);
         shown = html;
         report(null);
-        if (!find("[data-live]", page)) return;
+        const live = find("[data-live]", page);
+        if (!live) return;
+        if (live.dataset.live === "slowly") pause = SLOW_REFRESH_MS;
       }
     } catch (error) {
       if (thisVisit !== visit) return;

@@ -1,0 +1,62 @@
+"""A withdrawal lists all that relied on the build, however much that is and however often it is asked."""
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import CheckJob
+from rbfoundry.coordinator.service import Service
+from tests.catalog.bench import evidence, rebuilt
+
+OPERATOR = api.Engineer("root", operator=True)
+
+
+def service_on(call):
+    service = Service.__new__(Service)
+    service._call = call
+    return service
+
+
+@pytest.fixture
+def service(bench):
+    async def call(message):
+        return bench.do(message) if isinstance(message, c.Command) else bench.ask(message)
+
+    return service_on(call)
+
+
+def verify(bench, check_id, build):
+    own = rebuilt(evidence("bracha", note=None), checker=build)
+    bench.do(
+        c.SubmitCheck(CheckJob(check_id, "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1")))
+    )
+    bench.do(c.SaveCheck(bench.stamp, check_id, own.verdict.body, own))
+
+
+async def test_a_repeated_withdrawal_still_lists_the_checks(bench, service):
+    verify(bench, "k", "buggy")
+    first = await service.withdraw(OPERATOR, "buggy", dry_run=False)
+    assert first.requests == ("k",)
+    assert await service.withdraw(OPERATOR, "buggy", dry_run=False) == first
+    verify(bench, "k", "sound")
+    assert await service.withdraw(OPERATOR, "buggy", dry_run=False) == first
+
+
+async def test_a_withdrawal_after_a_restore_lists_the_checks(bench, service):
+    verify(bench, "k", "buggy")
+    bench.do(c.Restored("another"), "operator")
+    assert (await service.withdraw(OPERATOR, "buggy", dry_run=False)).requests == ("k",)
+    assert bench.alarms[0].requests == ("k",)
+
+
+async def test_a_long_list_is_not_cut():
+    """Each of 60 keys was given to the same 2,000 requests, and the last one to another."""
+
+    async def call(query):
+        key = int(query.start[1]) if query.start else 0
+        requests = tuple(map(str, range(2000))) if key < 60 else ("last",)
+        page = api.Withdrawal(query.build, True, 1, 1, requests, (str(key),))
+        return c.Reliance(page, ("text", str(key + 1), "") if key < 60 else None)
+
+    listed = await service_on(call).withdraw(OPERATOR, "buggy", dry_run=True)
+    assert (len(listed.requests), len(listed.keys)) == (2001, 61)
