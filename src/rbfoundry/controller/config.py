@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.group import Group, Keys, fingerprint
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import Protocol
 
@@ -79,10 +79,16 @@ class Config:
             keys.key_set != group.key_set
             or set(keys.pairs) != set(group.names)
             or keys.member not in keys.pairs
+            or (group.signers and group.signers[keys.member] != keys.signer)
         ):
             raise InputError(
                 f"these keys were not made with epoch {group.epoch} of group {group.name}: "
                 "expected a key file from the same folder as the group file"
+            )
+        if group.protocol not in (None, fingerprint(protocol)):
+            raise InputError(
+                f"epoch {group.epoch} of group {group.name} was made for another protocol: "
+                "expected the bundle that belongs with the group file"
             )
         self.protocol, self.group, self.keys, self.limits = protocol, group, keys, limits
         self.names = group.names
@@ -90,11 +96,13 @@ class Config:
         self.name = keys.member
         self.me = self.names.index(self.name)
         models = group.models
-        self.liars = max(model.liars for model in models)
-        self.f = max(model.f for model in models)
+        self.liars, self.f = group.roster.liars, group.roster.f
         self.quorum = max(self.n - self.f, 1)  # the members that can be waited for
         self.uniform = any(model.uniform for model in models)
         # With crashes alone, and no promise about what a crasher delivers, a forgotten vote does no harm.
         self.saves_votes = bool(self.liars) or self.uniform
         bound = (group.name, group.epoch, group.key_set, self.names, sorted(models), protocol.rules)
-        self.digest = hashlib.sha256(msgspec.msgpack.encode(bound)).digest()[:16]
+        signed = (
+            msgspec.msgpack.encode((group.signers, group.earlier), order="sorted") if group.signers else b""
+        )
+        self.digest = hashlib.sha256(msgspec.msgpack.encode(bound) + signed).digest()[:16]

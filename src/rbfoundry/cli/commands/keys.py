@@ -6,8 +6,9 @@ import click
 
 from rbfoundry.cli.options import FILE, FOLDER
 from rbfoundry.cli.terminal import printable
+from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.files import read_bytes
-from rbfoundry.controller.group import Group, Member, make_group, save_group
+from rbfoundry.controller.group import Group, Member, bound_to, make_group, save_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.theorems import impossible_together
 
@@ -22,6 +23,7 @@ from rbfoundry.language.theorems import impossible_together
 @click.option("--name", help="The group's name.  [default: group]")
 @click.option("--after", metavar="GROUP.json", type=FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
+@click.option("--bundle", metavar="FILE", type=FILE, help="Members refuse any other protocol in this epoch.")
 def command(
     folder: Path,
     members: tuple[str, ...],
@@ -30,6 +32,7 @@ def command(
     name: str | None,
     after: Path | None,
     remove: tuple[str, ...],
+    bundle: Path | None,
 ) -> None:
     """Make a group's file and its pairwise keys.
 
@@ -59,11 +62,13 @@ def command(
         last.name if last else name or "group",
         list(roster.values()),
         faults or (last.faults if last else ()),
-        epoch=last.epoch + 1 if last else 1,
         foundry=trusted,
+        after=last,
     )
     if reason := impossible_together(group.models):
         raise InputError(f"no protocol can serve this group: {reason}")
+    if bundle:
+        group = bound_to(load_bundle(bundle, group).protocol_for(group.models), group)
     save_group(folder, group, keys)
     click.echo(
         printable(

@@ -28,7 +28,10 @@ def make(stream: Stream, slot: int, instance: Instance, candidate: Candidate, ki
 
 
 def is_genuine(stream: Stream, vote: Vote) -> bool:
+    """A value's seal is made like that of a receipt with no state, so the length must be right too."""
     slot, kind, raw, receipt = vote
+    if len(receipt) != _STATES[stream.program.types].size + SEAL_BYTES:
+        return False
     return hmac.compare_digest(receipt[-SEAL_BYTES:], _seal(stream, slot, kind, raw, receipt[:-SEAL_BYTES]))
 
 
