@@ -49,6 +49,13 @@ async def test_a_withdrawal_after_a_restore_lists_the_checks(bench, service):
     assert bench.alarms[0].requests == ("k",)
 
 
+async def test_an_installed_build_is_withdrawn_before_any_record_names_it(bench, service):
+    build = evidence("bracha").verdict.build
+    assert (await service.withdraw(OPERATOR, build, dry_run=False)).requests == ()
+    bench.save(evidence("bracha").verdict)
+    assert (bench.counts.verdicts, bench.counts.withdrawn_build) == (0, 1)
+
+
 async def test_a_long_list_is_not_cut():
     """Each of 60 keys was given to the same 2,000 requests, and the last one to another."""
 

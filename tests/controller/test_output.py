@@ -142,6 +142,20 @@ async def test_what_a_reader_has_read_before_a_clean_stop_does_not_come_again(tm
         assert await pair.restart_into_file() == {b"last"}
 
 
+async def test_a_stop_beside_a_slow_reader_tears_no_line_and_replays_only_what_was_printed(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.start("--first-start", stdout=subprocess.PIPE)
+        await pair.send(sent := numbered(1000, size=200))
+        node.terminate()
+        assert await ended(node) == 0
+        data = node.stdout.read()
+        assert data.endswith(b"\n")
+        await pair.restart_into_file()
+        later = events((tmp_path / "events").read_bytes())
+        new = {event["text"].encode() for event in later if event["event"] == "delivery"}
+        assert new - {b"last"} == set(sent) - texts(data) != set()
+
+
 @pytest.mark.parametrize("failing", [False, True])
 async def test_events_in_a_file_outlast_a_power_cut(tmp_path, failing):
     async with Pair(tmp_path) as pair:

@@ -59,7 +59,7 @@ def test_one_node_of_a_per_node_protocol_that_trusts_two_senders_is_caught():
 
 @pytest.mark.parametrize(
     ("n", "fault", "possible"),
-    [(16, "byzantine:2", 120), (16, "crash:3", 560), (9, "byzantine:1,crash:2", 252), (3, "crash:3", 3)],
+    [(16, "byzantine:2", 120), (16, "crash:3", 560), (9, "byzantine:1,crash:2", 252), (3, "crash:3", 6)],
 )
 def test_every_placement_is_drilled(n, fault, possible):
     model = Model.parse(n, fault)

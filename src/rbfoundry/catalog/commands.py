@@ -191,10 +191,14 @@ class StartAudit(Command[api.Audit], frozen=True):
 
 
 class Withdraw(Command[api.Withdrawal], frozen=True):
-    """Its result lists what the first page of `PreviewWithdrawal` does."""
+    """Its result lists what the first page of `PreviewWithdrawal` does.
+
+    A build that is `installed` is no typing error, even if no record names it yet.
+    """
 
     build: str
     by: str
+    installed: bool = False
 
 
 class Revoke(Command[None], frozen=True):

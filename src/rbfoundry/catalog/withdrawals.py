@@ -20,6 +20,8 @@ _START = "text", ""
 
 
 def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
+    if command.installed and tables.builds.get(command.build) is None:
+        tables.builds.put(command.build, api.Build(command.build))
     reliance = preview(tables, command.build, None, dry_run=False)
     if command.build not in tables.meta.withdrawn:
         tables.meta.withdrawn.append(command.build)

@@ -79,6 +79,7 @@ class Daemon:
                 task.cancel()
             self._stop.set()
             await following
+            self._keep_unwritten_events_new()
         await _flush(self._output)  # closing saves the last broadcasts, which are then reported as accepted
         for task in done:
             task.result()
@@ -122,6 +123,13 @@ class Daemon:
             self._on_output_lost(error)
             if self._handled and not self._output.is_file:  # it may have died on what it read last
                 self._controller.machine.bookmark.take_back(self._before_last_read)
+
+    def _keep_unwritten_events_new(self) -> None:
+        """What never left this process is a `delivery` in the next life, and not `replayed`."""
+        if self._untaken:
+            begun = self._output.drop_the_rest()
+            reached = [position for end, position in self._untaken if end <= begun]
+            self._controller.machine.bookmark.take_back_offers(max(reached, default=self._handled))
 
     async def _note_taken(self) -> None:
         taken = await self._output.taken()

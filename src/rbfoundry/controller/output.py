@@ -30,7 +30,9 @@ class Output:
         self._synced = 0
         self._failed = False
         self._lines: list[bytes] = []
-        self._batches: SimpleQueue[bytes] = SimpleQueue()
+        self._handed = self._begun = self._dropped = 0  # bytes
+        self._beginning = threading.Lock()
+        self._batches: SimpleQueue[tuple[int, bytes]] = SimpleQueue()  # each with where it ends
         self._loop, self._progress = asyncio.get_running_loop(), asyncio.Event()
         threading.Thread(target=self._write_batches, daemon=True).start()
 
@@ -40,10 +42,19 @@ class Output:
 
     def write(self, line: bytes) -> None:
         """Never waits. The lines of one turn of the event loop share a write."""
+        if not self.is_file and self.given - self._handed + len(line) > select.PIPE_BUF:
+            self._hand_over()  # a pipe takes that much whole or not at all, so a stop tears no short line
         if not self._lines:
             self._loop.call_soon(self._hand_over)
         self._lines.append(line)
         self.given += len(line)
+
+    def drop_the_rest(self) -> int:
+        """Give up the lines whose write has not begun. Returns how many bytes the reader may get."""
+        self._hand_over()
+        with self._beginning:
+            self._dropped = self.given
+            return self._begun
 
     async def wait_until_written(self, count: int) -> None:
         """Also returns if they never will be."""
@@ -85,18 +96,22 @@ class Output:
                 file.write(b" " * len(tail))
 
     def _hand_over(self) -> None:
-        self._batches.put(b"".join(self._lines))
-        self._lines.clear()
+        if self._lines:
+            self._batches.put((self.given, b"".join(self._lines)))
+            self._lines, self._handed = [], self.given
 
     def _write_batches(self) -> None:
         with suppress(RuntimeError):  # the loop has closed
             try:
                 while True:
-                    rest = memoryview(self._batches.get())
+                    end, batch = self._batches.get()
+                    select.select([], [self._descriptor], [])
+                    with self._beginning:
+                        rest = memoryview(batch if end > self._dropped else b"")
+                        self._begun = end if rest else self._begun
                     while rest:
-                        count = self._write_some(rest)
-                        rest = rest[count:]
-                        self._loop.call_soon_threadsafe(self._on_written, count)
+                        rest = rest[self._write_some(rest) :]
+                    self._loop.call_soon_threadsafe(self._on_written, end)
             except OSError as error:
                 self._loop.call_soon_threadsafe(self._on_failed, error)
 
@@ -107,8 +122,8 @@ class Output:
             select.select([], [self._descriptor], [])
             return 0
 
-    def _on_written(self, count: int) -> None:
-        self.written += count
+    def _on_written(self, end: int) -> None:
+        self.written = end
         self._progress.set()
 
     def _on_failed(self, error: OSError) -> None:

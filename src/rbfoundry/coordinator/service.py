@@ -138,7 +138,7 @@ class Service:
         if not (dry_run or engineer.operator):
             raise api.Forbidden("withdrawing a build takes an operator's token; anyone may ask for a dry run")
         if not dry_run:
-            await self._call(c.Withdraw(build, engineer.name))
+            await self._call(c.Withdraw(build, engineer.name, build in await asyncio.to_thread(_installed)))
         requests: dict[str, None] = {}
         keys: dict[str, None] = {}
         start = None
@@ -189,3 +189,11 @@ class Service:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)
+
+
+def _installed() -> tuple[str, str]:
+    """This installation's builds. After a restore, the ledger may have no record of them."""
+    from rbfoundry import recheck  # A coordinator has no other use for the checkers.
+    from rbfoundry.check.identity import build_id
+
+    return build_id(), recheck.build_id()

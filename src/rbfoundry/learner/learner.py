@@ -9,8 +9,8 @@ from rbfoundry.catalog.records import VerdictRecord, unpack_body
 from rbfoundry.core.errors import InputError
 from rbfoundry.search.learning.library import Family, Faults, Library
 
-FORMAT = 4
-"""Earlier formats held odds, values and attacks. Nothing in them is used, so the feed is read again."""
+FORMAT = 5
+"""Weights of an earlier format were learned by other rules, so the feed is read again."""
 
 
 class _Pass(Struct, array_like=True):

@@ -87,7 +87,7 @@ class Actor(Controller):
         machine.prepare(self._setup.seed, self._stir)
         self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
-        self._log = self._resources.enter_context(self._folder.with_name(LOG).open("a+b", buffering=0))
+        self._log = self._resources.enter_context(self._folder.with_name(LOG).open("a+b"))
         self._log.seek(0)
         data = self._log.read()
         self._log.truncate(data.rfind(b"\n") + 1)
@@ -114,6 +114,7 @@ class Actor(Controller):
     def _write_log(self) -> None:
         if self._lines:
             self._log.write(msgspec.json.Encoder().encode_lines(self._lines))
+            self._log.flush()
             self._lines.clear()
 
     def _copy_disk(self) -> None:
@@ -156,7 +157,7 @@ class Actor(Controller):
             case orders.Phase():
                 machine.enter_phase(order.number)
             case orders.Do("EndDrills"):
-                self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
+                self._lines.append(orders.Drilled(*map(pack, machine.end_drills())))
             case orders.Listen():
                 machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
             case orders.Pose():
@@ -317,5 +318,18 @@ def be_node(folder: Path, control: int, listening: int) -> None:
     try:
         # The host sees the end only when `control` itself closes, which is after any traceback is written.
         uvloop.run(act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
-    except BaseException:
-        _complain(traceback.format_exc())
+    except BaseException as error:
+        with suppress(OSError):
+            _complain(traceback.format_exc())
+        _report_failure(socket.socket(fileno=os.dup(control)), error)
+
+
+def _report_failure(control: socket.socket, error: BaseException) -> None:
+    """The traceback may have met a full disk, and an end with no word would pass for an injected crash."""
+    while isinstance(error, BaseExceptionGroup):
+        error = error.exceptions[0]
+    with suppress(OSError):
+        control.setblocking(True)
+        control.sendall(framed(encode(Reply(error=repr(error), failed=True))))
+        while control.recv(1 << 16):  # until the host has read it, and ends this process
+            pass

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from random import Random
 
 from rbfoundry.controller.config import Config
+from rbfoundry.controller.machine.catchup import CatchUp
 from rbfoundry.controller.machine.member import Effects, Machine
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, Surroundings
@@ -73,9 +74,21 @@ class DisturbedVoting(Voting):
         return receivers & reached | mask(node for node in ranks(receivers) if rng.random() < share)
 
 
+class HeldCatchUp(CatchUp):
+    """While it is `held`, no slot becomes stable, so none is closed before its last votes are cast."""
+
+    held = False
+
+    def weigh_reports(self, now: float) -> None:
+        if not self.held:
+            super().weigh_reports(now)
+
+
 class DisturbedMachine(Machine):
     """Also counts frames, and carries the drills' frames beside its own."""
 
+    catch_up_class = HeldCatchUp
+    catch_up: HeldCatchUp
     voting_class = DisturbedVoting
     voting: DisturbedVoting
     player: Player
@@ -211,4 +224,10 @@ class DisturbedMachine(Machine):
 
     def enter_phase(self, number: int) -> None:
         self.player.enter(number)
-        self._drills_due = True
+        # A clock that stands still holds back the peers' reports, but with n - 1 faults a node needs none.
+        self._drills_due = self.catch_up.held = True
+
+    def end_drills(self) -> tuple[int, int]:
+        """The drills in which this node delivered each value."""
+        self.catch_up.held = False
+        return self.player.deliver()

@@ -173,6 +173,7 @@ Request = Reserve | Start | Tell | Signal | ReadLog | Finish
 class Reply(Struct):
     data: bytes = b""
     error: str = ""
+    failed: bool = False  # the error is the node's own, and none that the run injects
 
 
 # A node's log, one JSON object a line.

@@ -20,7 +20,7 @@ from rbfoundry.live.hints import find_hint
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import DrillsSpoiled, Script
-from rbfoundry.live.stage import NodeLost, Stage
+from rbfoundry.live.stage import NodeFailed, NodeLost, Stage
 
 DEADLINE_SECONDS = 120.0
 _TRIES = 3  # at getting through the drills with every node
@@ -89,13 +89,13 @@ async def run_live_async(
                     await (script.under_faults(faulty) if trace is None else script.along(trace))
             except TimeoutError:
                 unfinished = f"the nodes were not quiet after {seconds:g} seconds"
-            except NodeLost as error:
+            except (NodeLost, NodeFailed) as error:
                 unfinished, spoiled = str(error), isinstance(error, DrillsSpoiled)
             finally:
                 files = await stage.close()
             lost_machine |= stage.lost_machine
             for (node, name), data in sorted(files.items()):
-                if name == "errors" and b"Traceback" in data:  # even in a faulty node, this is not injected
+                if name == "errors" and b"Traceback" in data:  # it may have had no order to answer since
                     unfinished, spoiled = f"node {node} stopped on an error: see node-{node}.txt", False
             if not spoiled:
                 break

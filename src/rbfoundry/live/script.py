@@ -19,6 +19,7 @@ from rbfoundry.live.stage import NodeLost, Stage, name_of, together
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
 _DISKS: tuple[Disk, ...] = ("current", "old", "empty")
+_LACKS = "validity", "totality", "catch-up"
 _LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
 _Orders = dict[int, list[orders.Order]]
@@ -89,6 +90,8 @@ class Script:
         """What is lacking counts only once every timeout has passed. Most runs lack nothing before that."""
         restless = await self._stage.run_timers(to_the_end=False)
         if not await self._audit(caught_up=True):
+            # If the run is cut short now, only what no timeout could have mended stands.
+            self.findings = [finding for finding in self.findings if finding.violation not in _LACKS]
             restless = await self._stage.run_timers(to_the_end=True)
             await self._audit(caught_up=True)
         if restless and not self.findings:

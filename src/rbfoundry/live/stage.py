@@ -34,6 +34,10 @@ class NodeLost(Exception):
     """A node or its host did not do what it was told, so the run cannot be judged."""
 
 
+class NodeFailed(Exception):
+    """A node stopped on an error, such as a full disk. Even in a faulty node, that is not injected."""
+
+
 def name_of(node: int) -> str:
     return f"n{node}"
 
@@ -169,16 +173,17 @@ class Stage:
         return waiting or midway
 
     async def logs(self) -> list[bytes]:
-        """A power loss cuts a log short, so a faulty node counts as alive only if it answers afterwards."""
+        """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards."""
 
         async def read(node: int) -> bytes:
             if node not in self.liars + self.crashers:
-                return await self._call(orders.ReadLog(self._run, node, "log"))
-            try:
-                log = await self._insist(orders.ReadLog(self._run, node, "log"))
-            except NodeLost:
-                self.alive.discard(node)
-                return b""
+                log = await self._call(orders.ReadLog(self._run, node, "log"))
+            else:
+                try:
+                    log = await self._insist(orders.ReadLog(self._run, node, "log"))
+                except NodeLost:
+                    self.alive.discard(node)
+                    return b""
             await self.tell(node)
             return log
 
@@ -206,6 +211,8 @@ class Stage:
             self.lost_machine = True
             raise _Unreachable(f"the host of node {request.node} cannot be reached: {error}") from None
         reply = _decode_reply(answer)
+        if reply.failed:
+            raise NodeFailed(f"node {request.node} stopped on an error: {reply.error}")
         if reply.error:
             raise NodeLost(f"node {request.node}: {reply.error}")
         return reply.data

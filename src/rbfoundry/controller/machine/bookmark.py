@@ -12,7 +12,7 @@ class Bookmark:
     def __init__(self, store: Store, commits: Commits, doubt: Doubt, position: int) -> None:
         self._store, self._commits, self._doubt, self._started_at = store, commits, doubt, position
         self.handled, offered = read_note(store, "bookmark", tuple[int, int | None], (0, None))
-        self.offered = position if offered is None else offered
+        self.offered = self._offered_before = position if offered is None else offered
         self._replayed = read_note(store, "replayed", int, 0)
         # The last position that a program can have from this disk. A life with no reader does not raise it,
         # since it may refill a lost or old disk, in another order than the program's position counts in.
@@ -63,6 +63,10 @@ class Bookmark:
     def take_back(self, position: int) -> None:
         """The program may not be done with the events after `position` after all."""
         self.handled = min(self.handled, position)
+
+    def take_back_offers(self, position: int) -> None:
+        """The events that this life offered after `position` have not reached the program, and never will."""
+        self.offered = max(min(self.offered, position), self._offered_before, self.handled)
 
     def on_recovered(self) -> None:
         self._recovered = True

@@ -29,15 +29,20 @@ class Placements(NamedTuple):
 
 
 def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
-    """One node at least stays correct, or there would be nothing to judge."""
-    n, faults = model.n, min(model.f, model.n - 1)
-    liars = min(model.liars, faults)
-    possible = comb(n, liars) * comb(n - liars, faults - liars)
-    drawn = list(_draw(protocol, faults, rng))
+    """One node at least stays correct, or there would be nothing to judge.
+
+    Fewer faults show nothing more, since a faulty node may behave, unless it takes fewer to leave two correct
+    nodes that can disagree.
+    """
+    n, liars = model.n, model.liars
+    counts = sorted({min(model.f, n - 1), min(model.f, max(n - 2, 0))})
+    shapes = [(min(liars, faults), max(faults - liars, 0)) for faults in counts]
+    possible = sum(comb(n, lying) * comb(n - lying, crashing) for lying, crashing in shapes)
+    drawn = list(_draw(protocol, counts[0], rng))
     if possible <= MAX_COVERED:
-        covering, covered = list(_every(n, liars, faults - liars)), possible
+        covering, covered = [faulty for shape in shapes for faulty in _every(n, *shape)], possible
     else:
-        covering = [rng.sample(range(n), faults) for _ in range(_COVERING_DRILLS)]
+        covering = [rng.sample(range(n), counts[drill % len(counts)]) for drill in range(_COVERING_DRILLS)]
         covered = len({(mask(faulty[:liars]), mask(faulty)) for faulty in (*covering, *drawn)})
     drills, lying, crashing = 0, [0] * n, [0] * n
     for block, times in (covering, -(-_COVERING_DRILLS // len(covering))), (drawn, _DRILLS_PER_DRAW):

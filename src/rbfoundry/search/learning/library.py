@@ -106,8 +106,8 @@ class Library(Struct):
 
     def add(self, family: Family, n: int, source: str, messages: int, steps: int) -> None:
         """Keeps a protocol unless another does as well at its size, and drops those that it always beats."""
-        if not needs_nets(family):
-            return
+        if not needs_nets(family) or n < Tolerance.of(family).faults + 2:
+            return  # With no two correct nodes to agree, a protocol can be cheap in a way that does not grow.
         others = [one for one in self.examples if one.family == family]
         if len(source) > _MOST_CHARACTERS or any(one.reaches(n, messages, steps) for one in others):
             return
