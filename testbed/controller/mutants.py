@@ -128,11 +128,11 @@ def epoch_split(patch):
 def evicted_history(patch):
     """The oldest values go, whoever has filled the history."""
 
-    def prune(log, handled):
+    def prune(log):
         while log.too_large:
-            rows = [(*row, stream) for stream in log._streams for row in log._oldest(stream, stream.base, 1)]
-            _, slot, data, stream = min(rows, key=lambda row: row[0])
-            log._remove(stream, slot, data, handled)
+            rows = [row for stream in log._streams for row in log._oldest(stream, stream.base, 1)]
+            row = min(rows, key=lambda row: streams.VALUE_ROW.unpack_from(row.data)[0])
+            log._remove(row.stream, row.slot, row.data)
         return []
 
     patch.setattr(Log, "prune", prune)

@@ -3,8 +3,9 @@
 Inside the model the protocol alone does the work. A member that still lags after a moment, because it was
 away or has lost its disk, takes a value once more peers vouch for it than there can be liars.
 
-If that fails it skips what some correct member has pruned. A peer that still has the values remembers this
-too, and says so: the pruner may lose its disk, and those that skipped after it have no digests to vouch with.
+What some correct member has pruned may have to be skipped, which `skipping` decides. A peer that still has
+the values remembers that pruning too, and says so: the pruner may lose its disk, and those that skipped after
+it have no digests to vouch with.
 """
 
 from collections.abc import Callable, Iterator
@@ -12,16 +13,30 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.log import cost
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.outbox import Job
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.skipping import Skipping
+from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
-from rbfoundry.controller.machine.wire import PAGE, Ask, Report, StreamName, Vouch, Witness, digest, pages
+from rbfoundry.controller.machine.summaries import BLOCK, SPARE_DIGESTS, Outlines, block_of
+from rbfoundry.controller.machine.wire import (
+    PAGE,
+    Ask,
+    Report,
+    StreamName,
+    Summary,
+    Vouch,
+    Witness,
+    digest,
+    pages,
+)
 
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
-_ASKED_SLOTS = 256  # at a time
 
 
 def reports(streams: list[Stream]) -> Job:
@@ -36,28 +51,37 @@ class _Lag:
     stop: int = 0  # the slots below this have been asked for
     covered: int = 0  # and below this, of enough peers that had them, whichever of those lie
     offered: int = 0  # how many of them the peers had reported then, all together
-    asked_at: float = 0.0
+    asked_at: float = 0.0  # asking again because one peer offers more does not count
     stalled: bool = False  # everyone has been asked, in vain
-    hopeless: bool = False  # twice, and nothing could be skipped
-    stoppers: list[Peer | None] = field(default_factory=list)
+    hopeless: bool = False  # twice
+    skipped_to: int | None = None
+    outlines: Outlines | None = None
     asked: list[Peer] = field(default_factory=list)
 
 
 class CatchUp:
     def __init__(
-        self, name: str, limits: Limits, epochs: Epochs, streams: Streams, payloads: Payloads, order: Order
+        self,
+        name: str,
+        limits: Limits,
+        store: Store,
+        epochs: Epochs,
+        streams: Streams,
+        payloads: Payloads,
+        order: Order,
     ) -> None:
         self.fetched = 0  # values that witnesses supplied before the protocol did
         self.missed: list[tuple[str, int]] = []  # origin and count, for the caller to collect
         self.reported: dict[Stream, None] = {}  # streams whose levels must be worked out again
         self._name, self._limits, self._epochs = name, limits, epochs
         self._streams, self._payloads, self._order = streams, payloads, order
+        self._store, self._skipping = store, Skipping(limits.timing, epochs, payloads)
         self._lags: dict[Stream, _Lag] = {}
 
     @property
     def busy(self) -> bool:
         return any(
-            stream.taken < stream.witnessed and not (lag.stalled and lag.hopeless)
+            stream.taken < stream.witnessed and (not lag.hopeless or self._skipping.is_waiting(stream))
             for stream, lag in self._lags.items()
         )
 
@@ -65,6 +89,7 @@ class CatchUp:
         for stream_id, floor, taken in report.items:
             stream = self._streams.by_id.get(stream_id)
             if stream is None and len(peer.reports) >= len(self._streams.by_id) + UNKNOWN_STREAMS:
+                peer.cut_at = len(self._streams.by_id) if peer.cut_at is None else peer.cut_at
                 continue
             name = stream.name if stream else StreamName.read(stream_id)
             if (before := peer.reports.get(stream_id)) is not None:
@@ -79,7 +104,8 @@ class CatchUp:
                 else:
                     self.weigh_if_stable(stream)
             elif self._vouched(name.epoch, partial(Peer.taken, stream=stream_id)):
-                self.reported[self._streams.open(stream_id)] = None
+                self.reported[stream := self._streams.open(stream_id)] = None
+                self._note_pruned(stream)
 
     def weigh_if_stable(self, stream: Stream) -> None:
         """Most reports change nothing, and it is cheap to see that."""
@@ -92,6 +118,8 @@ class CatchUp:
 
         if (pruned := self._vouched(stream.name.epoch, claim)) > stream.pruned:
             stream.pruned, self._streams.changed[stream] = pruned, None
+            if pruned > stream.delivered:
+                self.reported[stream] = None
 
     def _vouched(self, epoch_number: int, claim: Callable[[Peer], int]) -> int:
         """The highest claim that some correct peer has made."""
@@ -103,9 +131,10 @@ class CatchUp:
         return highest
 
     def weigh_reports(self, now: float) -> None:
-        reported, self.reported = self.reported, {}
+        reported, self.reported, steadied = self.reported, {}, []
         for stream in reported:
-            stable, said = stream.stable, list[int]()
+            stable = was_stable = stream.stable
+            said: list[int] = []
             for epoch in self._epochs.judges(stream.name.epoch):
                 counts = sorted([peer.taken(stream.id) for peer in epoch.members()], reverse=True)
                 liars, quorum, said = epoch.config.liars, epoch.config.quorum, said + counts
@@ -115,13 +144,21 @@ class CatchUp:
                 if epoch.sealed_at is None and len(counts) + 1 >= quorum:
                     stable = max(stable, sorted([*counts, stream.saved])[-quorum])
             stream.ahead = sum(count > stable for count in said)
-            if stable > stream.stable:
-                stream.stable = stable
-                self._order.advance(stream)
+            stream.stable = stable
+            if stream.delivered < stream.overtaken:
+                self._order.note_overtaken(stream)
+            if stream.taken < stream.overtaken:
+                self._skipping.note(stream)
+            if stream.stable > was_stable:
+                steadied.append(stream)
             if stream.witnessed > stream.taken and stream not in self._lags:
                 self._lags[stream] = _Lag(stream.witnessed, now)
+        for stream in steadied:  # only now is it known which of them must wait for another
+            self._order.advance(stream)
 
     def tick(self, now: float) -> None:
+        self.weigh_reports(now)
+        self._skipping.tick(now)
         for stream in list(self._lags):
             self.step(stream, now)
 
@@ -130,69 +167,44 @@ class CatchUp:
             return
         if stream.taken >= stream.witnessed:
             del self._lags[stream]
+            self._skipping.forget(stream)
             return
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
+        if self._order.delivering and (floor := self._skipping.target(stream)) is not None:
+            self.missed.append((stream.name.origin, floor - stream.taken))
+            self._order.skip(stream, floor)
+            lag.target, lag.stop, lag.skipped_to = stream.witnessed, 0, floor
         # The protocol will not bring what was stable before a restart or before there was room for its votes,
         # or what an origin needs witnesses for.
-        closed = max(stream.quiet_below, min(stream.crowded_below, stream.stable))
-        waits = stream.taken >= closed and not stream.own
+        closed = max(stream.quiet_below, stream.overtaken, min(stream.crowded_below, stream.stable))
+        waits = stream.taken >= closed and not stream.own and stream.taken != lag.skipped_to
         if waits and now < max(lag.since, 0.0 if lag.stop else stream.moved_at) + timing.lag:
             return
-        if stream.taken >= lag.stop or (
-            stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered
-        ):
-            self._ask(stream, lag, now, everyone=False)
+        if stream.taken >= lag.stop:
+            lag.asked_at, lag.stalled, lag.hopeless = now, False, False
+            self._ask(stream, lag, everyone=stream.taken < stream.overtaken)
         elif now > max(lag.asked_at, stream.moved_at) + timing.ask_again:
-            self._on_stall(stream, lag, now)
-
-    def _on_stall(self, stream: Stream, lag: _Lag, now: float) -> None:
-        if self._is_coming(stream, stream.taken):
-            return
-        lag.hopeless = lag.stalled
-        if not (lag.stalled and self._skip(stream, lag)):
-            self._ask(stream, lag, now, everyone=True)
+            if not self._is_coming(stream, stream.taken):
+                lag.asked_at, lag.stalled, lag.hopeless = now, True, lag.stalled
+                self._ask(stream, lag, everyone=True)
+        elif stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered:
+            self._ask(stream, lag, everyone=lag.stalled)
 
     def _is_coming(self, stream: Stream, slot: int) -> bool:
         """Whether the slot's value is proven, and its payload is here or on its way."""
         candidates = (each for each in stream.candidates(slot) if each.held or not each.unobtainable)
         return any(self._is_proven(stream, stream.instances[slot], each) for each in candidates)
 
-    def _skip(self, stream: Stream, lag: _Lag) -> bool:
-        """No further than to where some peer has values again. Each peer can stop it there once."""
-        self._note_pruned(stream)
-        floor, stopper = min(stream.pruned, stream.witnessed), None
-        if floor <= stream.taken or not self._order.delivering:
-            return False
-        for peer in self._epochs.newest.peers:
-            if peer not in lag.stoppers and stream.taken < (own := peer.floor(stream.id)) < floor:
-                floor, stopper = own, peer
-        proven = [
-            slot
-            for slot in sorted(stream.instances)
-            if stream.taken < slot < floor and self._is_coming(stream, slot)
-        ]
-        if proven:
-            floor = proven[0]
-        else:
-            lag.stoppers.append(stopper)
-        lag.stalled, lag.stop = False, 0
-        self.missed.append((stream.name.origin, floor - stream.taken))
-        self._order.skip(stream, floor)
-        return True
-
-    def _ask(self, stream: Stream, lag: _Lag, now: float, everyone: bool) -> None:
+    def _ask(self, stream: Stream, lag: _Lag, everyone: bool) -> None:
         start = stream.taken
-        stop = min(stream.witnessed, start + _ASKED_SLOTS, stream.base + self._limits.slots)
+        stop = min(stream.witnessed, block_of(start).stop, stream.base + self._limits.slots)
         if start >= stop:
             return
         judges = self._epochs.judges(stream.name.epoch)
         peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
         pruned = [peer for peer in peers if peer.floor(stream.id) > start]
-        lacking = [peer for peer in peers if peer.outbox and peer.listed and peer.taken(stream.id) <= start]
-        if len({*pruned, *lacking}) == len(peers) and self._skip(stream, lag):
-            return
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
         offers.sort(
@@ -201,7 +213,7 @@ class CatchUp:
         enough = 2 * max(epoch.config.liars for epoch in judges) + 1
         if not everyone:
             offers = offers[:enough]
-        lag.stop, lag.asked_at, lag.asked, lag.stalled = stop, now, offers, everyone
+        lag.stop, lag.asked = stop, offers
         counts = [peer.taken(stream.id) for peer in offers]
         lag.covered = counts[enough - 1] if len(counts) >= enough else start
         lag.offered = self._offered(stream, lag)
@@ -211,17 +223,26 @@ class CatchUp:
     def _offered(self, stream: Stream, lag: _Lag) -> int:
         return sum(min(peer.taken(stream.id), lag.stop) for peer in self._epochs.newest.peers if peer.outbox)
 
+    def _lag(self, peer: Peer, stream_id: bytes) -> _Lag | None:
+        """If that peer was asked about the stream."""
+        stream = self._streams.by_id.get(stream_id)
+        lag = self._lags.get(stream) if stream else None
+        return lag if lag and peer in lag.asked else None
+
     def _answers(self, peer: Peer, section: Witness | Vouch) -> Iterator[tuple[Stream, int, bytes]]:
         """The items that were asked for, and are still needed."""
-        stream = self._streams.by_id.get(section.stream)
-        if stream is not None and (lag := self._lags.get(stream)) is not None and peer in lag.asked:
+        if (lag := self._lag(peer, section.stream)) is not None:
+            stream = self._streams.by_id[section.stream]
             for slot, item in enumerate(section.items, section.start):
                 if stream.taken <= slot < lag.stop:
                     yield stream, slot, item
 
     def on_witness(self, peer: Peer, witness: Witness) -> None:
         for stream, slot, raw in self._answers(peer, witness):
-            instance, peer.pruned[stream.id] = stream.instance(slot), witness.pruned
+            instance = stream.instance(slot)
+            if witness.pruned > max(peer.pruned.get(stream.id, 0), stream.pruned):
+                peer.pruned[stream.id] = witness.pruned
+                self._note_pruned(stream)
             others = (each for each in instance.candidates.values() if each.raw != raw)
             if not any(peer.name in each.witnesses for each in others):
                 candidate = instance.candidate(raw)
@@ -229,7 +250,34 @@ class CatchUp:
                 candidate.witnesses[peer.name] = peer.epoch
                 self.consider(stream, slot, instance, candidate)
 
+    def on_summary(self, peer: Peer, summary: Summary) -> None:
+        if (lag := self._lag(peer, summary.stream)) is None:
+            return
+        block = block_of(self._streams.by_id[summary.stream].taken)
+        if lag.outlines is None or lag.outlines.block != block:
+            lag.outlines = Outlines(block)
+        if lag.outlines.asked_at.get(peer) == (lag.asked_at, lag.stop):
+            return  # one for each request, so that a liar cannot set all the others to work
+        lag.outlines.asked_at[peer] = lag.asked_at, lag.stop
+        lag.outlines.add_summary(peer, summary)
+        if peer not in self._use_summaries(lag.outlines):
+            for other in lag.asked:
+                if other not in lag.outlines.summaries:
+                    other.say(Ask(summary.stream, block.start, block.stop, digests=True))
+
+    def _use_summaries(self, outlines: Outlines) -> list[Peer]:
+        proven = list(outlines.proven())
+        for peer, vouch in proven:
+            self._count_digests(peer, vouch)
+        return [peer for peer, _ in proven]
+
     def on_vouch(self, peer: Peer, vouch: Vouch) -> None:
+        self._count_digests(peer, vouch)
+        lag = self._lag(peer, vouch.stream)
+        if lag and lag.outlines and lag.outlines.add_digests(peer, vouch):
+            self._use_summaries(lag.outlines)
+
+    def _count_digests(self, peer: Peer, vouch: Vouch) -> None:
         for stream, slot, vouched in self._answers(peer, vouch):
             instance = stream.instance(slot)
             instance.vouched = (instance.vouched or {}) | {peer.name: (vouched, peer.epoch)}
@@ -240,6 +288,7 @@ class CatchUp:
         if instance.decided is None and self._is_proven(stream, instance, candidate):
             if candidate.held:
                 self.fetched += 1
+                self._skipping.on_fetched(stream, cost(stream.name, candidate.raw, candidate.value))
                 self._order.decide(stream, slot, instance, candidate)
             else:
                 self._payloads.want(stream, slot, candidate)
@@ -260,18 +309,41 @@ class CatchUp:
     def on_ask(self, peer: Peer, ask: Ask) -> None:
         stream, outbox = self._streams.by_id.get(ask.stream), peer.outbox
         if stream is not None and outbox is not None and outbox.has_room_for_jobs:
-            outbox.serve(stream.flow, stream.id, self._witness(stream, ask.start, ask.stop))
+            job = (self._outline if ask.digests else self._witness)(stream, ask.start, ask.stop)
+            outbox.serve(stream.flow, (stream.id, ask.digests), job)
 
     def _witness(self, stream: Stream, start: int, stop: int) -> Job:
-        stop = min(stop, start + _ASKED_SLOTS)
+        stop = min(stop, start + BLOCK)
+        pruned = self._unprovable(stream, start)
         while start < min(stop, stream.saved):
-            if start < stream.floor:
-                page = self._streams.digests(stream, start, min(stop, stream.floor, start + PAGE))
-                if not page:
-                    return
-                yield Vouch(stream.id, start, page)
-            else:
+            if start >= stream.floor:
                 values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
                 page = next(pages(values, len))
-                yield Witness(stream.id, start, page, stream.pruned)
+                yield Witness(stream.id, start, page, max(pruned, stream.pruned))
+            elif page := self._streams.digests(stream, start, min(stop, stream.floor, start + PAGE)):
+                yield Vouch(stream.id, start, page)
+            else:
+                if (summary := summaries.read(self._store, stream, start)) is not None:
+                    yield summary
+                return
             start += len(page)
+
+    def _unprovable(self, stream: Stream, slot: int) -> int:
+        """Having skipped a part of a block, a member cannot show the rest to match a peer's summary of it."""
+        block = block_of(slot)
+        if not (block.start < stream.floor <= slot and block.stop + SPARE_DIGESTS <= stream.base):
+            return 0
+        listed = len(self._streams.digests(stream, block.start, stream.floor))
+        return block.stop if block.start + listed < stream.floor else 0
+
+    def _outline(self, stream: Stream, start: int, stop: int) -> Job:
+        stop = min(stop, start + BLOCK, stream.saved)
+        while start < stop:
+            if start >= stream.floor:
+                slots = range(start, min(stop, start + PAGE))
+                page = [digest(self._streams.value(stream, slot)) for slot in slots]
+            else:
+                page = self._streams.digests(stream, start, min(stop, stream.floor, start + PAGE))
+            if page:
+                yield Vouch(stream.id, start, page)
+            start += len(page) or 1

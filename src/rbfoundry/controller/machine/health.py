@@ -4,6 +4,7 @@ from rbfoundry.controller.config import Timing
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.streams import Stream, Streams
 
@@ -11,6 +12,7 @@ OUTSIDE = "more members or links are down than the proof allows: members may del
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
 UNSHARED = "this member has delivered a broadcast that n - f members still lack"
 WITHHELD = "this member holds a broadcast that it cannot deliver, as it hears from too few that have it"
+STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
 CHANGING = "a change of epoch is under way: the old keys still serve"
 MISSED = "broadcasts were missed, because they were older than the history kept"
@@ -40,6 +42,9 @@ class Watch:
         self._checked_at = now
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
         self._behind: set[str] = set()  # members that still lacked what was stable a check earlier
+        self._links: dict[str, Outbox] = {}  # by peer: the connection on which it was last compared
+        self._lacking: dict[Stream, int] = {}  # what the peers had and this member not, at the last check
+        self._stalled: dict[tuple[Stream, int], float] = {}  # the next slots of those, since when
         self._unshared = 0  # checks in a row
         self._withheld: dict[tuple[Stream, int], float] = {}  # the slots that wait to be stable, since when
         self._outside_since: float | None = None
@@ -58,6 +63,9 @@ class Watch:
             return "refused" if peer.refused else "unreachable"
         if not peer.listed or peer.status is None or peer.status.recovering:
             return "recovering"
+        if self._links.get(peer.name) is not peer.outbox:  # it may have come since the last check
+            self._links[peer.name] = peer.outbox
+            self._behind.add(peer.name)
         return "behind" if self._lacks(peer) or self._is_missed(peer, peer.status.oldest) else "up"
 
     def _is_missed(self, peer: Peer, oldest: int) -> bool:
@@ -89,8 +97,26 @@ class Watch:
         earlier = self._earlier.items()
         if peer is None:
             lacking = (each for each, (_, stable) in earlier if each.base == each.taken < stable)
-            return any(map(self._is_with_peers, lacking))
+            return any(map(self._is_with_peers, lacking)) or any(
+                self._is_offered(each, each.taken)
+                for each, count in self._lacking.items()
+                if each.taken < count
+            )
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
+
+    def _note_lacking(self) -> None:
+        self._lacking = {each: each.witnessed for each in self._streams if each.taken < each.witnessed}
+
+    def _is_offered(self, stream: Stream, slot: int) -> bool:
+        """With f members down, a value is stable only once this member has it, so it cannot go by that.
+
+        What few have taken in an epoch that has ended may never be delivered by anyone.
+        """
+        epoch = self._epochs.newest
+        holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
+        is_due = stream.epoch in self._epochs.open or holders + 1 >= epoch.config.quorum
+        has_room = slot < stream.base + epoch.config.limits.slots  # or else it waits for another stream
+        return has_room and (slot < stream.overtaken or (is_due and holders > epoch.config.liars))
 
     def _is_with_peers(self, stream: Stream) -> bool:
         """A stable value may be with a peer that is away. But where n <= 2f, all who had it can be gone."""
@@ -138,6 +164,12 @@ class Watch:
                 now >= began + self._timing.overdue and self._is_withheld(stream, slot)
                 for (stream, slot), began in self._withheld.items()
             ),
+            STALLED: any(
+                now >= began + self._timing.overdue
+                and stream.taken == slot
+                and self._is_offered(stream, slot)
+                for (stream, slot), began in self._stalled.items()
+            ),
             STUCK: self._origin.stuck,
             MISSED: self.missed,
             CHANGING: len(self._epochs.open) > 1,
@@ -146,6 +178,9 @@ class Watch:
 
     def tick(self, now: float, recovering: bool) -> list[str]:
         """Returns the warnings that have become alarms. Being outside the proof must last a while."""
+        if recovering:  # it will not be level just because it gives up waiting
+            self._behind.add(self._epochs.newest.config.name)
+            self._note_lacking()
         if now < self._checked_at + self._timing.stall:
             return []
         self._checked_at, epoch = now, self._epochs.newest
@@ -157,6 +192,9 @@ class Watch:
         )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
+        self._note_lacking()
+        wanted = ((stream, stream.taken) for stream in self._lacking)
+        self._stalled = {turn: self._stalled.get(turn, now) for turn in wanted if self._is_offered(*turn)}
         turns = ((stream, stream.delivered) for stream in self._streams)
         self._withheld = {turn: self._withheld.get(turn, now) for turn in turns if self._is_withheld(*turn)}
         warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED, CHANGING}

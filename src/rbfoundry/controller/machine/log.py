@@ -2,26 +2,32 @@
 
 Knows nothing of peers or of the protocol. An id gets one entry, however many slots hold it. When the history
 is too large, the origin that holds the most of it loses its oldest values, so each is sure of an equal share.
-
-Members prune at different moments, so too few may hold a value for a peer to fetch it, and too few may have
-pruned it for the peer to skip it. A value's digest therefore outlasts it, and still counts as a witness.
 """
 
+import heapq
+from bisect import insort
 from collections import Counter
+from collections.abc import Iterator
 from enum import IntEnum
+from itertools import islice
+from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
 from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.payloads import part_keys, read_payload
-from rbfoundry.controller.machine.store import Store, read_note, slot_key, stream_key, write_note
+from rbfoundry.controller.machine.store import Store, read_note, slot_key, write_note
 from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, Streams
-from rbfoundry.controller.machine.wire import TAG, Value, digest, encode, read_value
+from rbfoundry.controller.machine.wire import TAG, StreamName, Value, digest, encode, read_value
 
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
-_DIGESTS_A_VALUE, _SPARE_DIGESTS = 4, 1024  # how many are kept of each stream's pruned values
+_CONVERTED_OVERHEAD = 128  # the same in epoch 0, whose histories were filled by this count
+_KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of older ones are added up
+_KEPT_LIVES = 1024
 _AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
 _PRUNE_BYTES, _PRUNE_ROWS, _PRUNE_STREAMS = 256 << 10, 512, 8  # the same
@@ -50,6 +56,14 @@ class Highest(Struct, array_like=True):
     version: tuple[int, bytes] = (0, b"")
     pruned: bytes = b""  # id
     skipped: bool = False  # values whose ids are not known: they are below the next that is no repeat
+    misses: list[int] = []  # the positions of the MISSED entries that are older than the history
+
+
+class _Row(NamedTuple):
+    time: int  # of the value, which is the same at every member, so that all prune in the same order
+    stream: Stream
+    slot: int
+    data: bytes
 
 
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
@@ -57,6 +71,14 @@ _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 def seen_key(flow: bytes, value_id: bytes) -> bytes:
     return b"%b%b\0%b" % (tables.SEEN, flow, value_id)
+
+
+def cost(stream: StreamName, raw: bytes, value: Value | None) -> int:
+    """What a slot counts for in the history. It has no value if a skip ended there."""
+    payload, rest = (value.size or len(value.body), len(raw) - len(value.body)) if value else (0, 0)
+    return payload + (
+        max(ENTRY_OVERHEAD, rest + ENTRY_OVERHEAD // 2) if stream.epoch else _CONVERTED_OVERHEAD
+    )
 
 
 class Log:
@@ -68,6 +90,10 @@ class Log:
         self.highest = {
             flow: msgspec.msgpack.decode(data, type=Highest) for flow, data in store.scan(tables.FLOW)
         }
+        self._accepted = read_note(store, "accepted", dict[bytes, int], {})  # by life: its last number
+        self._accepting = read_note(
+            store, "accepting", tuple[bytes, int], (b"", 0)
+        )  # the same, of the latest
         self._prunable = True  # false once nothing was found, until more has come
         self._unread: dict[int, Delivery] = {}  # by position: some entries that need not be read back
         self._changed: dict[bytes, None] = {}  # flows
@@ -115,25 +141,42 @@ class Log:
     def came_again(self, flow: bytes, value: Value) -> bool:
         return (self._store.get(seen_key(flow, value.id(flow))) or b"")[8:] == _AGAIN
 
-    def may_have_had(self, flow: bytes, value_id: bytes) -> bool:
-        pruned = self.highest.get(flow, Highest()).pruned
-        return value_id <= pruned or self._store.get(seen_key(flow, value_id)) is not None
+    def note_accepted(self, value_id: bytes) -> None:
+        _, life, number = TAG.unpack_from(value_id)
+        if self._accepting[0] not in (life, b""):
+            self._accepted = dict([*self._accepted.items(), self._accepting][-_KEPT_LIVES:])
+            write_note(self._store, "accepted", self._accepted)
+        self._accepting = life, number
+        write_note(self._store, "accepting", self._accepting)
+
+    def knows_own(self, flows: list[bytes], value_id: bytes) -> bool:
+        """Whether the history has this broadcast, or this very disk has accepted it and pruned it since."""
+        if any(self._store.get(seen_key(flow, value_id)) is not None for flow in flows):
+            return True
+        if len(value_id) != TAG.size + len(digest(b"")):
+            return False
+        _, life, number = TAG.unpack_from(value_id)
+        accepted = dict([*self._accepted.items(), self._accepting])
+        marks = [self.highest[flow] for flow in flows if flow in self.highest]
+        return 0 < number <= accepted.get(life, 0) and any(
+            each.skipped or value_id <= each.pruned for each in marks
+        )
 
     def miss(self, stream: Stream, start: int, stop: int) -> None:
         self.highest.setdefault(stream.flow, Highest()).skipped, self._changed[stream.flow] = True, None
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)
-        self.count(stream, 1, 0)
+        self.count(stream, cost(stream.name, b"", None))
 
     def _append(self, entry: Entry) -> None:
         self.position += 1
         self._store.put(tables.ENTRY + self.position.to_bytes(8), encode(entry))
 
-    def count(self, stream: Stream, values: int, payload_bytes: int) -> None:
+    def count(self, stream: Stream, size: int) -> None:
         """Values have passed below the stream's base, and may now be pruned."""
         self._prunable = True
-        stream.size += payload_bytes + values * ENTRY_OVERHEAD
-        self._sizes[stream.name.origin] += payload_bytes + values * ENTRY_OVERHEAD
+        stream.size += size
+        self._sizes[stream.name.origin] += size
 
     def give_up_unsure(self) -> None:
         self.unsure_replayed, self._unread = self.position, {}
@@ -188,7 +231,7 @@ class Log:
     def too_large(self) -> bool:
         return self._prunable and self._sizes.total() > self._keep_bytes
 
-    def prune(self, handled: int) -> list[Stream]:
+    def prune(self) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
         if not self.too_large:
             return []
@@ -198,49 +241,46 @@ class Log:
             excess = min(self._sizes.total() - self._keep_bytes, size - next_size) + min(
                 _PRUNE_BYTES, size // 8
             )
-            if size > share and (streams := self._prune_origin(origin, max(excess, 1), handled)):
+            if size > share and (streams := self._prune_origin(origin, max(excess, 1))):
                 return streams
         self._prunable = False
         return []
 
-    def _prune_origin(self, origin: str, excess: int, handled: int) -> list[Stream]:
+    def _prune_origin(self, origin: str, excess: int) -> list[Stream]:
         """Each lane's newest value stays, so an origin that loses its disk can learn its highest version."""
         streams = sorted(self._streams.by_origin[origin], key=lambda stream: (stream.latest, stream.id))
         newest = {stream.flow: stream for stream in streams if stream.base}
         stops = {stream: stream.base - (newest[stream.flow] is stream) for stream in streams if stream.size}
-        firsts = [(*row, stream) for stream, stop in stops.items() for row in self._oldest(stream, stop, 1)]
-        streams = [row[-1] for row in sorted(firsts, key=lambda row: row[0])[:_PRUNE_STREAMS]]
-        rows = [(*row, each) for each in streams for row in self._oldest(each, stops[each], _PRUNE_ROWS)]
-        for _, slot, data, stream in sorted(rows, key=lambda row: row[:2])[:_PRUNE_ROWS]:
+        firsts = [row for stream, stop in stops.items() for row in self._oldest(stream, stop, 1)]
+        streams = [row.stream for row in sorted(firsts, key=attrgetter("time"))[:_PRUNE_STREAMS]]
+        rows = (self._oldest(stream, stops[stream], _PRUNE_ROWS) for stream in streams)
+        for row in islice(heapq.merge(*rows, key=attrgetter("time")), _PRUNE_ROWS):
             if excess <= 0:
                 break
-            excess -= self._remove(stream, slot, data, handled)
+            excess -= self._remove(row.stream, row.slot, row.data)
         for stream in streams:
-            prefix = stream_key(tables.DIGEST, stream.id)
-            first = stream.floor - _DIGESTS_A_VALUE * (stream.base - stream.floor) - _SPARE_DIGESTS
-            for key, _ in self._store.scan(prefix, limit=2 * _PRUNE_ROWS) if first > 0 else ():
-                if int.from_bytes(key) < first:
-                    self._store.put(prefix + key, None)
+            summaries.fold(self._store, stream)
         return streams
 
-    def _oldest(self, stream: Stream, stop: int, limit: int) -> list[tuple[int, int, bytes]]:
-        """(position, slot, row) of the first values below `stop`."""
-        rows = self._store.scan(stream.value_key, limit=limit)
-        found = ((VALUE_ROW.unpack_from(data)[0], int.from_bytes(slot), data) for slot, data in rows)
-        return [row for row in found if row[1] < stop]
+    def _oldest(self, stream: Stream, stop: int, limit: int) -> Iterator[_Row]:
+        """The first values below `stop`."""
+        for key, data in self._store.scan(stream.value_key, limit=limit):
+            if (slot := int.from_bytes(key)) < stop:
+                raw = data[VALUE_ROW.size :]
+                yield _Row(read_value(raw).time if raw else 0, stream, slot, data)
 
-    def _remove(self, stream: Stream, slot: int, data: bytes, handled: int) -> int:
+    def _remove(self, stream: Stream, slot: int, data: bytes) -> int:
         (position, has_entry), raw = VALUE_ROW.unpack_from(data), data[VALUE_ROW.size :]
-        size, keys = ENTRY_OVERHEAD, [slot_key(tables.VALUE, stream.id, slot)]
-        if has_entry and (raw or position <= handled):  # the count of missed values waits for the program
-            self._unread.pop(position, None)
-            keys.append(tables.ENTRY + position.to_bytes(8))
-        if raw:
-            value = read_value(raw)
-            size += value.size or len(value.body)
+        value = read_value(raw) if raw else None
+        size, keys = cost(stream.name, raw, value), [slot_key(tables.VALUE, stream.id, slot)]
+        if value is None:
+            self._keep_miss(stream.flow, position)
+        else:
             keys += part_keys(stream.id, slot, value)
             self._store.put(slot_key(tables.DIGEST, stream.id, slot), digest(raw))
             if has_entry:
+                self._unread.pop(position, None)
+                keys.append(tables.ENTRY + position.to_bytes(8))
                 value_id, highest = value.id(stream.flow), self.highest[stream.flow]
                 keys.append(seen_key(stream.flow, value_id))
                 highest.pruned, self._changed[stream.flow] = max(highest.pruned, value_id), None
@@ -251,3 +291,14 @@ class Log:
         self._sizes[stream.name.origin] -= size
         self._streams.changed[stream] = None
         return size
+
+    def _keep_miss(self, flow: bytes, position: int) -> None:
+        """A program may go back to any position, and a gap in the log counts as one broadcast for each."""
+        misses, self._changed[flow] = self.highest.setdefault(flow, Highest()).misses, None
+        insort(misses, position)
+        if len(misses) > _KEPT_MISSES:
+            keys = [tables.ENTRY + each.to_bytes(8) for each in (misses.pop(0), misses[0])]
+            first, second = (_decode_entry(self._store.get(key) or b"") for key in keys)
+            second.slot += first.slot - 1
+            self._store.put(keys[0], None)
+            self._store.put(keys[1], encode(second))

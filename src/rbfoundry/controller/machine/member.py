@@ -94,7 +94,7 @@ class Machine:
         self.payloads = payloads = Payloads(limits, store, world, peers, streams)
         self.order = order = Order(store, commits, world, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
-        self.catch_up = self.catch_up_class(name, limits, epochs, streams, payloads, order)
+        self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
         self._pace = Pace(epochs, streams, now)
@@ -155,6 +155,7 @@ class Machine:
         peer = self.peers.get(name)
         if peer is None or peer.outbox is None:
             return
+        peer.heard_at = self._world.monotonic()
         try:
             for section in wire.read_frame(frame):
                 self.on_section(peer, section)
@@ -189,6 +190,8 @@ class Machine:
                 self.catch_up.on_witness(peer, section)
             case wire.Vouch():
                 self.catch_up.on_vouch(peer, section)
+            case wire.Summary():
+                self.catch_up.on_summary(peer, section)
             case wire.Hello():
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self.origin.on_new_life()
@@ -220,15 +223,18 @@ class Machine:
     def accept(self, payload: bytes, urgent: bool = False) -> str:
         """Returns the id. It counts as accepted once it has come in `Effects.accepted`."""
         check_payload(payload)
-        self._accepted.append(self.origin.accept(payload, urgent).hex())
+        self.log.note_accepted(value_id := self.origin.accept(payload, urgent))
+        self._accepted.append(value_id.hex())
         return self._accepted[-1]
 
     def is_confirmed(self, broadcast_id: str) -> bool:
         value_id = bytes.fromhex(broadcast_id) if re.fullmatch("([0-9a-fA-F]{2})+", broadcast_id) else b""
         if self.origin.is_pending(value_id):
             return False
-        if not value_id or not any(self.log.may_have_had(flow, value_id) for flow in self.origin.flows):
-            raise InputError(f"the id is {broadcast_id[:100]!r}: expected one that this node has accepted")
+        if not self.log.knows_own(self.origin.flows, value_id):
+            raise InputError(
+                f"the id is {broadcast_id[:100]!r}: expected one that this node has accepted on this disk"
+            )
         return True
 
     def read(self, position: int) -> tuple[list[Event], int]:
@@ -299,12 +305,13 @@ class Machine:
         self.payloads.tick(now)
         self.catch_up.tick(now)
         self.recovery.tick(now)
+        self.recovery.ask_for_cut_lists(self.life)
         self._pace.tick(now)
         Outbox.share_uplink([peer.outbox for peer in self.peers.values() if peer.outbox], now)
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
-        for stream in self.log.prune(self.bookmark.handled):
+        for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
         if len(self.epochs.running) > 1:
             self._age_epochs(now)

@@ -4,13 +4,17 @@ A value is delivered only when every correct member is sure to get it. The proof
 protocol has decided in an open epoch. Any other waits until it is *stable*: n - f members report it, so more
 correct ones hold it than there can be liars, which is what catching up needs. A stable instance owes nothing
 more to anyone, and is closed.
+
+A value says which streams come before it, but a skip passes over such values. So while the peers have pruned
+what a member lacks in some stream, it delivers that flow's streams in the order of their values' times.
 """
 
 from rbfoundry.controller.machine.doubt import Doubt
-from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.log import Log, cost
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
+from rbfoundry.controller.machine.wire import Value
 
 CANDIDATE_OVERHEAD = 1024  # bytes that an open value is taken to cost besides itself
 
@@ -36,6 +40,7 @@ class Order:
         self._store, self._commits, self._world = store, commits, world
         self._streams, self._payloads, self._log, self._doubt = streams, payloads, log, doubt
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
+        self._overtaken: dict[bytes, dict[Stream, None]] = {}  # by flow: streams that may lack pruned values
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         if instance.decided is None:
@@ -63,15 +68,19 @@ class Order:
                 self._log.take(stream, slot, _decided(instances[slot]).raw)
             if stream.taken > was_taken:
                 self._on_taken(stream)
-            if stream.delivered > was_delivered and self._followers:
+            if self._followers and (stream.delivered > was_delivered or stream.taken > was_taken):
                 streams += self._followers.pop(stream.id, ())
             if stream.base < stream.stable:
                 self._close(stream, min(stream.stable, stream.delivered))
 
+    def note_overtaken(self, stream: Stream) -> None:
+        """A correct peer has pruned values that this member has not delivered, so they are stable."""
+        stream.stable = max(stream.stable, stream.overtaken)
+        self._overtaken.setdefault(stream.flow, {})[stream] = None
+
     def skip(self, stream: Stream, floor: int) -> None:
-        """Report the values below `floor` as missed. A correct peer has pruned them, so they are stable."""
+        """Report the values below `floor` as missed. They are stable, and all that was taken is delivered."""
         stream.stable = max(stream.stable, floor)
-        self._deliver(stream, stream.taken)
         self._close(stream, stream.delivered)
         self._log.miss(stream, stream.taken, floor)
         for slot in [slot for slot in stream.instances if slot < floor]:
@@ -97,12 +106,39 @@ class Order:
             instance = stream.instances[slot]
             if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
                 return slot
-            for earlier, count in _decided(instance).value.after:
-                known = self._streams.by_id.get(earlier)
-                if count > (slot if known is stream else known.delivered if known else 0):
-                    self._followers.setdefault(earlier, {})[stream] = None
-                    return slot
+            value = _decided(instance).value
+            earlier = self._awaited(stream, slot, value) if value.after else None
+            if earlier is None and stream.flow in self._overtaken:
+                earlier = self._older(stream, value)
+            if earlier is not None:
+                self._followers.setdefault(earlier, {})[stream] = None
+                return slot
         return stream.taken
+
+    def _awaited(self, stream: Stream, slot: int, value: Value) -> bytes | None:
+        """A stream that the value names, and that has not got as far as it says."""
+        for earlier, count in value.after:
+            known = self._streams.by_id.get(earlier)
+            if count > (slot if known is stream else known.delivered if known else 0):
+                return earlier
+        return None
+
+    def _older(self, stream: Stream, value: Value) -> bytes | None:
+        """An overtaken stream of the flow whose next value may be older, and does not wait for another."""
+        others = self._overtaken[stream.flow]
+        for other in list(others):
+            if other.delivered >= other.overtaken:
+                del others[other]
+            elif other is not stream:
+                if other.delivered == other.taken:
+                    return other.id
+                first = _decided(other.instances[other.delivered]).value
+                older = (first.time, other.id) < (value.time, stream.id)
+                if older and self._awaited(other, other.delivered, first) is None:
+                    return other.id
+        if not others:
+            del self._overtaken[stream.flow]
+        return None
 
     def _deliver(self, stream: Stream, stop: int) -> None:
         if stop > stream.delivered:
@@ -118,12 +154,12 @@ class Order:
 
     def _close(self, stream: Stream, stop: int) -> None:
         if stop > stream.base:
-            payload_bytes = 0
+            size = 0
             for slot in range(stream.base, stop):
                 taken = _decided(stream.instances[slot])
                 self._drop(stream, slot, taken)
-                payload_bytes += taken.value.size or len(taken.value.body)
-            self._log.count(stream, stop - stream.base, payload_bytes)
+                size += cost(stream.name, taken.raw, taken.value)
+            self._log.count(stream, size)
             stream.base, self.moved[stream], self._streams.changed[stream] = stop, None, None
 
     def _drop(self, stream: Stream, slot: int, taken: Candidate | None) -> None:
@@ -133,8 +169,7 @@ class Order:
             if (peer := candidate.introducer) is not None:
                 peer.introduced[stream.flow] -= len(candidate.raw) + CANDIDATE_OVERHEAD
             if candidate.value.size:
-                keep = taken is not None and taken.value.body == candidate.value.body  # they share its rows
-                self._payloads.release(stream, slot, candidate, keep)
+                self._payloads.release(stream, slot, candidate, taken)
         if instance.saved:
             self._store.put(stream.open_key + slot.to_bytes(8), None)
         if stream.own:

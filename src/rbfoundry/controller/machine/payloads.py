@@ -3,6 +3,7 @@
 A member fetches a payload only when a rule or enough witnesses would make it act, and acts only once it has
 it. So every correct voter can serve it, the wait is only a delay, and a junk digest costs nothing. The origin
 is asked first: when all is calm each member then gets exactly one copy, and no liar is in its way.
+After it comes the source whose transfers have lately been the quickest.
 """
 
 import hashlib
@@ -24,7 +25,8 @@ _TRANSFERS = 4  # at a time from one source for one stream, besides one for its 
 _SLOTS_AHEAD = 16  # of the first that lacks a payload
 _SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin, and for what one stream is sure of
 _ORIGIN_STALLS = 8  # how many stalls' time an origin gets, once another member has voted for the payload
-_USUAL_BYTES_A_SECOND = 64 << 10
+USUAL_BYTES_A_SECOND = 64 << 10
+_HALF_LIFE = 10.0  # seconds after which a slow transfer counts half as much against its source
 _SLOWEST_BYTES_A_SECOND = 1024  # a source that trickles more slowly than this has stalled
 
 
@@ -78,6 +80,7 @@ class Payloads:
         self._wanted: dict[Stream, dict[Candidate, _Fetch]] = {}
         self._requests: dict[int, _Fetch] = {}
         self._last_request = 0
+        self._delays: dict[str, tuple[float, float]] = {}  # by source: its worst recent transfer, and when
         # Held, or on their way: by flow and source, and by stream and source.
         self._bytes: Counter[tuple[bytes | Stream, str]] = Counter()
         for stream in streams:
@@ -88,6 +91,10 @@ class Payloads:
     @property
     def busy(self) -> bool:
         return any(not fetch.candidate.unobtainable for fetch in self._requests.values())
+
+    def received(self, stream: Stream) -> int:
+        """Bytes of the stream's transfers that are under way."""
+        return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values())
 
     def want(self, stream: Stream, slot: int, candidate: Candidate) -> None:
         wanted = self._wanted.setdefault(stream, {})
@@ -104,13 +111,15 @@ class Payloads:
             self._charge(stream, source, candidate.value.size)
             self._streams.acted[stream, slot] = None
 
-    def release(self, stream: Stream, slot: int, candidate: Candidate, keep: bool) -> None:
+    def release(self, stream: Stream, slot: int, candidate: Candidate, taken: Candidate | None) -> None:
         """Its instance is dropped. The history keeps the payload of the value that was taken."""
         self._forget(stream, candidate)
         if candidate.held:
             self._charge(stream, candidate.source or stream.name.origin, -candidate.value.size)
-            for key in () if keep else part_keys(stream.id, slot, candidate.value):
-                self._store.put(key, None)
+            kept = part_keys(stream.id, slot, taken.value) if taken and taken.held else []  # may be shared
+            for key in part_keys(stream.id, slot, candidate.value):
+                if key not in kept:
+                    self._store.put(key, None)
 
     def on_chunk(self, peer: Peer, chunk: Chunk) -> None:
         fetch = self._requests.get(chunk.request)
@@ -165,7 +174,6 @@ class Payloads:
                 continue
             value = fetch.candidate.value
             if now > min(fetch.deadline, fetch.given_until):
-                source.stalls += 1
                 fetch.overruns += now > fetch.given_until
                 if now > fetch.given_until and _is_first_choice(source, fetch) and not fetch.resumed:
                     fetch.origin_rate = len(fetch.data) / (now - fetch.began_at)
@@ -176,7 +184,7 @@ class Payloads:
                 fetch.data = data
             elif not _is_first_choice(source, fetch):
                 # It may be a liar that trickles. If all are slow, they get longer each time.
-                usual = self._limits.timing.stall + value.size / _USUAL_BYTES_A_SECOND
+                usual = self._limits.timing.stall + value.size / USUAL_BYTES_A_SECOND
                 fetch.given_until = min(fetch.given_until, now + usual * 2**fetch.overruns)
             elif any(voter != source.name for voter, _, _ in fetch.candidate.receipts):
                 # So may the origin, after it has served another member, which may have delivered since.
@@ -187,6 +195,9 @@ class Payloads:
     def start_transfers(self, now: float) -> None:
         stirred, self.stirred = self.stirred, {}
         for stream in stirred:
+            for fetch in list(self._wanted.get(stream, {}).values()):
+                if fetch.source is None and not _is_needed(fetch):
+                    self._forget(stream, fetch.candidate)
             wanted = self._wanted.get(stream, {}).values()
             # By source, and by whether the slot is the lowest, which always has room for one from each.
             running = Counter((fetch.source, fetch.slot == stream.base) for fetch in wanted if fetch.source)
@@ -197,9 +208,8 @@ class Payloads:
                 lost = stream.own and any(
                     vote[1] is fetch.candidate for vote in stream.instances[fetch.slot].recalled
                 )
-                if fetch.slot > fetches[0].slot + _SLOTS_AHEAD and not lost:
-                    continue
-                for source in self._sources(fetch, now):
+                is_due = lost or fetch.slot <= fetches[0].slot + _SLOTS_AHEAD
+                for source in self._sources(fetch, now) if is_due else ():
                     room = 1 if lowest else _TRANSFERS if lost else self._room(stream, source)
                     if running[source, lowest] < room:
                         running[source, lowest] += 1
@@ -216,12 +226,22 @@ class Payloads:
         candidate, origin = fetch.candidate, fetch.stream.name.origin
         voters = [vote[0] for vote in candidate.receipts]
         recallers = [vote[0] for vote in fetch.stream.instances[fetch.slot].recalled]
-        named = (self._peers.get(name) for name in (origin, *candidate.witnesses, *voters, *recallers))
+        names = dict.fromkeys((origin, *candidate.witnesses, *voters, *recallers))
+        if candidate.witnesses:
+            names |= {name: None for name, peer in self._peers.items() if _holds(peer, fetch)}
+        named = map(self._peers.get, names)
         sources = [peer for peer in named if peer and peer.outbox and peer.name not in fetch.tried]
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
             candidate.unobtainable, fetch.origin_rate = True, 0.0
-        return sorted(sources, key=lambda peer: -1 if _is_first_choice(peer, fetch) else peer.stalls)
+        return sorted(
+            sources, key=lambda peer: -1 if _is_first_choice(peer, fetch) else self._delay(peer, now)
+        )
+
+    def _delay(self, source: Peer, now: float) -> float:
+        """It fades, so one slow moment of a correct source does not leave a liar the best for ever."""
+        seconds, when = self._delays.get(source.name, (0.0, now))
+        return seconds * math.exp2((when - now) / _HALF_LIFE)
 
     def _room(self, stream: Stream, source: Peer) -> int:
         """For how many transfers. Each source has a quota, since a liar's junk can only come from a liar.
@@ -247,6 +267,9 @@ class Payloads:
 
     def _stop(self, fetch: _Fetch) -> None:
         if fetch.source is not None:
+            now = self._world.monotonic()
+            seconds = (now - fetch.began_at) / (1 + len(fetch.data) / USUAL_BYTES_A_SECOND)
+            self._delays[fetch.source.name] = max(seconds, self._delay(fetch.source, now)), now
             fetch.tried.add(fetch.source.name)
             self._charge(fetch.stream, fetch.source.name, -fetch.candidate.value.size)
             fetch.source, fetch.data, fetch.deadline = None, bytearray(), 0.0
@@ -260,6 +283,18 @@ class Payloads:
             self.stirred[stream] = None
             if not self._wanted[stream]:
                 del self._wanted[stream]
+
+
+def _is_needed(fetch: _Fetch) -> bool:
+    """Another value may have taken the lock meanwhile. If this one matters again, it is wanted again."""
+    instance, candidate = fetch.stream.instances[fetch.slot], fetch.candidate
+    if candidate.witnesses or any(vote[1] is candidate for vote in instance.recalled):
+        return True
+    return instance.decided is None and instance.has_step(candidate)
+
+
+def _holds(peer: Peer, fetch: _Fetch) -> bool:
+    return peer.floor(fetch.stream.id) <= fetch.slot < peer.taken(fetch.stream.id)
 
 
 def _is_first_choice(source: Peer, fetch: _Fetch) -> bool:

@@ -1,5 +1,7 @@
 """What a member knows of each other member. It outlasts connections, so a liar gains nothing by more."""
 
+import math
+
 from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.wire import Past, Section, Status
 
@@ -9,6 +11,7 @@ class Peer:
         self.name = name
         self.epoch = 0  # of the newest keys that it has shown; it speaks only for epochs up to this one
         self.outbox: Outbox | None = None  # while it is connected
+        self.heard_at = -math.inf  # when its last frame came
         self.refused = False  # the last connection in its name had the wrong epoch or key
         self.convicted = False  # it has sent what no correct member can
 
@@ -18,6 +21,7 @@ class Peer:
         self.pruned: dict[bytes, int] = {}  # by stream: what it knows some correct member to have pruned
         self.status: Status | None = None
         self.listed = False  # its reports have covered every stream
+        self.cut_at: int | None = None  # how many streams were known when some of those found no room
 
         # What it has said about this member's earlier lives. It is asked until it has answered.
         self.past: Past | None = None
@@ -35,7 +39,6 @@ class Peer:
         )  # its last life, mark and the above
 
         self.introduced: dict[bytes, int] = {}  # by flow: bytes of open values that it was first to send
-        self.stalls = 0  # how many transfers of payloads from it were given up
         self.owed: dict[bytes, tuple[int, int, int]] = {}  # by stream: slots to send again, and the last vote
 
     def say(self, section: Section) -> None:

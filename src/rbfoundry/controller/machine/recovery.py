@@ -30,10 +30,13 @@ class Recovery:
         self._timing, self._epochs, self._streams = timing, epochs, streams
         self._voting, self._doubt, self._first_start, self._started_at = voting, doubt, first_start, now
         self._quiet: dict[Stream, None] = {}  # the streams that have a `quiet_below`
+        # A member that joins a group may vote at once, but has the history to fetch.
+        self._joining = first_start and epochs.newest.number > 1
+        self._history: dict[Stream, int] = {}
 
     @property
     def finished(self) -> bool:
-        return self._voting.recovered and not self._quiet
+        return self._voting.recovered and not (self._quiet or self._joining or self._history)
 
     def wants_answer(self, peer: Peer) -> bool:
         return not self._first_start and peer.answered < peer.epoch
@@ -68,15 +71,39 @@ class Recovery:
                 stream.quiet_below, stream.moved_at, self._quiet[stream] = stream.witnessed, now, None
 
     def on_moved(self, stream: Stream) -> None:
-        if 0 < stream.quiet_below <= stream.base:
+        """A lying origin can keep what is taken from being delivered, so only own streams must be closed."""
+        if 0 < stream.quiet_below <= (stream.base if stream.own else stream.taken):
             stream.quiet_below = 0
             del self._quiet[stream]
 
     def tick(self, now: float) -> None:
         """Liars can vouch for a value and then not serve it, and only this member's votes may complete it."""
-        for stream in [stream for stream in self._quiet if now > stream.moved_at + self._timing.stall]:
-            stream.quiet_below = 0
-            del self._quiet[stream]
+        for stream in list(self._quiet):
+            if now > stream.moved_at + self._timing.stall:
+                stream.quiet_below = 0
+                del self._quiet[stream]
+            self.on_moved(stream)
+        if self._joining and self._has_lists(now):
+            self._joining, self._started_at = False, now
+            self._history = {stream: stream.witnessed for stream in self._streams}
+        self._history = {
+            stream: count
+            for stream, count in self._history.items()
+            if stream.taken < count and now <= max(stream.moved_at, self._started_at) + self._timing.stall
+        }
+
+    def _has_lists(self, now: float) -> bool:
+        epoch = self._epochs.newest
+        heard = 1 + sum(peer.listed for peer in epoch.peers)
+        waited = now > self._started_at + self._timing.recovery
+        return heard >= (epoch.config.quorum if waited else epoch.config.n)
+
+    def ask_for_cut_lists(self, life: bytes) -> None:
+        """A peer reports an old stream only once, and there was no room for it until others had too."""
+        for peer in self._epochs.newest.peers:
+            if peer.listed and peer.cut_at is not None and peer.cut_at < len(self._streams.by_id):
+                peer.cut_at = None
+                peer.say(Hello(life, False))
 
     # The same, for the peers.
 
@@ -94,7 +121,8 @@ class Recovery:
         outbox.serve(b"", "answer", self._answer(peer, hello.recall))
 
     def _answer(self, peer: Peer, recall: bool) -> Job:
-        yield from reports(list(self._streams))
+        # In the same order at every member, so that lists which are cut short still overlap.
+        yield from reports(sorted(self._streams, key=lambda stream: stream.id))
         life, mark, sent = peer.earlier
         if recall:
             yield from map(Sent, pages(sent.items(), lambda item: len(item[0]) + 8))

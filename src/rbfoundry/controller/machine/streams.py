@@ -102,6 +102,11 @@ class Stream:
         self.saves_votes = False
 
     @property
+    def overtaken(self) -> int:
+        """The slots below this are stable, and are fetched or skipped in the end, whatever the peers do."""
+        return min(self.pruned, self.witnessed)
+
+    @property
     def running_epoch(self) -> Epoch:
         if self.epoch is None:
             raise RuntimeError("a vote was handled in an epoch that is not running")

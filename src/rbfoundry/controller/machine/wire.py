@@ -140,6 +140,7 @@ class Ask(Struct, array_like=True, tag=4):
     stream: StreamId
     start: Count
     stop: Count
+    digests: bool = False  # it wants only their digests, to compare them with a Summary
 
 
 class Witness(Struct, array_like=True, tag=5):
@@ -212,6 +213,15 @@ class Vouch(Struct, array_like=True, tag=14):
     items: Annotated[list[Annotated[bytes, Meta(max_length=_HASH_BYTES)]], _Page]
 
 
+class Summary(Struct, array_like=True, tag=15):
+    """Like Vouch, from a sender that has only one hash of the digests in these slots."""
+
+    stream: StreamId
+    start: Count
+    stop: Count
+    hash: Annotated[bytes, Meta(max_length=_HASH_BYTES)]
+
+
 Section = (
     Votes
     | Again
@@ -228,6 +238,7 @@ Section = (
     | Recall
     | Past
     | Vouch
+    | Summary
 )
 
 _decode_frame = msgspec.msgpack.Decoder(Annotated[list[Section], _Page]).decode

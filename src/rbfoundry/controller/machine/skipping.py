@@ -1,0 +1,143 @@
+"""Decides when a member gives up values that some correct member has pruned, and how many.
+
+It waits for every peer that may still hold the next value. A liar can claim to and never serve it, and a peer
+that is away may not come back, so each peer has only so much time, and earns more by what arrives. That time
+runs only while this member hears its group, so its own silence costs nothing. Without liars a connected
+peer's word is true, and it is waited for without end.
+
+A skip is one jump, to where a peer that still has time holds values again.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.payloads import USUAL_BYTES_A_SECOND, Payloads
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.controller.machine.wire import Ping
+
+_STOPS = 3  # how often a peer that may lie can cut the skips in one gap short
+_SLOW_LINK = 8  # by this factor less must arrive while a correct peer is among the holders
+_RECOVERY = 0.1  # seconds that each peer gets back for a second in which nobody is waited for
+
+
+@dataclass
+class _Gap:
+    end: int
+    growth: int = 0  # by how many slots its end has outrun the member
+    stops: Counter[Peer] = field(default_factory=Counter)
+    landed: bool = False  # the last skip ended where a correct peer's values began
+    lead: int = 0
+
+
+class Skipping:
+    def __init__(self, timing: Timing, epochs: Epochs, payloads: Payloads) -> None:
+        self._timing, self._epochs, self._payloads = timing, epochs, payloads
+        self._gaps: dict[Stream, _Gap] = {}  # until the member is level in that stream
+        self._spent: defaultdict[Peer, float] = defaultdict(float)  # seconds
+        self._ticked_at = self._pinged_at = 0.0
+
+    def note(self, stream: Stream) -> None:
+        """The stream's `overtaken` has risen past what the member has."""
+        gap = self._gaps.setdefault(stream, _Gap(stream.overtaken))
+        gap.growth, gap.end = gap.growth + stream.overtaken - gap.end, stream.overtaken
+
+    def forget(self, stream: Stream) -> None:
+        self._gaps.pop(stream, None)
+
+    def is_waiting(self, stream: Stream) -> bool:
+        return stream in self._gaps and stream.delivered == stream.taken < stream.overtaken
+
+    def on_fetched(self, stream: Stream, cost: int) -> None:
+        """Where all holders may lie, they earn time only by supplying more than is being pruned."""
+        if (gap := self._gaps.get(stream)) is None or stream.taken >= stream.overtaken:
+            return
+        if gap.growth and not self._has_correct_holder(stream):
+            gap.growth -= 1
+            return
+        seconds = self._seconds_for(stream, cost)
+        for peer in self._holders(stream):
+            if peer.outbox is not None:
+                self._spent[peer] = max(self._spent[peer] - seconds, 0.0)
+
+    def tick(self, now: float) -> None:
+        timing = self._timing
+        seconds, self._ticked_at = min(now - self._ticked_at, timing.ask_again), now
+        waiting = [stream for stream in self._gaps if self.is_waiting(stream)]
+        if not waiting:
+            left = ((peer, spent - _RECOVERY * seconds) for peer, spent in self._spent.items())
+            self._spent = defaultdict(float, {peer: spent for peer, spent in left if spent > 0})
+            return
+        if now > self._pinged_at + timing.ask_again / 2:
+            self._pinged_at = now
+            for peer in self._peers(min(waiting, key=lambda stream: stream.name.epoch)):
+                peer.say(Ping(b""))
+        charged = {
+            peer
+            for stream in waiting
+            if self._hears_group(stream, now)
+            for peer in self._holders(stream)
+            if self._may_fail(peer, stream) and self._has_time(peer, stream)
+        }
+        for peer in charged:  # one that has not said what it holds gets less
+            self._spent[peer] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
+
+    def target(self, stream: Stream) -> int | None:
+        """The slot to skip to now, if any."""
+        if not self.is_waiting(stream) or any(self._has_time(peer, stream) for peer in self._holders(stream)):
+            return None
+        gap, floor, stopper = self._gaps[stream], stream.overtaken, None
+        liars = self._liars(stream)
+        for peer in self._peers(stream):
+            trusted = self._has_time(peer, stream) and not (liars and gap.stops[peer] >= _STOPS)
+            if trusted and stream.taken < peer.floor(stream.id) < min(floor, peer.taken(stream.id)):
+                floor, stopper = peer.floor(stream.id), peer
+        if stopper is not None:
+            gap.stops[stopper] += 1
+        # Under load the oldest values are gone before they can be fetched, so each further skip aims higher.
+        gap.lead = 4 * gap.lead + 3 if gap.landed else 0
+        gap.landed, gap.growth = stopper is None or not liars, 0
+        return floor + min(gap.lead, max(stream.stable - floor, 0) // 2)
+
+    def _holders(self, stream: Stream) -> list[Peer]:
+        """The peers that may hold the next value, by their last word."""
+        return [
+            peer
+            for peer in self._peers(stream)
+            if peer.floor(stream.id) <= stream.taken
+            and (stream.taken < peer.taken(stream.id) or not peer.listed)
+            and not peer.convicted
+        ]
+
+    def _may_fail(self, peer: Peer, stream: Stream) -> bool:
+        return peer.outbox is None or self._liars(stream) > 0
+
+    def _has_time(self, peer: Peer, stream: Stream) -> bool:
+        spent = self._spent.get(peer, 0.0) - self._timing.overdue
+        if spent < 0 or not self._may_fail(peer, stream):
+            return True
+        return peer.outbox is not None and spent < self._seconds_for(stream, self._payloads.received(stream))
+
+    def _has_correct_holder(self, stream: Stream) -> bool:
+        holders = sum(peer.listed and peer.outbox is not None for peer in self._holders(stream))
+        return holders > self._liars(stream)
+
+    def _seconds_for(self, stream: Stream, size: int) -> float:
+        return size and size / USUAL_BYTES_A_SECOND * (_SLOW_LINK if self._has_correct_holder(stream) else 1)
+
+    def _hears_group(self, stream: Stream, now: float) -> bool:
+        since = now - self._timing.ask_again
+        return any(
+            1 + sum(peer.outbox is not None and peer.heard_at > since for peer in epoch.members())
+            >= epoch.config.quorum
+            for epoch in self._epochs.judges(stream.name.epoch)
+        )
+
+    def _peers(self, stream: Stream) -> list[Peer]:
+        judges = self._epochs.judges(stream.name.epoch)
+        return list(dict.fromkeys(peer for epoch in judges for peer in epoch.peers))
+
+    def _liars(self, stream: Stream) -> int:
+        return max(epoch.config.liars for epoch in self._epochs.judges(stream.name.epoch))
