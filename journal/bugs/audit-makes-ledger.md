@@ -1,0 +1,12 @@
+# `audit` with no options makes an empty ledger, and says that all holds
+
+Status: open. Rank 3. Found by the testing of the operator's tools.
+
+**Promise.** `audit`, `withdraw`, `requests` and the other commands about what is saved never make a ledger: they exit 2.
+
+**How it shows.** `scripts/operator/audit_makes_ledger.py`. On a machine of a cluster, with the variables of `cluster.env` set, `rbfoundry audit`
+as docs/internals/cluster.md prints it formats a ledger in `~/.local/share/rbfoundry`, prints "0 audited: 0 disputed" and exits 0. The cluster's
+ledger is not audited. `rbfoundry withdraw BUILD` goes to the same empty ledger. It repeated 3 of 3. With `--control`, `--data` names that folder,
+and the command exits 2.
+
+**Cause.** `consulted` (cli/connect.py) calls `require_ledger` only if `--data` was given, and so never for the default folder.
