@@ -5,25 +5,30 @@ while the next goes on, so no alarm waits for the database. By then most rows of
 
 After a failed sync the member stops, but the page cache may go on showing bytes that the disk lacks. So a
 start writes again all that the last life may have left unsynced, before anything is built on it.
+
+Each row of the database has a checksum of its key and value. A member that reads a damaged row stops.
+A damaged key could hide rows, but a search that it misleads ends beside it, so neighbours are checked too.
 """
 
+import fcntl
 import os
 import secrets
 import sqlite3
+import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import msgspec
 
 from rbfoundry.controller.machine.store import OPEN, PART, PENDING, VALUE
-from rbfoundry.controller.machine.wire import encode
-from rbfoundry.controller.migration import migrate
-from rbfoundry.controller.redo import Redo
+from rbfoundry.controller.machine.wire import Malformed, encode
+from rbfoundry.controller.migration import mend, migrate
+from rbfoundry.controller.redo import ADVICE, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import make_folder, sync_path
 
-FORMAT = 3
+FORMAT = 4
 _PRAGMAS = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA page_size = 8192;
@@ -36,8 +41,15 @@ PRAGMA journal_size_limit = 33554432;
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
 _SCHEMA = """
 BEGIN;
-CREATE TABLE small (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
-CREATE TABLE large (key BLOB PRIMARY KEY, value BLOB);
+CREATE TABLE small (key BLOB PRIMARY KEY, value BLOB, sum INTEGER) WITHOUT ROWID;
+CREATE TABLE large (key BLOB PRIMARY KEY, value BLOB, sum INTEGER);
+"""
+_FROM_FORMAT_3 = """
+BEGIN;
+ALTER TABLE small ADD COLUMN sum INTEGER;
+ALTER TABLE large ADD COLUMN sum INTEGER;
+UPDATE small SET sum = checksum(key, value);
+UPDATE large SET sum = checksum(key, value);
 """
 _TABLES = ["large" if first in PART + PENDING + VALUE else "small" for first in range(256)]  # by a key's byte
 _BRIEF = frozenset(OPEN + PENDING)
@@ -50,6 +62,10 @@ Rows = dict[bytes, bytes | None]
 _decode_record = msgspec.msgpack.Decoder(Rows).decode
 
 
+def _checksum(key: bytes, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key))
+
+
 class Disk:
     def __init__(self, folder: Path) -> None:
         self._fresh: Rows = {}  # what the redo file lacks
@@ -57,14 +73,17 @@ class Disk:
         self._handed: Rows = {}  # the last round, which the thread is writing
         self._stored_brief: set[bytes] = set()  # the database's keys of open instances and pending broadcasts
         self._in_redo = True  # the last commit was small enough
-        path = folder / "history.db"
+        self._folder, path = folder, folder / "history.db"
         try:
             make_folder(folder, secret=True)
             with ExitStack() as files:
+                # SQLite's own lock is lost when anything in this process closes a copy of its descriptor.
+                files.callback(os.close, lock := os.open(folder, os.O_RDONLY))
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 self._open(path, files)
                 self._files = files.pop_all()
-        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
-            if "locked" in str(error):
+        except (OSError, sqlite3.Error, msgspec.DecodeError, Malformed) as error:
+            if isinstance(error, BlockingIOError) or "locked" in str(error):
                 raise InputError(f"{folder}: another controller is running on this folder") from None
             raise InputError(f"{path}: cannot open a controller's history there: {error}") from None
 
@@ -79,24 +98,30 @@ class Disk:
         files.callback(self._redo.close)
         for suffix in "", "-wal", "-redo":  # they hold the keys of epochs that are still open
             os.chmod(f"{path}{suffix}", 0o600)
-        if version < FORMAT:
+        if version < 3:
             db.executescript(_SCHEMA)
             for rows in migrate(db, version, self._redo) if version else ():
                 self._write(rows)
-            db.execute(f"PRAGMA user_version = {FORMAT}")
+        elif version == 3:
+            db.create_function("checksum", 2, _checksum)
+            db.executescript(_FROM_FORMAT_3)
         self._writer = files.enter_context(ThreadPoolExecutor(1))
         for table in _BRIEF:
             query = f"SELECT key FROM {_TABLES[table]} WHERE key >= ? AND key < ?"
             self._stored_brief.update(
                 key for (key,) in db.execute(query, (bytes([table]), bytes([table + 1])))
             )
-        named = db.execute("SELECT value FROM small WHERE key = ?", (_ROUND,)).fetchone()
+        named = self._read(_ROUND)
         replayed: Rows = {}
         for later in (0, 1) if named else ():
-            for record in self._redo.records(int.from_bytes(named[0]) + later):
+            for record in self._redo.records(int.from_bytes(named or b"") + later, strict=version >= 3):
                 replayed |= _decode_record(record)
+        self._write(replayed)
+        if version < FORMAT:
+            self._write(mend(db))
+            db.execute(f"PRAGMA user_version = {FORMAT}")
         self._redo.begin(1 + secrets.randbits(63))
-        self._writing = self._writer.submit(self._end_round, replayed, self._redo.round)
+        self._writing = self._writer.submit(self._end_round, {}, self._redo.round)
         self._wait()
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         sync_path(Path(f"{path}-wal"))  # an old log that came back from before that would undo the new round
@@ -113,8 +138,30 @@ class Disk:
             if key in rows:
                 return rows[key]
         self._wait()
-        row = self._db.execute(f"SELECT value FROM {_TABLES[key[0]]} WHERE key = ?", (key,)).fetchone()
-        return row[0] if row else None
+        return self._read(key)
+
+    def _read(self, key: bytes) -> bytes | None:
+        row = self._db.execute(f"SELECT * FROM {_TABLES[key[0]]} WHERE key = ?", (key,)).fetchone()
+        if row is None:
+            self._rows(key, b"", 1)
+        return self._checked(*row) if row else None
+
+    def _rows(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        query, found = f"SELECT * FROM {_TABLES[start[0]]} WHERE key", []
+        for row in self._db.execute(f"{query} < ? ORDER BY key DESC LIMIT 1", (start,)).fetchall():
+            self._checked(*row)
+        with closing(self._db.execute(f"{query} >= ? ORDER BY key LIMIT ?", (start, limit))) as rows:
+            for key, value, checksum in rows:
+                self._checked(key, value, checksum)
+                if key >= stop:
+                    break
+                found.append((key, value))
+        return found
+
+    def _checked(self, key: object, value: object, checksum: object) -> bytes:
+        if isinstance(key, bytes) and isinstance(value, bytes) and _checksum(key, value) == checksum:
+            return value
+        raise OSError(f"{self._folder} is damaged. {ADVICE}")
 
     def put(self, key: bytes, value: bytes | None) -> None:
         self._fresh[key] = value
@@ -123,9 +170,9 @@ class Disk:
         self._wait()
         self._write(self._recent | self._fresh)
         self._recent = {}
-        query = f"SELECT key, value FROM {_TABLES[prefix[0]]} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        rows = self._db.execute(query, (prefix + start, prefix + _ABOVE, limit))
-        return [(key[len(prefix) :], value) for key, value in rows]
+        return [
+            (key[len(prefix) :], value) for key, value in self._rows(prefix + start, prefix + _ABOVE, limit)
+        ]
 
     def commit(self) -> None:
         if not self._in_redo:
@@ -159,12 +206,12 @@ class Disk:
         self._db.commit()
 
     def _write(self, rows: Rows) -> None:
-        kept: dict[str, list[bytes]] = {"small": [], "large": []}  # keys and values in turn
-        gone: dict[str, list[bytes]] = {"small": [], "large": []}
+        kept: dict[str, list[bytes | int]] = {"small": [], "large": []}  # keys, values and checksums in turn
+        gone: dict[str, list[bytes | int]] = {"small": [], "large": []}
         for key, value in rows.items():
             table = _TABLES[key[0]]
             if value is not None:
-                kept[table] += key, value
+                kept[table] += key, value, _checksum(key, value)
                 if key[0] in _BRIEF:
                     self._stored_brief.add(key)
             elif key[0] not in _BRIEF or key in self._stored_brief:
@@ -172,9 +219,9 @@ class Disk:
                 self._stored_brief.discard(key)
         for table in kept:
             self._execute(f"DELETE FROM {table} WHERE key IN ({{}})", "?", gone[table])
-            self._execute(f"INSERT OR REPLACE INTO {table} VALUES {{}}", "(?, ?)", kept[table])
+            self._execute(f"INSERT OR REPLACE INTO {table} VALUES {{}}", "(?, ?, ?)", kept[table])
 
-    def _execute(self, statement: str, item: str, fields: list[bytes]) -> None:
+    def _execute(self, statement: str, item: str, fields: list[bytes | int]) -> None:
         """Many items to a statement, since each one waits for the interpreter's lock. Few sizes recur."""
         start, width = 0, item.count("?")
         for count in _STATEMENT_SIZES:

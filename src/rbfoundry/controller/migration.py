@@ -1,11 +1,11 @@
-"""Turns a data folder of formats 1 and 2 (versions 0.1.0 to 0.3.0) into today's rows.
+"""Turns a data folder of formats 1 and 2 (versions 0.1.0 to 0.3.0) into today's rows, and mends format 3.
 
 The old streams become streams of epoch 0. Every member converts a value to the same bytes, so one that was
 behind can still fetch them from the others. Positions, ids and the program's bookmark stay as they were.
 """
 
 import sqlite3
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,10 +14,10 @@ from msgspec.structs import astuple, replace
 
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.doubt import Trust
-from rbfoundry.controller.machine.log import ENTRY_OVERHEAD, Entry, Highest, Kind, seen_key
+from rbfoundry.controller.machine.log import Entry, Highest, Kind, cost, seen_key
 from rbfoundry.controller.machine.origin import pending_key
-from rbfoundry.controller.machine.payloads import part_rows
-from rbfoundry.controller.machine.store import slot_key
+from rbfoundry.controller.machine.payloads import part_keys, part_rows
+from rbfoundry.controller.machine.store import read_slot_key, slot_key
 from rbfoundry.controller.machine.streams import VALUE_ROW, StreamRow
 from rbfoundry.controller.machine.wire import (
     LAST_TIME,
@@ -28,6 +28,7 @@ from rbfoundry.controller.machine.wire import (
     Value,
     encode,
     flow_of,
+    read_value,
 )
 from rbfoundry.controller.redo import Redo
 
@@ -50,7 +51,7 @@ def _value(tag: bytes, payload: bytes) -> Value:
 class _Stream:
     def __init__(self, old_id: bytes, head: bytes, origin: str, taken: int, floor: int) -> None:
         self.old_id, self.id = old_id, _stream_id(old_id, origin)
-        self.floor, self.delivered, self.taken, self.latest, self.size = floor, taken, taken, 0, 0
+        self.floor, self.delivered, self.taken, self.latest = floor, taken, taken, 0
         *_, after, self._repeats = msgspec.msgpack.decode(head)
         self._after = tuple((_stream_id(earlier, origin), count) for earlier, count in after[-MAX_AFTER:])
 
@@ -89,13 +90,40 @@ def migrate(db: sqlite3.Connection, version: int, redo: Redo) -> Iterator[Rows]:
     stable = dict(notes.get("after", []))
     for each in streams.values():
         counts_now = each.floor, each.delivered, each.delivered, each.taken, stable.get(each.old_id, 0)
-        yield {tables.STREAM + each.id: encode(StreamRow(*counts_now, each.latest, each.size))}
+        yield {tables.STREAM + each.id: encode(StreamRow(*counts_now, each.latest, 0))}
     yield {tables.FLOW + flow: encode(marks) for flow, marks in highest.items()}
     yield {tables.NOTE + key.encode(): saved[key] for key in _KEPT_NOTES if key in saved}
     trust = Trust([], None if notes.get("lost") else 0)
     yield {tables.NOTE + b"position": encode(position), tables.NOTE + b"trust": encode(trust)}
     for table in "notes", "streams", "log", "outgoing", "held":
         db.execute(f"DROP TABLE IF EXISTS {table}")
+
+
+def mend(db: sqlite3.Connection) -> Rows:
+    """Counts each stream's history anew, and drops the payloads that belong to nothing."""
+
+    def rows(table: str, first: bytes, columns: str = "key, value") -> sqlite3.Cursor:
+        query = f"SELECT {columns} FROM {table} WHERE key >= ? AND key < ?"
+        return db.execute(query, (first, bytes([first[0] + 1])))
+
+    streams = {
+        key[1:]: msgspec.msgpack.decode(data, type=StreamRow) for key, data in rows("small", tables.STREAM)
+    }
+    sizes: Counter[bytes] = Counter()
+    stray = {key for (key,) in rows("large", tables.PART, "key")}
+    for key, data in rows("large", tables.VALUE):
+        (stream, slot), raw = read_slot_key(key[1:]), data[VALUE_ROW.size :]
+        value = read_value(raw) if raw else None
+        stray.difference_update(part_keys(stream, slot, value) if value else ())
+        if slot < streams[stream].base:
+            sizes[stream] += cost(StreamName.read(stream), raw, value)
+    for key, data in rows("small", tables.OPEN):
+        for raw, *_ in msgspec.msgpack.decode(data):
+            stray.difference_update(part_keys(*read_slot_key(key[1:]), read_value(raw)))
+    counted = {
+        tables.STREAM + stream: encode(replace(row, size=sizes[stream])) for stream, row in streams.items()
+    }
+    return {**dict.fromkeys(stray), **counted}
 
 
 def _entry(
@@ -108,11 +136,9 @@ def _entry(
     payload: bytes,
 ) -> Rows:
     key, flow = tables.ENTRY + position.to_bytes(8), flow_of(stream.id)
-    stream.size += ENTRY_OVERHEAD
     if _KINDS[kind] is Kind.MISSED:
         entry = Entry(Kind.MISSED, stream.id, int(payload))
         return {key: encode(entry), slot_key(tables.VALUE, stream.id, slot): VALUE_ROW.pack(position, True)}
-    stream.size += len(payload)
     value, rows = stream.rows(slot, tag, payload, position, True)
     value_id, marks = value.id(flow), highest[flow]
     marks.id, marks.version = max(marks.id, value_id), max(marks.version, (value.time, value_id))

@@ -113,10 +113,10 @@ class Watch:
         What few have taken in an epoch that has ended may never be delivered by anyone.
         """
         epoch = self._epochs.newest
-        holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
-        is_due = stream.epoch in self._epochs.open or holders + 1 >= epoch.config.quorum
+        have = [peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox]
+        is_due = stream.epoch in self._epochs.open or (all(have) and len(have) + 1 >= epoch.config.quorum)
         has_room = slot < stream.base + epoch.config.limits.slots  # or else it waits for another stream
-        return has_room and (slot < stream.overtaken or (is_due and holders > epoch.config.liars))
+        return has_room and (slot < stream.overtaken or (is_due and sum(have) > epoch.config.liars))
 
     def _is_with_peers(self, stream: Stream) -> bool:
         """A stable value may be with a peer that is away. But where n <= 2f, all who had it can be gone."""

@@ -226,11 +226,11 @@ class Payloads:
         candidate, origin = fetch.candidate, fetch.stream.name.origin
         voters = [vote[0] for vote in candidate.receipts]
         recallers = [vote[0] for vote in fetch.stream.instances[fetch.slot].recalled]
-        names = dict.fromkeys((origin, *candidate.witnesses, *voters, *recallers))
-        if candidate.witnesses:
-            names |= {name: None for name, peer in self._peers.items() if _holds(peer, fetch)}
-        named = map(self._peers.get, names)
+        named = (self._peers.get(name) for name in (origin, *candidate.witnesses, *voters, *recallers))
         sources = [peer for peer in named if peer and peer.outbox and peer.name not in fetch.tried]
+        if not sources and candidate.witnesses:  # its other witnesses may have only a digest
+            others = (peer for peer in self._peers.connected() if peer.name not in fetch.tried)
+            sources = [peer for peer in others if _holds(peer, fetch)]
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
             candidate.unobtainable, fetch.origin_rate = True, 0.0

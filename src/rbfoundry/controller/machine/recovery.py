@@ -79,7 +79,7 @@ class Recovery:
     def tick(self, now: float) -> None:
         """Liars can vouch for a value and then not serve it, and only this member's votes may complete it."""
         for stream in list(self._quiet):
-            if now > stream.moved_at + self._timing.stall:
+            if now > stream.moved_at + self._timing.stall and not self._awaits_own_payload(stream):
                 stream.quiet_below = 0
                 del self._quiet[stream]
             self.on_moved(stream)
@@ -91,6 +91,14 @@ class Recovery:
             for stream, count in self._history.items()
             if stream.taken < count and now <= max(stream.moved_at, self._started_at) + self._timing.stall
         }
+
+    def _awaits_own_payload(self, stream: Stream) -> bool:
+        """Later slots may hold its highest version, so one source that stalls must not end the wait."""
+        liars = self._epochs.newest.config.liars
+        return stream.own and any(
+            len(each.witnesses) > liars and not (each.held or each.unobtainable)
+            for each in stream.candidates(stream.taken)
+        )
 
     def _has_lists(self, now: float) -> bool:
         epoch = self._epochs.newest
