@@ -267,10 +267,10 @@ def test_a_region_that_is_merged_or_partly_left_out(read):
     assert [group.n for group in read(patchy).groups] == [3, 4]
 
 
-def test_a_group_may_span_substations(read):
-    for parts in (("abc", "def"), "abcdef"):
+def test_a_group_may_span_substations_that_could_not_each_hold_a_group(read):
+    for parts, fault in ((("abc", "def"), "byzantine:1"), ("abcdef", "crash:1")):
         text = by_place("Substation", *((f"S{names}", "G", names) for names in parts))
-        assert values(read(text)) == [("G", 6, "crash:1", 30)]
+        assert values(read(text.replace("crash:1", fault))) == [("G", 6, fault, 30)]
 
 
 @pytest.mark.parametrize(

@@ -4,12 +4,13 @@ Every word of a failure kind must be known, so "not byzantine" or "crash and res
 """
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import lru_cache
 from typing import Literal
 
-from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.sheets import UNCALCULATED, fold
 
 Both = Literal["separately", "together"]
 
@@ -23,7 +24,7 @@ _NUMBER_WORDS = {word: number for number, word in enumerate(_SMALL_NUMBERS)} | {
 _AROUND_NUMBER = re.compile(
     r"^(?:'|<=|≤|up to|at most|max(?:imum)?\.?|[nf] ?=) ?"
     r"| ?(?:messages?|msgs?|controllers?|nodes?|devices?|units?|faults?|failures?"
-    r"|max)(?: ?(?:/|per) ?broadcast)?$"
+    r"|steps?|rounds?|max)(?: ?(?:/|per) ?broadcast)?$"
 )
 _GROUPED = re.compile(r"[1-9]\d{0,2}(?:([,' \u2019])\d{3})(?:\1\d{3})*(?:\.0+)?|[1-9](?:\.\d{3})+(?:,0+)?")
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
@@ -33,6 +34,7 @@ _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 def whole_number(cell: str) -> int:
     """Reads 90, "90.0", "1,000", "1 000", "max 90 msgs" and "two"."""
     text = _AROUND_NUMBER.sub("", fold(cell))
+    _require_result(text)
     if text in _NUMBER_WORDS:
         return _NUMBER_WORDS[text]
     if len(text) <= 24 and _GROUPED.fullmatch(text):
@@ -44,16 +46,37 @@ def whole_number(cell: str) -> int:
     raise Unreadable("is not a whole number")
 
 
+def _require_result(text: str) -> None:
+    if text == fold(UNCALCULATED):
+        raise Unreadable("is a formula that was not calculated; recalculate the workbook and save it again")
+
+
 def fault_count(cell: str) -> int:
     """A number of failures, which planners also write as a contingency: "N-2"."""
+    if fold(cell) in ("none", "no", "nil"):
+        return 0
     return whole_number(re.sub(r"^n ?[-\u2013\u2212] ?(?=\d)", "", fold(cell)))
+
+
+def step_limit(cell: str) -> int | None:
+    is_free = re.fullmatch(r"none|no limit|unlimited|any|n/a|[-\u2013\u2014]", fold(cell))
+    return None if is_free else whole_number(cell)
+
+
+def reads(read: Callable[[str], object], cell: str) -> bool:
+    try:
+        read(cell)
+    except Unreadable:
+        return False
+    return True
 
 
 def yes_or_no(cell: str) -> bool:
     if fold(cell) in ("yes", "y", "true", "1", "x", "uniform", "required"):
         return True
-    if fold(cell) in ("", "no", "n", "false", "0", "-"):
+    if fold(cell) in ("", "no", "n", "none", "false", "0", "-"):
         return False
+    _require_result(fold(cell))
     raise Unreadable("is neither yes nor no")
 
 
@@ -70,11 +93,17 @@ class Kind:
         return all(count is not None for _, count in self.counts)
 
 
+CRASH_WORDS = (
+    r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
+    r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)"
+)
+LIAR_WORDS = (
+    r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
+    r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?"
+)
 _WORDS = {
-    "crash": r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
-    r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)",
-    "byzantine": r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
-    r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?",
+    "crash": CRASH_WORDS,
+    "byzantine": LIAR_WORDS,
     "uniform": "uniform",
     "separately": "or|either|separately",
     "together": r"\+|plus|mixed|together|simultaneous(?:ly)?|at once|at the same time",
@@ -95,6 +124,7 @@ _MODEL_SYNTAX = re.compile(
 def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)
+    _require_result(text)
     words = _classify(text)
     said = {name for name, _ in words}
     counts = _pair_up([word for word in words if word[0] in ("crash", "byzantine", "number")])

@@ -1,103 +1,60 @@
-"""Finds the header row of an inventory, and which column holds what, by the columns' usual names."""
+"""Finds the header rows of an inventory, and which column holds what."""
 
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice
+from itertools import islice, pairwise, zip_longest
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet import cells
 from rbfoundry.fleet.sheets import Row, Sheet, fold
+from rbfoundry.fleet.titles import HISTORY, NUMBERS, REGION, ROLES, SITE, concern, plain_name, ranks
 
 HEADER_SEARCH_ROWS = 60
 
-REGION = r"(region|area|district|division)"
-_UNIT = r"(controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
-_PLACE = r"(substation|station|site|cluster|zone|feeder|bay|ring|segment)"
-_LABEL = r"( (id|name|no|number|code|tag|ref))?"
-_FAULT = r"(failure|fault|faulty|failed|threat)"
-_KIND = rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?"
-_CRASH = r"(crash|crashes|crashed|crashers|fail stop)"
-_OUTAGE = r"(outages?|dead|offline|down|power (loss|losses|cuts|failures))"
-_LIAR = r"(byzantine|liars|lying|malicious|compromised|hacked|hijacked|rogue)"
-_HOW_MANY = r"((max|maximum|number|no|num|n|count|total|tolerated|tolerate|required) (of |to )?)*"
-_SUFFIX = rf"( ({_FAULT}s?|{_UNIT}s))*( (count|number|tolerance|tolerated|allowed|to (tolerate|survive)))?"
-_MESSAGE = r"(message|msg)s?"
-
-# For each role, patterns for a whole column name, the surest first.
-_NAMES = {
-    "group": (rf"(\w+ )?(group|grp){_LABEL}", rf"{_PLACE}{_LABEL}", "name"),
-    "controller": (
-        rf"(controller|ctrl){_LABEL}",
-        rf"{_UNIT}{_LABEL}",
-        rf"(controller )?serial{_LABEL}|host ?name",
-    ),
-    "size": (
-        rf"n|(group )?size( n)?|{_HOW_MANY}{_UNIT}s( (in|per) group| n)?|{_UNIT}s? (count|qty|quantity)",
-        "qty|quantity",
-    ),
-    "kind": (
-        rf"{_KIND}|(kind|type) of {_FAULT}s?",
-        r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
-        "kind",
-    ),
-    "count": (
-        rf"f|{_HOW_MANY}{_FAULT}s?{_SUFFIX}( f)?|(fault )?tolerance|(must |to )?tolerate[sd]?"
-        r"|max f|f max|contingency",
-        "count|how many|number",
-    ),
-    "crashes": (rf"{_HOW_MANY}{_CRASH}{_SUFFIX}", rf"{_HOW_MANY}{_OUTAGE}{_SUFFIX}"),
-    "liars": (rf"{_HOW_MANY}{_LIAR}{_SUFFIX}", rf"{_HOW_MANY}(cyber )?attack(s|ers){_SUFFIX}"),
-    "uniform": ("uniform( (delivery|agreement|required))?",),
-    "budget": (
-        rf"(max )?({_MESSAGE} |traffic |comms )?budget( {_MESSAGE})?( per \w+)?",
-        rf"(max|maximum|allowed) {_MESSAGE}( per \w+)?|{_MESSAGE} (limit|cap|max|allowed"
-        r"|allowance)( per \w+)?",
-        rf"{_MESSAGE}( per (broadcast|alarm))?",
-    ),
-    "steps": (r"(max|maximum|most|allowed) (steps|rounds)|(steps?|rounds?) (limit|budget|cap|max|allowed)",),
-    "status": (
-        rf"({_UNIT} |service |operational |life ?cycle )?status|life ?cycle"
-        rf"|({_UNIT}|service|operational|life ?cycle) state|(is )?(active|in service|in use)",
-    ),
-    "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
-    "address": (
-        r"(\w+ )?ip( ?v[46])?( addr(ess)?)?|endpoint|host port",
-        r"(network )?addr(ess)?|host( ?name)?",
-    ),
-    "port": (r"(tcp |listen(ing)? )?port( number)?",),
-}
-ROLES = tuple(_NAMES)
 _ADVISORY = ("status", "region", "address", "port")  # a search needs none, so a second one does not stop it
-# A rate, a share, money, another unit or a part: not a plain count.
-_NOT_A_COUNT = re.compile(
-    r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£%]"
-    r"|[(\[].*\b([km] ?(w|v|va|b)|km|bytes|thousands?|k|x? ?1,?000s?|excl|excluding|without)\b"
-)
+_ROWS_SAMPLED = 40
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Layout:
-    """A sheet's header row, and for each role the columns whose names fit it best."""
+    """A header row, and for each role the columns whose names fit it best."""
 
     sheet: Sheet
-    header: Row
+    header: Row  # for a header of two rows, their titles joined, under the lower one's number
     candidates: Mapping[str, list[int]]
-    overrides: Mapping[str, str]
+    overrides: Mapping[str, str]  # those that this header can meet
 
     def column(self, role: str) -> int | None:
         found = self.candidates.get(role)
         return found[0] if found else None
 
     def restarted_at(self, row: Row) -> "Layout | None":
-        """The layout from `row` on, if that is a header again. Its columns may be in another order."""
-        if len(self._titles.intersection(map(fold, row.cells))) < 2:
+        """The layout from `row` on, if that is a header too. Its columns may have another order or name."""
+        filled = [cell for cell in row.cells if cell]
+        if len(filled) < 2 or any(cell[0].isdigit() and fold(cell) not in self._titles for cell in filled):
             return None
-        return _layout(self.sheet, row, self.overrides)
+        shared = len(self._titles.intersection(map(fold, filled)))
+        if shared < 2 and sum(not cell[-1].isdigit() and bool(ranks(cell)) for cell in filled) < 3:
+            return None
+        # A column that was chosen by its letter keeps its title, wherever it now stands.
+        moved = {role: title for role, title in self.chosen.items() if title in row.cells}
+        overrides = {role: moved.get(role, wanted) for role, wanted in self.overrides.items()}
+        again = _layout(self.sheet, row, overrides, is_strict=False)
+        is_header = again and (shared > 1 or again.coverage >= max(3, self.coverage))
+        return again if is_header else None
+
+    def holds_a_requirement(self, row: Row) -> bool:
+        """Whether the row has a failure kind or a number in two columns that should, as no title does."""
+        readers = {"kind": cells.failure_kind} | dict.fromkeys(NUMBERS, cells.fault_count)
+        return sum(cells.reads(read, row.cell(self.column(role))) for role, read in readers.items()) > 1
 
     @cached_property
     def _titles(self) -> set[str]:
-        return {fold(cell) for cell in self.header.cells if cell}
+        written = self.sheet.rows[max(self.header.number - 2, 0) : self.header.number]
+        is_joined = written and written[-1] != self.header
+        return {fold(cell) for cell in (written[0] if is_joined else self.header).cells if cell}
 
     @cached_property
     def chosen(self) -> dict[str, str]:
@@ -108,6 +65,28 @@ class Layout:
     def valued(self) -> set[int]:
         """The columns that name a group or give one of its values."""
         return {columns[0] for role, columns in self.candidates.items() if role != "status"}
+
+    @cached_property
+    def unread(self) -> dict[int, str | None]:
+        """The columns that have no role, each with any unsettled role that it seems to concern."""
+        used = self.valued.union(self.candidates.get("status", ()))
+        return {
+            index: None if role in self.overrides or _numbers_the_rows(self, index) else role
+            for index, title in enumerate(self.header.cells)
+            if index not in used
+            for role in [concern(title)]
+        }
+
+    @cached_property
+    def places(self) -> list[int]:
+        """The region's column, and every other that names a region or a site."""
+        others = [
+            index
+            for index in self.unread
+            if "region" in ranks(title := self.header.cell(index))
+            and re.match(f"{REGION}|{SITE}", plain_name(title))
+        ]
+        return [*self.candidates.get("region", [])[:1], *others]
 
     @property
     def coverage(self) -> int:
@@ -135,45 +114,92 @@ def letter(index: int) -> str:
     return (letter(index // 26 - 1) if index >= 26 else "") + chr(ord("A") + index % 26)
 
 
-def find_layout(sheet: Sheet, overrides: Mapping[str, str]) -> Layout | None:
-    """The row near the top that names the most columns, a group column among them."""
+def find_layout(sheet: Sheet, overrides: Mapping[str, str], is_strict: bool = True) -> Layout | None:
+    """The row near the top that names the most columns, a group column among them.
+
+    If it `is_strict`, the row must have every column of `overrides`.
+    """
     top = islice((row for row in sheet.rows if any(row.cells)), HEADER_SEARCH_ROWS)
-    layouts = (layout for row in top if (layout := _layout(sheet, row, overrides)))
-    return max(layouts, key=lambda layout: len(layout.candidates), default=None)
+    layouts = [layout for row in top if (layout := _layout(sheet, row, overrides, is_strict))]
+    if layouts and (first := layouts[0]).holds_a_requirement(first.header):
+        # The columns were given by their letters, and the file has no header.
+        letters = Row(first.header.number - 1, tuple(map(letter, range(len(first.header.cells)))))
+        given = {role: found for role, found in first.candidates.items() if role in overrides}
+        if "group" in given:
+            return Layout(sheet, letters, given, first.overrides)
+    headers = [layout for layout in layouts if not layout.holds_a_requirement(layout.header)]
+    return max(headers, key=lambda layout: len(layout.candidates), default=None)
 
 
-def _layout(sheet: Sheet, row: Row, overrides: Mapping[str, str]) -> Layout | None:
+def _layout(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: bool) -> Layout | None:
+    layout = _by_titles(sheet, row, overrides, is_strict)
+    below = sheet.rows[row.number] if layout and row.number < len(sheet.rows) else None
+    if not layout or not below or not _continues(layout, below):
+        return layout
+    titles, top = [], ""
+    for own, lower in zip_longest(row.cells, below.cells, fillvalue=""):
+        top = own or top * bool(lower)  # A title may span several of the lower row's.
+        lower = lower.strip("()[]")
+        stands_alone = not top or (not own and ranks(lower)) or (ranks(lower) and not ranks(top))
+        titles.append(lower if stands_alone else f"{top} ({lower})" if lower and lower != top else top)
+    # The engineer names a column by its upper title.
+    letters = {role: letter(layout.candidates[role][0]) for role in layout.overrides if role in layout.chosen}
+    return _by_titles(sheet, Row(below.number, tuple(titles)), {**overrides, **letters}, is_strict) or layout
+
+
+def _continues(layout: Layout, row: Row) -> bool:
+    """Whether the row under a header holds units or lower titles."""
+    group, controller = (row.cell(layout.column(role)) for role in ("group", "controller"))
+    numbers = [row.cell(layout.column(role)) for role in NUMBERS]
+    return (
+        all(cell[:1] in ("", "(", "[", "-") for cell in (group, controller))
+        and not any(cells.reads(cells.fault_count, cell) for cell in numbers)
+        and any(re.search(r"[^\W\d]|[$€£¥%]", cell) and len(cell) < 30 for cell in numbers)
+    )
+
+
+def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: bool) -> Layout | None:
     found: dict[str, list[int]] = {}
+    met = {role: "none" for role, wanted in overrides.items() if wanted.lower() == "none"}
+    filled = [index for index, cell in enumerate(row.cells) if cell]
     for role, wanted in overrides.items():
-        if wanted.lower() == "none":
+        if role in met:
             continue
-        filled = [index for index, cell in enumerate(row.cells) if cell]
-        found[role] = [index for index in filled if fold(row.cells[index]) == fold(wanted)] or [
+        if named := [index for index in filled if fold(row.cells[index]) == fold(wanted)] or [
             index for index in filled if letter(index) == wanted.upper()
-        ]
-        if not found[role]:
+        ]:
+            found[role], met[role] = named, wanted
+        elif is_strict:
             return None
-    names = [_plain_name(cell) for cell in row.cells]
-    for role, patterns in _NAMES.items():
-        if role in overrides:
-            continue
+    layout = Layout(sheet, row, found, met)
+    for role in ROLES:
         taken = {index for indexes in found.values() for index in indexes}
-        # Beside a failure kind, "Outages" or "Attacks" is a history and not a requirement.
-        for pattern in patterns[:1] if role in ("crashes", "liars") and "kind" in found else patterns:
-            if fits := [i for i, name in enumerate(names) if i not in taken and re.fullmatch(pattern, name)]:
-                found[role] = fits
-                break
-    return Layout(sheet, row, found, overrides) if "group" in found and len(found) > 1 else None
+        fits = {
+            index: rank
+            for index in filled
+            if (rank := ranks(row.cells[index]).get(role)) is not None
+            and index not in taken
+            and not (role in ("crashes", "liars") and rank == HISTORY and "kind" in found)
+            and not _numbers_the_rows(layout, index)
+        }
+        if fits and role not in met:
+            found[role] = [index for index, rank in fits.items() if rank == min(fits.values())]
+        if "group" not in found:
+            return None
+    return layout if len(found) > 1 else None
 
 
-def _plain_name(cell: str) -> str:
-    """Lower-case words, without punctuation or a remark in brackets: "MsgBudget (max)" is "msg budget"."""
-    name = fold(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", cell[:100]))
-    if _NOT_A_COUNT.search(name):
-        return ""
-    name = re.sub(r"\(.*?\)|\[.*?\]", " ", name).replace("#", " number ")
-    name = re.sub(r"/ ?(?=broadcast|alarm)", " per ", name)
-    name = " ".join(re.findall(r"[^\W_]+", name))
-    # "Failure kind 2" must compete with "Failure kind", or a second requirement would go unread.
-    another = re.fullmatch(rf"(second |secondary |other |2nd )?(?P<kind>{_KIND})( \d)?", name)
-    return another["kind"] if another else name
+def _numbers_the_rows(layout: Layout, column: int) -> bool:
+    """Whether a column that is called just "#", "Number" or "N" gives each row its number."""
+    name = plain_name(layout.header.cell(column))
+    if name not in ("n", "number"):
+        return False
+    rows = layout.sheet.rows[layout.header.number : layout.header.number + _ROWS_SAMPLED]
+    numbers = [int(cell) for row in rows if re.fullmatch(r"\d{1,9}", cell := row.cell(column).rstrip("."))]
+    rises = [later - earlier == 1 for earlier, later in pairwise(numbers)]
+    counts_up = len(rises) > 1 and 3 * sum(rises) > 2 * len(rises)
+    leads = column < (layout.column("group") or 0)
+    if name == "n":
+        return numbers[:1] in ([0], [1]) or (leads and counts_up)
+    follows_the_kind = column - 1 == layout.column("kind")
+    return leads or counts_up or (not follows_the_kind and numbers in ([1], [1, 2]))

@@ -1,36 +1,36 @@
-"""Casts doubt on groups whose rows may be split over two names, or may be two groups under one name.
+"""Casts doubt on groups whose rows may be split over two names, or filed under another's.
 
 Either slip gives a plausible size that is wrong, and a protocol that is proven for the wrong group.
 """
 
 import re
+import unicodedata
 from collections import Counter
 from difflib import get_close_matches
 from itertools import groupby, pairwise, zip_longest
 from operator import itemgetter
 
-from rbfoundry.fleet.columns import REGION
-from rbfoundry.fleet.entries import Entry, Listing
-from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.sheets import FOOTNOTE, fold
 
 _ALIKE = 0.8  # the share of two names that must match
 _COMPARED = 80  # letters of a name
-_WHOLE_GROUP = 4  # controllers in one place that could survive a liar by themselves
+_LONG_WORD = 5  # letters; shorter words that differ in one are seldom slips
 _MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
 
 
-def cast_doubts(listings: list[Listing], notes: list[str]) -> None:
+def cast_doubts(listings: list[Listing]) -> None:
     counted = {fold(listing.name): listing for listing in listings if _is_counted_by_rows(listing)}
     _lookalikes(counted)
     _several_in_one_cell(counted)
     _misspellings(counted)
+    _repeated_misspellings(counted)
     _misfiled(counted)
     _on_several_sheets(counted)
-    _reused_names(listings, notes)
 
 
 def _is_counted_by_rows(listing: Listing) -> bool:
-    return bool(listing.entries[0]["group"]) and any(
+    return any(entry["group"] for entry in listing.entries) and any(
         entry["controller"] and not entry["size"] for entry in listing.entries
     )
 
@@ -39,7 +39,9 @@ def _lookalikes(listings: dict[str, Listing]) -> None:
     """Such as "SUB-01" and "Sub 1"."""
     by_words: dict[tuple[str, ...], list[Listing]] = {}
     for name, listing in listings.items():
-        if words := tuple(word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", name)):
+        plain = unicodedata.normalize("NFKD", re.sub(r"\((cont\w*|new)\W*$", "", FOOTNOTE.sub("", name)))
+        plain = re.sub(r"[\u0300-\u036f]|(?<=[a-z])[\W_]+(?=[a-z]{3})", "", plain)
+        if words := tuple(word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", plain)):
             by_words.setdefault(words, []).append(listing)
     for alike in by_words.values():
         for listing, other in pairwise([*alike, alike[0]]):
@@ -62,6 +64,31 @@ def _misspellings(listings: dict[str, Listing]) -> None:
             listings[other].doubts.append(f"{_cited(slip)} has one controller, and may mean this group")
 
 
+def _repeated_misspellings(listings: dict[str, Listing]) -> None:
+    """Two names that are one slip of the hand apart, where nothing else tells their groups apart."""
+    by_rest: dict[str, dict[str, None]] = {}
+    for name in listings:
+        by_rest.setdefault(name, {})[name] = None
+        for word in re.finditer(rf"[^\W\d_]{{{_LONG_WORD},}}", name[:_COMPARED]):
+            for index in range(word.start() + 1, word.end()):
+                by_rest.setdefault(name[:index] + name[index + 1 :], {})[name] = None
+    # Three or more such names are a scheme, and so are two that end in different letters: "ZoneA", "ZoneB".
+    for name, other in {tuple(names): None for names in by_rest.values() if len(names) == 2}:
+        one, its = listings[name], listings[other]
+        if name[:-1] != other[:-1] and _could_be_one(one, its):
+            one.doubts.append(f"{_cited(its)} may be the same group; spell them alike, or give the sizes")
+            its.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
+
+
+def _could_be_one(one: Listing, other: Listing) -> bool:
+    def said(listing: Listing, role: str) -> set[str]:
+        return {fold(entry[role]) for entry in listing.entries} - {""}
+
+    pairs = [(said(one, role), said(other, role)) for role in (*GROUP_ROLES, "region")]
+    agree = all(not mine or not its or mine & its for mine, its in pairs)
+    return agree and said(one, "controller").isdisjoint(said(other, "controller"))
+
+
 def _misfiled(listings: dict[str, Listing]) -> None:
     """Where a file keeps each group's rows together, rows that stand among another group's are suspect."""
     rows = [(entry, name) for name, listing in listings.items() for entry in listing.entries]
@@ -70,9 +97,8 @@ def _misfiled(listings: dict[str, Listing]) -> None:
     is_split = Counter(name for name, _ in blocks) - Counter(listings.keys())
     if is_split.total() > 2 + len(listings) // 4:
         return  # It is in some other order.
-    # Controllers that were added later stand at the end, each by itself.
-    while blocks and len(blocks[-1][1]) == 1 and is_split[blocks[-1][0]]:
-        blocks.pop()
+    del blocks[_start_of_additions(blocks) :]
+    is_split = Counter(name for name, _ in blocks) - Counter({name for name, _ in blocks})
     names = ["", *(name for name, _ in blocks), ""]
     for before, (name, block), after in zip(names, blocks, names[2:], strict=False):
         is_stray = len(block) == 1 and is_split[name]
@@ -84,6 +110,23 @@ def _misfiled(listings: dict[str, Listing]) -> None:
                 )
                 listings[name].doubts.append(doubt)
                 listings[other].doubts.append(doubt)
+
+
+def _start_of_additions(blocks: list[tuple[str, list[Entry]]]) -> int:
+    """Controllers that were added later stand at the end, where a new group may stand among them."""
+    first: dict[str, int] = {}
+    kinds = ""  # for each block: a group's first rows, an addition, the rest of a group, or its greater part
+    for index, (name, block) in enumerate(blocks):
+        start = first.setdefault(name, index)
+        size = len(blocks[start][1])
+        if start == index or len(block) > size:
+            kinds += "f" if start == index else "g"
+        elif start == index - 2:
+            kinds += "g" if 2 * len(block) > size > 1 else "r"
+        else:
+            kinds += "a"
+    tail = re.match(r"[ar]*(?:(?<=[ar])f{1,2}a+|f{1,3}aa+)*", kinds[::-1])
+    return len(blocks) - (tail.end() if tail else 0)
 
 
 def _is_a_slip_for(name: str, other: str) -> bool:
@@ -114,39 +157,6 @@ def _on_several_sheets(listings: dict[str, Listing]) -> None:
                 f"it has controllers in {first.place} and in {other.place}; "
                 "move them to one sheet, or if these are two groups, read each sheet alone"
             )
-
-
-def _reused_names(listings: list[Listing], notes: list[str]) -> None:
-    """A group may span regions, but two regions may also each have a "Group 1"."""
-    for listing in listings:
-        rows = [entry for entry in listing.entries if entry["region"]]
-        blocks = [list(block) for _, block in groupby(rows, lambda entry: fold(entry["region"]))]
-        if len(blocks) < 2 or "region" in rows[0].layout.overrides:
-            continue
-        column = rows[0].layout.chosen["region"]
-        advice = f'pass --column region="{column}" if these are two groups, or --column region=none if one'
-        # A group often spans substations, and seldom regions.
-        may_span = not re.match(REGION, fold(column)) and min(map(len, blocks)) < _WHOLE_GROUP
-        if _are_separate_groups(blocks, must_stand_apart=may_span):
-            places = " and ".join(f'"{block[0]["region"]}" in {block[0].place}' for block in blocks[:2])
-            listing.doubts.append(f"this name is used under {places}; {advice}")
-        elif min(map(len, blocks)) > 1:
-            notes.append(f"{_cited(listing)} is read as one group across several places; {advice}")
-
-
-def _are_separate_groups(blocks: list[list[Entry]], must_stand_apart: bool) -> bool:
-    """Whether the places share controllers' names, or each one's rows look like a whole group."""
-    homes: dict[str, str] = {}
-    for entry in (entry for block in blocks for entry in block if entry["controller"]):
-        if homes.setdefault(fold(entry["controller"]), fold(entry["region"])) != fold(entry["region"]):
-            return True
-    are_whole = all(len(block) > 1 and _span(block[0], block[-1]) == len(block) - 1 for block in blocks)
-    stand_apart = all(_span(one[-1], other[0]) > 1 for one, other in pairwise(blocks))
-    return are_whole and (stand_apart or not must_stand_apart)
-
-
-def _span(first: Entry, last: Entry) -> int:
-    return abs(last.row.number - first.row.number)
 
 
 def _cited(listing: Listing) -> str:

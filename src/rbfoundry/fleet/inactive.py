@@ -8,43 +8,73 @@ status such as "maintenance" or "offline" may well be that of a member, and need
 import re
 import shlex
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Literal, NamedTuple
 
-from rbfoundry.fleet.entries import Entry, Listing
-from rbfoundry.fleet.marks import HIDDEN
-from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.columns import Layout, letter
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.sheets import Sheet, fold
+from rbfoundry.fleet.titles import REMARKS, UNIT, plain_name
+from rbfoundry.fleet.workbook import HIDDEN, RULED
 
 Inactive = Literal["skip", "count"]
 
 _ROWS_NAMED = 8
-_GONE = (
-    r"(?:to be |being )?(?:decom\w*|retire[ds]?|retiring|removed|spare|planned|inactive|disposed|scrapped"
-    r"|obsolete|deleted|disabled|withdrawn|mothballed|(?:out of|not in) (?:service|use)|not installed)\b"
+_PUT_TO_WORK = (
+    r"installed|commissioned|deployed|energi[sz]ed|operational|in (?:service|use|operation|production)"
 )
-_SAYS_GONE = re.compile(rf"^\W*{_GONE}|[(\[]{_GONE}|\s\W*{_GONE}\W*$")
+_GONE_FOR_SURE = (
+    r"decom\w*|retire[ds]?|retiring|removed|disposed|scrapped|deleted|withdrawn|mothballed|dismantled"
+    r"|uninstalled|in (?:stock|storage)|on order"
+    rf"|out of (?:service|use)|(?:not(?: yet)?|no longer|to be) (?:{_PUT_TO_WORK})"
+)
+_OFTEN_OF_A_PART = r"spare|planned|inactive|obsolete|disabled"  # "spare fuse", "Telnet disabled"
+_GONE = rf"(?:to be |being )?(?:{_GONE_FOR_SURE}|{_OFTEN_OF_A_PART})\b"
+_SUBJECT = rf"(?:{UNIT}|is|was|been|be|now|hot|cold|warm|already|permanently|temporarily) "
+_WHEN = (
+    rf" (?:{UNIT}|in|on|for|from|since|by|as|at|after|until|due|last|this|next|and|but|only|q?\d\S*"
+    r"|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\w*)\b"
+)
+_SAYS_GONE = re.compile(rf"(?:^|[^\w\s] ?|\d |\b{_SUBJECT}){_GONE}(?:$| ?[^\w\s]|{_WHEN})")
+_MAY_SAY_GONE = re.compile(
+    rf"(?:^\W*|[(\[])(?:{_GONE_FOR_SURE}|replaced by|superseded)\b|\b(?:{_GONE_FOR_SURE})\W*$"
+)
+_OF_ANOTHER = re.compile(r"(?:replaces|replacement for|replaced (?!by))")
+_SETTING = re.compile(r"disabled|inactive|obsolete|planned")
 _GONE_TITLE = re.compile(rf"(?:is |date )?{_GONE}(?: (?:on|date))?\W*")
+_WORKING_TITLE = re.compile(rf"(?:is )?(?:{_PUT_TO_WORK}|enabled|live|fitted|present)")
+_STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|mode|usage)(?: .*)?")
+_OTHER_STATUS = re.compile(
+    r"warrant|licen[cs]|support|contract|cert|patch|firmware|software|alarm|breaker|switch|batter|backup|audit"
+    r"|review|approv|complian|link|comm(?:s|unication|\b)|network|port|sync|ntp|gps|vpn|monitor|ticket|protection"
+)
 _IN_SERVICE = re.compile(
-    r"|active|in[ -]?(?:service|use|operation)|ok|good|on[ -]?line|on|live|running|operational|operating|up"
-    r"|commissioned|installed|deployed|energi[sz]ed|healthy|normal|enabled|prod(?:uction)?|yes|y|true|1|x"
-    r"|[\d/. :-]{8,}"  # the date on which it went into service
+    r"|active|in[ -]?(?:service|use|operation|production)|ok|good|on[ -]?line|on|live|running|operational"
+    r"|operating|up|commissioned|installed|deployed|energi[sz]ed|healthy|normal|enabled|prod(?:uction)?"
+    r"|yes|y|true|1|x|[\u2713\u2714]|[\d/. :-]{8,}"  # the date on which it went into service
 )
 _NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
 _NOT_IN_SERVICE = ("no", "n", "false", "0")
+_GREY = ("grey", "shaded")
+_LEGEND = re.compile(rf"\b{_GONE}")
 
 
 class _Doubt(NamedTuple):
     text: str
     unknown_status: str | None = None
+    advice: str | None = None
 
 
 def set_aside(
     listings: list[Listing], choice: Inactive | None, meanings: Mapping[str, str], notes: list[str]
 ) -> list[Listing]:
     """The groups that are left. `meanings` translates house words, folded, for a status."""
-    kept = []
+    kept, judge = [], _Judge(listings, meanings)
     for listing in listings:
-        doubtful = {id(entry): _Doubt("is greyed out") for entry in _greyed_out(listing)}
-        doubtful |= {id(entry): why for entry in listing.entries if (why := _why(entry, meanings))}
+        doubtful = judge.by_colour(listing)
+        for entry in listing.entries:
+            if why := judge.why(entry):
+                doubtful[id(entry)] = why
         told = [
             f"{entry.place} {doubtful[id(entry)].text}" for entry in listing.entries if id(entry) in doubtful
         ]
@@ -54,8 +84,8 @@ def set_aside(
             listing.doubts.append(f"{', '.join(told[:_ROWS_NAMED])}{more}; {_advice(unknown)}")
         else:
             notes += [f"{one}: {'counted' if choice == 'count' else 'left out'}" for one in told]
-            if choice == "skip":
-                listing.entries = [entry for entry in listing.entries if id(entry) not in doubtful]
+            if choice == "skip" and doubtful:
+                _leave_out(listing, set(doubtful))
         if listing.entries:
             kept.append(listing)
         else:
@@ -63,49 +93,179 @@ def set_aside(
     return kept
 
 
-def _greyed_out(listing: Listing) -> list[Entry]:
-    """Grey is only a style if all of a group's controllers have it, or if every other row is shaded."""
-    entries = [entry for entry in listing.entries if entry["controller"] and not entry.is_heading]
-    marks = [
-        entry.layout.sheet.marks.get(entry.row.number, {}).get(entry.layout.candidates["controller"][0])
-        for entry in entries
-    ]
-    bands = {(entry.row.number + (mark == "shaded")) % 2 for entry, mark in zip(entries, marks, strict=True)}
-    telling = {mark for mark in ("grey", "shaded") if set(marks) != {mark}}
-    if len(bands) == 1:
-        telling.discard("shaded")
-    return [entry for entry, mark in zip(entries, marks, strict=True) if mark in telling]
+def _leave_out(listing: Listing, gone: set[int]) -> None:
+    """What only a retired controller's row says of its group still holds."""
+    live = [entry for entry in listing.entries if id(entry) not in gone]
+    if live and any(id(entry) not in gone for entry in listing.members):
+        lacking = [role for role in (*GROUP_ROLES, "port") if not any(entry[role] for entry in live)]
+        for entry in listing.members:
+            if id(entry) in gone:
+                entry.update({role: "" for role in entry if role not in lacking and role != "group"})
+                entry.is_heading = True
+        live = [entry for entry in listing.entries if id(entry) not in gone or entry.is_heading]
+    listing.entries = live
 
 
 def _advice(unknown: list[_Doubt]) -> str:
     if not unknown:
         return "pass --inactive skip to leave such rows out, or --inactive count to count them"
     active, retired = (shlex.quote(f"{unknown[0].unknown_status}={word}") for word in ("active", "retired"))
-    return (
+    return unknown[0].advice or (
         f"pass --meaning {active} to count such rows, "
         f"or --meaning {retired} --inactive skip to leave them out"
     )
 
 
-def _why(entry: Entry, meanings: Mapping[str, str]) -> _Doubt | None:
-    row, layout = entry.row, entry.layout
-    marks = layout.sheet.marks.get(row.number, {})
-    if HIDDEN in marks:
-        return _Doubt("is hidden")
-    if any(row.cell(column) for column, mark in marks.items() if mark == "struck"):
-        return _Doubt("is struck out")
-    unknown = None
-    for column, cell in enumerate(row.cells):
-        if not cell or (column in layout.valued and column != layout.column("controller")):
-            continue
-        text, title = fold(meanings.get(fold(cell), cell)), layout.header.cell(column)
-        is_status = column in layout.candidates.get("status", [])
-        if (
-            _SAYS_GONE.search(text)
-            or (is_status and text in _NOT_IN_SERVICE)
-            or (_GONE_TITLE.fullmatch(fold(title)) and not _NO.fullmatch(text))
-        ):
-            return _Doubt(f'has "{cell[:40]}" under "{title[:40]}"')
-        if is_status and not _IN_SERVICE.fullmatch(text):
-            unknown = _Doubt(f'has "{cell[:40]}" under "{title[:40]}"', cell)
-    return unknown
+class _Judge:
+    def __init__(self, listings: list[Listing], meanings: Mapping[str, str]) -> None:
+        self._meanings = meanings
+        self._rows: dict[Layout, list[Entry]] = {}
+        for entry in (entry for listing in listings for entry in listing.entries):
+            self._rows.setdefault(entry.layout, []).append(entry)
+        self._statuses = {layout: self._status_columns(layout) for layout in self._rows}
+        self._legends: dict[str | None, bool] = {}
+
+    def _status_columns(self, layout: Layout) -> list[int]:
+        """Beside those with a usual title, any whose cells say that a device is in service."""
+        columns = list(layout.candidates.get("status", ()))
+        for column in () if "status" in layout.overrides else layout.unread:
+            title = plain_name(layout.header.cell(column))
+            texts = [fold(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
+            if _WORKING_TITLE.fullmatch(title):
+                is_status = True
+            elif _OTHER_STATUS.search(title) or (title and REMARKS.fullmatch(title)):
+                is_status = False
+            elif _STATUS_TITLE.fullmatch(title):
+                known = {self._meanings.get(text, text) for text in texts}
+                is_status = any(re.fullmatch(f"{_PUT_TO_WORK}|active|live", text) for text in known)
+            else:
+                is_status = 2 * sum(map(_says_working, texts)) > len(self._rows[layout])
+            columns += [column] * is_status
+        return columns
+
+    def why(self, entry: Entry) -> _Doubt | None:
+        row, layout = entry.row, entry.layout
+        marks = layout.sheet.marks.get(row.number, {})
+        if HIDDEN in marks:
+            return _Doubt("is hidden")
+        struck = [column for column, mark in marks.items() if mark == "struck" and row.cell(column)]
+        if layout.column("controller") in struck or layout.column("group") in struck:
+            return _Doubt("is struck out")
+        statuses = self._statuses[layout]
+        doubts = [self._by_status(entry, column) for column in statuses if row.cell(column)]
+        is_working = bool(doubts) and not any(doubts)
+        others = [*layout.candidates.get("controller", ())[:1], *layout.unread]
+        doubts += [self._by_words(entry, one, is_working) for one in others if one not in statuses]
+        if struck:  # An old address or remark may be struck out on a row that is in service.
+            doubts.append(self._by_mark("struck", f'is struck out under "{layout.header.cell(struck[0])}"'))
+        return min(filter(None, doubts), key=lambda why: bool(why.unknown_status), default=None)
+
+    def _by_status(self, entry: Entry, column: int) -> _Doubt | None:
+        cell = entry.row.cell(column)
+        text = fold(self._meanings.get(fold(cell), cell))
+        if _IN_SERVICE.fullmatch(text):
+            return None
+        if text in _NOT_IN_SERVICE or _wording(text) == "gone":
+            return _Doubt(_has(entry, column))
+        is_yes_or_no = column in entry.layout.unread and _WORKING_TITLE.fullmatch(
+            plain_name(entry.layout.header.cell(column))
+        )
+        return None if is_yes_or_no and not _wording(text) else _Doubt(_has(entry, column), cell)
+
+    def _by_words(self, entry: Entry, column: int, is_working: bool) -> _Doubt | None:
+        """For a cell outside the status columns, which may speak of something else than the controller."""
+        if not (cell := entry.row.cell(column)):
+            return None
+        layout, text = entry.layout, fold(cell)
+        title = layout.header.cell(column)
+        meaning = self._meanings.get(text)
+        if meaning and _IN_SERVICE.fullmatch(fold(meaning)):
+            return None
+        if meaning and _wording(fold(meaning)) == "gone":
+            if len(text) > 2 and not text.isdigit() and not (is_working and _SETTING.fullmatch(text)):
+                return _Doubt(_has(entry, column))
+            if self._statuses[layout] or "status" in layout.overrides or column not in layout.unread:
+                return None  # A short code means something else in another column.
+            return _Doubt(
+                _has(entry, column), cell, f"if that is a status, pass --column status={letter(column)}"
+            )
+        wording = "gone" if _is_gone_title(title) and not _NO.fullmatch(text) else _wording(text)
+        if not wording:
+            return None
+        name = plain_name(title)
+        is_of_a_part = column in layout.unread and not REMARKS.fullmatch(name) and _SETTING.fullmatch(text)
+        if is_of_a_part and (is_working or _OTHER_STATUS.search(name) or self._is_everywhere(layout, column)):
+            return None
+        is_plain = (
+            wording == "gone" and not is_working and (not is_of_a_part or _STATUS_TITLE.fullmatch(name))
+        )
+        return _Doubt(_has(entry, column), None if is_plain else cell)
+
+    def _is_everywhere(self, layout: Layout, column: int) -> bool:
+        rows = self._rows[layout]
+        return all(entry.row.cell(column) == rows[0].row.cell(column) for entry in rows)
+
+    def by_colour(self, listing: Listing) -> dict[int, _Doubt]:
+        """A colour is only a style if all of a group's controllers have it, or if every other row does."""
+        entries = [entry for entry in listing.members if entry["controller"]]
+        if not entries or not (sheet := entries[0].layout.sheet).marks:
+            return {}
+        marks = [_mark(entry) for entry in entries]
+        doubts: dict[int, _Doubt] = {}
+        for mark in sorted({mark for mark in marks if mark and mark != "struck"}):
+            plain = [(entry, its) for entry, its in zip(entries, marks, strict=True) if its in (None, mark)]
+            bands = {(entry.row.number + (its == mark)) % 2 for entry, its in plain}
+            is_style = all(its == mark for _, its in plain) or (
+                len(bands) == 1 and mark not in ("grey", RULED)
+            )
+            if is_style or not (mark in (*_GREY, "red", RULED) or self._has_legend(sheet)):
+                continue
+            text = "has conditional formatting that may mark it" if mark == RULED else f"is coloured {mark}"
+            if why := _Doubt("is greyed out") if mark in _GREY else self._by_mark(mark, text):
+                doubts |= {id(entry): why for entry, its in plain if its == mark}
+        return doubts
+
+    def _by_mark(self, mark: str, text: str) -> _Doubt | None:
+        meaning = fold(self._meanings.get(mark, mark))
+        return None if _IN_SERVICE.fullmatch(meaning) else _Doubt(text, None if _wording(meaning) else mark)
+
+    def _has_legend(self, sheet: Sheet) -> bool:
+        """Whether a title or a remark may give a colour the meaning "retired"."""
+        if sheet.name not in self._legends:
+            layouts = [layout for layout in self._rows if layout.sheet is sheet]
+            data = {entry.row.number for layout in layouts for entry in self._rows[layout]}
+            data.update(layout.header.number for layout in layouts)
+            self._legends[sheet.name] = any(
+                _LEGEND.search(fold(cell))
+                for row in sheet.rows
+                if row.number not in data
+                for cell in row.cells
+            )
+        return self._legends[sheet.name]
+
+
+def _mark(entry: Entry) -> str | None:
+    marks = entry.layout.sheet.marks.get(entry.row.number, {})
+    return marks.get(entry.layout.candidates["controller"][0])
+
+
+def _has(entry: Entry, column: int) -> str:
+    return f'has "{entry.row.cell(column)[:40]}" under "{entry.layout.header.cell(column)[:40]}"'
+
+
+@lru_cache(maxsize=4096)
+def _says_working(text: str) -> bool:
+    return bool(re.fullmatch(_PUT_TO_WORK, text)) and text != "installed"
+
+
+@lru_cache(maxsize=256)
+def _is_gone_title(title: str) -> bool:
+    return bool(_GONE_TITLE.fullmatch(fold(title)))
+
+
+@lru_cache(maxsize=4096)
+def _wording(text: str) -> Literal["gone", "unclear"] | None:
+    """ "Removed in May" says that the controller is gone. "Old modem removed" may not."""
+    if _OF_ANOTHER.match(text):
+        return None
+    return "gone" if _SAYS_GONE.search(text) else "unclear" if _MAY_SAY_GONE.search(text) else None

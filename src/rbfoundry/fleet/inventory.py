@@ -4,10 +4,8 @@ A value that the file does not settle is None, with a problem that names the row
 """
 
 import re
-import shlex
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field, replace
-from operator import itemgetter
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,19 +13,20 @@ from rbfoundry.api import Question
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.fleet import cells, members
+from rbfoundry.fleet import cells, members, unread
 from rbfoundry.fleet.addresses import read_roster
-from rbfoundry.fleet.cells import Both, Kind, Unreadable
-from rbfoundry.fleet.columns import ROLES, Layout, find_layout
+from rbfoundry.fleet.cells import Both
+from rbfoundry.fleet.columns import Layout, find_layout
 from rbfoundry.fleet.doubts import cast_doubts
-from rbfoundry.fleet.entries import Entry, Listing, Unsettled, sort_rows
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled
 from rbfoundry.fleet.inactive import Inactive, set_aside
+from rbfoundry.fleet.listings import sort_rows
+from rbfoundry.fleet.places import doubt_reused_names
+from rbfoundry.fleet.requirements import FaultReader, agreed, required
 from rbfoundry.fleet.sheets import fold, read_sheets, tidy
+from rbfoundry.fleet.titles import ROLES
 
 T = TypeVar("T")
-
-_VALUE_CELLS = itemgetter(*(role for role in ROLES if role not in ("group", "region", "address", "port")))
-_FAULT_CELLS = itemgetter("kind", "count", "liars", "crashes", "uniform")
 
 
 @dataclass(frozen=True)
@@ -86,11 +85,14 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     listings = set_aside(sort_rows(layouts, notes), options.inactive, options.folded_meanings, notes)
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
-    cast_doubts(listings, notes)
+    notes[:0] = unread.name_columns(listings)
     reader = _GroupReader(options, notes)
+    cast_doubts(listings)
+    doubt_reused_names(listings, reader.fewest, notes)
     groups = [reader.read(listing) for listing in listings]
     notes += members.shared_controllers(listings)
-    columns = {role: name for layout in layouts for role, name in layout.chosen.items()}
+    used = [*dict.fromkeys(entry.layout for listing in listings for entry in listing.entries), *layouts]
+    columns = {role: one.chosen[role] for role in ROLES for one in used if role in one.chosen}
     return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
 
 
@@ -101,8 +103,10 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
         names = ", ".join(f'"{sheet.name}"' for sheet in sheets if sheet.name) or "none, being a CSV file"
         raise InputError(f'{path} has no sheet "{min(missing)}"; it has {names}')
     sheets = [sheet for sheet in sheets if (fold(sheet.name or "") in wanted if wanted else not sheet.hidden)]
-    layouts = [layout for sheet in sheets if (layout := find_layout(sheet, options.columns))]
-    if not layouts or len(layouts) < len(wanted):
+    # Of sheets that are joined, any one may have a column that the engineer names.
+    layouts = [layout for sheet in sheets if (layout := find_layout(sheet, options.columns, len(wanted) < 2))]
+    met = {role for layout in layouts for role in layout.overrides}
+    if not layouts or len(layouts) < len(wanted) or options.columns.keys() - met:
         asked = "".join(f', and "{name}" for the {role}' for role, name in options.columns.items())
         raise InputError(
             f"{path}: found no header row with a group column{asked}. "
@@ -126,27 +130,53 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
 
 class _GroupReader:
     def __init__(self, options: ReadOptions, notes: list[str]) -> None:
-        self._both, self._rosters = options.both, options.rosters
-        self._meanings = options.folded_meanings
-        self._notes = notes
-        self._settled_faults: dict[object, tuple[str, ...]] = {}
+        self._faults = FaultReader(options.both, options.folded_meanings)
+        self._rosters, self._notes = options.rosters, notes
+
+    def fewest(self, listing: Listing) -> int:
+        """The smallest group that could survive the listing's faults."""
+        try:
+            faults = self._faults.faults(listing.entries, None)
+        except Unsettled:
+            return 2
+        weights = {"byzantine": 3, "crash": 1}
+        return 1 + max(
+            sum(weights[kind] * int(count) for kind, count in re.findall(r"(\w+):(\d+)", fault))
+            for fault in faults
+        )
 
     def read(self, listing: Listing) -> Group:
         problems = listing.shifted[:1]
-        # A row that holds only the group's name is a heading.
-        entries = [e for e in listing.entries if any(_VALUE_CELLS(e))] or listing.entries
+        entries = listing.entries
+        roles = ("controller", "size", *GROUP_ROLES)
+        if told := [entry for entry in entries if any(entry[role] for role in roles)]:
+            entries = entries[
+                entries.index(told[0]) :
+            ]  # Messages name the first row that is more than a heading.
 
-        def settled(find: Callable[[], T]) -> T | None:
+        def settled(find: Callable[[], T], *blank_in: str) -> T | None:
             try:
-                return None if listing.shifted else find()
+                if listing.shifted:
+                    return None
+                for role in blank_in:
+                    if role in listing.unclear and not any(entry[role] for entry in entries):
+                        raise Unsettled(listing.unclear[role])
+                return find()
             except Unsettled as problem:
                 problems.append(str(problem))
                 return None
 
         n = settled(lambda: self._size(listing, entries))
-        faults = settled(lambda: self._faults(entries, n)) or ()
-        budget = settled(lambda: _required(entries, "budget", _agreed(entries, "budget", cells.whole_number)))
-        max_steps = settled(lambda: _agreed(entries, "steps", cells.whole_number))
+        faults = settled(lambda: self._faults.faults(entries, n), "liars", "crashes", "uniform") or ()
+        budget = settled(lambda: required(entries, "budget", agreed(entries, "budget", cells.whole_number)))
+        steps = settled(lambda: agreed(entries, "steps", cells.step_limit), "steps")
+        reading = unread.Reading(n, faults, budget, steps)
+        if objections := dict(reversed(list(unread.objections(listing.entries, reading)))):
+            problems += objections.values()
+            n, budget, steps = (
+                None if role in objections else getattr(reading, role) for role in ("size", "budget", "steps")
+            )
+            faults = () if "faults" in objections else faults
         if n is not None:
             try:
                 if not 2 <= n <= MAX_NODES:
@@ -155,137 +185,43 @@ class _GroupReader:
                     Question(n, faults, 0).require_askable()
             except InputError as error:
                 problems.append(f"{entries[0].place}: {error}")
-        roster = settled(lambda: read_roster(entries, n)) if self._rosters and n and not problems else ()
+        roster: tuple[Member, ...] | None = ()
+        if self._rosters and n and not problems:
+            size = n
+            roster = settled(lambda: read_roster(_with_ports(listing) or entries, size))
         problem = "; ".join(problems) or None
-        return Group(listing.name, entries[0].place, n, faults, budget, problem, max_steps, roster or ())
+        return Group(listing.name, entries[0].place, n, faults, budget, problem, steps, roster or ())
 
     def _size(self, listing: Listing, entries: list[Entry]) -> int:
         if listing.doubts:
             raise Unsettled(listing.doubts[0])
-        stated = _agreed(entries, "size", members.size_cell)
-        if stated is None and all(self._count_is_size(entry) for entry in entries):
-            stated = _agreed(entries, "count", cells.whole_number)
-        listed = members.count_listed(entries, stated, self._notes)
+        rows = listing.members
+        # On the rows of several controllers, a quantity of 1 is each one's own.
+        is_each = len(rows) > 1 and all(entry["size"] in ("", "1") for entry in entries)
+        stated = None if is_each else agreed(entries, "size", members.size_cell)
+        if stated is None and all(self._faults.count_is_size(entry) for entry in entries):
+            stated = agreed(entries, "count", cells.whole_number)
+        listed = members.count_listed(rows, stated, self._notes)
         if listed is None:
-            size = _required(entries, "size", stated)
+            size = required(entries, "size", stated)
             members.require_one_statement(entries, size)
             return size
         if stated is not None and stated != listed:
             raise Unsettled(f"{entries[0].place}: the size is given as {stated}, but {listed} are listed")
         return listed
 
-    def _count_is_size(self, entry: Entry) -> bool:
-        """A column called just "Count" is the size when nothing else is, and the kind has its own number."""
-        name = entry.layout.chosen.get("count", "")
-        if entry.has_column("controller") or entry.has_column("size") or fold(name) != "count":
-            return False
-        try:
-            kind = self._kind(entry["kind"])
-            faulty = sum(count or 0 for _, count in kind.counts)
-            return kind.is_counted and cells.whole_number(entry["count"]) > faulty
-        except Unreadable:
-            return False
 
-    def _kind(self, cell: str) -> Kind:
-        """A meaning may be given for the whole cell, or for some of its words."""
-        text = self._meanings.get(fold(cell))
-        if text is None:
-            text = fold(cell)
-            for words, meaning in self._meanings.items():
-                text = meaning.join(re.split(rf"(?<!\w){re.escape(words)}(?!\w)", text))
-        try:
-            return cells.failure_kind(text)
-        except Unreadable as error:
-            if text != fold(cell):
-                raise Unreadable(f'is taken by --meaning for "{text[:60]}", which {error}') from error
-            example = shlex.quote(f"{cell}=byzantine:2")
-            raise Unreadable(f"{error}; say what it means, for example --meaning {example}") from error
-
-    def _faults(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
-        """Most groups say the same. A problem is not remembered, since it names its own row."""
-        said = n, frozenset([(id(entry.layout), _FAULT_CELLS(entry)) for entry in entries])
-        if said not in self._settled_faults:
-            self._settled_faults[said] = self._read_faults(entries, n)
-        return self._settled_faults[said]
-
-    def _read_faults(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
-        if self._both == "separately":  # rows that name different kinds are then each a requirement
-            by_kind = {fold(entry["kind"]): entry for entry in entries if entry["kind"]}
-            if len(by_kind) > 1:
-                parts = [[entry for entry in entries if fold(entry["kind"]) == kind] for kind in by_kind]
-                return tuple(sorted({fault for part in parts for fault in self._faults(part, n)}))
-        place = entries[0].place
-        # A column such as "Failures" may hold the whole requirement in words.
-        role = "kind" if any(entry.has_column("kind") for entry in entries) else "count"
-        by_column = {
-            name: count
-            for name, column in (("byzantine", "liars"), ("crash", "crashes"))
-            if (count := _agreed(entries, column, cells.fault_count))
-        }
-        if by_column:
-            kind = _agreed(entries, "kind", self._kind) or Kind(tuple((name, None) for name in by_column))
-            counts = tuple((name, by_column.get(name, count)) for name, count in kind.counts)
-            left_out = by_column.keys() - dict(kind.counts)
-            if left_out or any(count not in (None, by_column.get(name)) for name, count in kind.counts):
-                raise Unsettled(f"{place}: the failure kind and the columns of counts disagree")
-            kind = replace(kind, counts=counts)
-        else:
-            kind = _required(entries, "kind", _agreed(entries, role, self._kind))
-        if role == "kind" and not all(self._count_is_size(entry) for entry in entries):
-            kind = _with_count(kind, _agreed(entries, "count", cells.fault_count), n, place)
-        if not kind.is_counted:
-            raise Unsettled(
-                f'{place}: the number of failures of each kind is not given; write e.g. "2 crashes"'
-            )
-        if _agreed(entries, "uniform", cells.yes_or_no):
-            kind = replace(kind, uniform=True)
-        try:
-            return cells.fault_models(kind, self._both)
-        except Unreadable as error:
-            raise Unsettled(f"{place}: the failure kind {error}") from error
-
-
-def _with_count(kind: Kind, count: int | None, n: int | None, place: str) -> Kind:
-    if count is None:
-        return kind
-    if not kind.is_counted:
-        if len(kind.counts) == 1 or kind.both == "separately":
-            return replace(kind, counts=tuple((name, count) for name, _ in kind.counts))
-        return kind
-    own = [number or 0 for _, number in kind.counts]
-    if count not in (sum(own), max(own), n):
-        raise Unsettled(f"{place}: the failure kind's own number disagrees with the count, {count}")
-    return kind
-
-
-def _agreed(entries: list[Entry], role: str, read: Callable[[str], T]) -> T | None:
-    """The one value that the group's rows give for a role. Rows may leave it blank."""
-    label = {"kind": "failure kind"}.get(role, role)
-    first_with: dict[str, Entry] = {}
-    for entry in entries:
-        if cell := entry[role]:
-            first_with.setdefault(cell, entry)
-    values: dict[T, Entry] = {}
-    for cell, entry in first_with.items():
-        try:
-            values.setdefault(read(cell), entry)
-        except Unreadable as error:
-            raise Unsettled(f'{entry.place}: the {label} "{cell[:60]}" {error}') from error
-    if len(values) > 1:
-        one, other = list(values.values())[:2]
-        hint = " (if the group must survive each, pass --both separately)" if role == "kind" else ""
-        raise Unsettled(
-            f'the {label} is "{one[role]}" in {one.place} but "{other[role]}" in {other.place}{hint}'
-        )
-    return next(iter(values), None)
-
-
-def _required(entries: list[Entry], role: str, value: T | None) -> T:
-    if value is not None:
-        return value
-    label = {"kind": "failure kind"}.get(role, role)
-    if any(entry.has_column(role) for entry in entries):
-        raise Unsettled(f"{entries[0].place}: the {label} is empty")
-    raise Unsettled(
-        f"{entries[0].place}: no column gives the {label}; point to one with --column {role}=NAME"
-    )
+def _with_ports(listing: Listing) -> list[Entry]:
+    """The controllers' rows. A port on the group's first row, or on a row of the group's own, is for all."""
+    rows = listing.members
+    lacking = [
+        entry for entry in rows if not entry["port"] and not re.search(r"^[^:]*:\d+$|\]:", entry["address"])
+    ]
+    own = {id(entry) for entry in rows[1:]}
+    if lacking and any(entry["port"] for entry in listing.entries if id(entry) not in own):
+        port = agreed(listing.entries, "port", cells.whole_number)
+        for entry in lacking:
+            entry["port"] = str(port)
+    elif lacking and "port" in listing.unclear:
+        raise Unsettled(listing.unclear["port"])
+    return rows

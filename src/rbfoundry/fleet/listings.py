@@ -1,0 +1,206 @@
+"""Sorts a sheet's rows into tables, and their data into groups."""
+
+import re
+from collections import Counter
+from itertools import groupby, pairwise
+
+from rbfoundry.fleet.columns import Layout
+from rbfoundry.fleet.entries import GROUP_ROLES, NO_NAME, Entry, Listing
+from rbfoundry.fleet.remarks import Table, repeats_its_groups
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.titles import NUMBERS, ranks
+
+_DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as above", "Same as above"))
+_MAY_BE_BLANK = ("liars", "crashes", "uniform", "steps", "port")
+_SAYS_NONE = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|any|[-\u2013\u2014]")
+
+
+def sort_rows(layouts: list[Layout], notes: list[str]) -> list[Listing]:
+    """The groups in order of first appearance. Each row that is left out gets a line in `notes`."""
+    listings: dict[str, Listing] = {}
+    for layout in layouts:
+        prefix = f'sheet "{layout.sheet.name}", ' if len(layouts) > 1 else ""
+        for _, rows in groupby(_entries(layout, prefix, notes), lambda entry: entry.layout.candidates):
+            table = Table(entries := list(rows))
+            _fill_from_above(entries)
+            if entries := table.data(notes):
+                _assign(table, entries, listings, notes)
+    return list(listings.values())
+
+
+def _entries(best: Layout, prefix: str, notes: list[str]) -> list[Entry]:
+    """The rows under each header, and those above the first that are no titles."""
+    entries: list[Entry] = []
+    titles: list[Entry] = []
+    layout = None if best.header.number else best
+    for row in best.sheet.rows:
+        if not any(row.cells) or (layout and row.number <= layout.header.number):
+            continue
+        again = best if row.number == best.header.number else (layout or best).restarted_at(row)
+        if again := again or (layout is not best and best.restarted_at(row)) or None:
+            if entries:
+                notes.append(f"{prefix}row {row.number} is a header again, for the rows below it")
+            layout = again
+        else:
+            (entries if layout else titles).append(Entry(layout or best, row, f"{prefix}row {row.number}"))
+    for used in dict.fromkeys(entry.layout for entry in entries):
+        used.require_unambiguous()
+    names = {fold(entry["group"]) for entry in entries} if titles else set()
+    strays = [
+        entry
+        for entry in titles
+        if entry["group"]
+        and (
+            best.holds_a_requirement(entry.row)
+            or (fold(entry["group"]) in names and re.search(r"[^\W\d]", entry["controller"]))
+        )
+    ]
+    for entry in strays:
+        entry.doubt = f"{entry.place} stands above the header; move it below, or delete it"
+    return strays + entries
+
+
+def _fill_from_above(entries: list[Entry]) -> None:
+    """Ditto marks, and the blanks that a place's merged cell leaves in a CSV file."""
+    pairs = list(pairwise(entries))
+    repeated = {
+        title
+        for above, entry in pairs
+        for title, place in entry.places.items()
+        if place and place == above.places.get(title)
+    }
+    for above, entry in pairs:
+        if not _DITTO.isdisjoint(entry.row.cells):
+            entry.update({role: above[role] for role, cell in entry.items() if cell in _DITTO})
+        region = entry.layout.chosen.get("region")
+        for title, place in entry.places.items():
+            is_merged = title not in repeated or (title == region and "region" in entry.layout.overrides)
+            if place in _DITTO or (not place and is_merged):
+                entry.places[title] = above.places.get(title, "")
+        if region is not None:
+            entry["region"] = entry.places[region]
+
+
+def _assign(table: Table, entries: list[Entry], listings: dict[str, Listing], notes: list[str]) -> None:
+    fills_down = _names_each_group_once(entries)
+    if fills_down:
+        notes.append(
+            "each group is named on its first row only, so rows with no group belong to the one above"
+        )
+    usual_length = Counter(len(entry.row.cells) for entry in entries).most_common(1)[0][0]
+    blocks: list[tuple[Listing, list[Entry]]] = []
+    above: Listing | None = None
+    strays: list[Entry] = []
+    unknown_header: Entry | None = None
+    for entry in entries:
+        if name := _group_name(entry):
+            key = fold(name)
+            listing = above = listings[key] = listings.get(key) or Listing()
+            listing.spellings[name] += 1
+            _doubt(listing, strays)
+            strays = []
+        elif fills_down and above is not None and not entry["group"]:
+            listing = above
+        else:
+            listing = listings[f"\0{entry.place}"] = Listing(Counter([f"({entry.place})"]))
+            listing.doubts.append(f"{entry.place} names no group")
+            if entry.has_column("controller"):
+                strays.append(entry)
+            if entry.has_column("controller") or not (entry["group"] or (entry["size"] and entry["budget"])):
+                _doubt(above, [entry])
+        if not blocks or blocks[-1][0] is not listing:
+            blocks.append((listing, []))
+        blocks[-1][1].append(entry)
+        listing.entries.append(entry)
+        if entry.doubt:
+            listing.doubts.append(entry.doubt)
+        width = len(entry.layout.header.cells)
+        if any(entry.row.cells[width:]) or len(entry.row.cells) > max(width, usual_length):
+            listing.shifted.append(
+                f"{entry.place} has more cells than the header; "
+                "put quotes around a value that holds the separator"
+            )
+        if unknown_header := entry if _may_be_a_header(entry) else unknown_header:
+            listing.shifted.append(
+                f"{unknown_header.place} may be a header with other columns; give it the first one's titles"
+            )
+    if entries[0].has_column("controller"):
+        _find_headings(table, blocks, fills_down)
+    if fills_down and entries[0].layout.sheet.separator:
+        _doubt_blanks(blocks)
+
+
+def _may_be_a_header(entry: Entry) -> bool:
+    """Different words in every column of numbers, and one of them a usual title."""
+    if entry["budget"].isdigit() or re.search(r"\d", "".join(entry.row.cells)):
+        return False
+    titles, layout = entry.filled, entry.layout
+    numbers = [entry[role] for role in NUMBERS if entry.has_column(role)]
+    is_full = len(set(titles)) >= max(3, len([cell for cell in layout.header.cells if cell]) - 1)
+    is_worded = numbers and not any(NO_NAME.fullmatch(fold(cell)) for cell in numbers)
+    return bool(
+        is_full and is_worded and not layout.holds_a_requirement(entry.row) and any(map(ranks, titles))
+    )
+
+
+def _find_headings(table: Table, blocks: list[tuple[Listing, list[Entry]]], fills_down: bool) -> None:
+    """A row with no controller is a heading if every group has one, or if it holds only the group's name."""
+    firsts = {id(listing): block[0] for listing, block in reversed(blocks)}.values()
+    is_custom = not any(first["controller"] for first in firsts) and (fills_down or len(firsts) > 1)
+    for index, (_, block) in enumerate(blocks):
+        for entry in [block[0], *block[1:][-1:]]:
+            if entry["controller"]:
+                continue
+            is_first = entry is block[0]
+            is_bare = not any(entry[role] for role in (*GROUP_ROLES, "size", "status"))
+            is_device = table.describes_a_device(entry, by_identity=is_first) or entry["address"]
+            entry.is_heading = (is_bare and not is_device) or (
+                is_first
+                and is_custom
+                and (len(firsts) > 1 or not is_device)
+                and (len(block) > 1 or fills_down)
+            )
+            if is_first and is_bare and fills_down and not is_custom and index and len(block) > 1:
+                doubt = f'{entry.place}: "{entry["group"][:60]}" may be a new group or a remark'
+                blocks[index - 1][0].doubts.append(doubt)
+                blocks[index][0].doubts.append(doubt)
+
+
+def _doubt_blanks(blocks: list[tuple[Listing, list[Entry]]]) -> None:
+    """A cell that is merged over several groups is saved for the first of them alone."""
+    for role in _MAY_BE_BLANK:
+        given: Entry | None = None
+        for listing, block in blocks:
+            if own := [entry for entry in block if entry[role]]:
+                given = None if _SAYS_NONE.fullmatch(fold(own[-1][role])) else own[-1]
+            elif given and not (role in ("liars", "crashes") and any(entry["kind"] for entry in block)):
+                listing.unclear[role] = (
+                    f'{block[0].place}: "{given.layout.chosen[role]}" is blank, and the "{given[role]}" of '
+                    f"{given.place} may have been merged over it; fill it in"
+                    + ' or write "none"'
+                    * (role != "port")
+                )
+
+
+def _group_name(entry: Entry) -> str | None:
+    """A region is part of the name only if the engineer chose its column."""
+    if NO_NAME.fullmatch(fold(entry["group"])):
+        return None
+    qualifies = entry["region"] and "region" in entry.layout.overrides
+    return f"{entry['region']} / {entry['group']}" if qualifies else entry["group"]
+
+
+def _doubt(listing: Listing | None, strays: list[Entry]) -> None:
+    if listing is not None and strays:
+        listing.doubts.append(f"{strays[0].place} names no group, and may belong to this one")
+
+
+def _names_each_group_once(entries: list[Entry]) -> bool:
+    """Whether the group column looks like merged cells saved as CSV: each name, then blanks."""
+    named = [bool(entry["group"]) for entry in entries]
+    return (
+        entries[0].has_column("controller")
+        and named[0]
+        and named.count(False) >= named.count(True)
+        and not repeats_its_groups(entries)
+    )

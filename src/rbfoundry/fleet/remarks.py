@@ -1,0 +1,314 @@
+"""Tells a table's data from its totals, remarks and footers.
+
+A row that states a requirement is data. Any other is compared with those, and if it could be either a
+controller or a remark, it is kept with a doubt.
+"""
+
+import re
+from collections import Counter
+from functools import cached_property
+from itertools import pairwise
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.entries import FAULT_ROLES, NO_NAME, Entry, shape
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, UNIT, plain_name
+
+TALLY = re.compile(rf"1 {UNIT}|\d+ {UNIT}s")
+_TOTAL_WORD = r"(?:(?:grand|sub|group|fleet)[ -]?)?totals?|sum|summe|gesamt"
+_ONLY_TOTAL = re.compile(rf"(?:{_TOTAL_WORD}):?")
+# A spreadsheet program's own subtotals are called "North Count" and "Grand Count".
+_MENTIONS_TOTAL = re.compile(rf"\b(?:{_TOTAL_WORD})\b|\scount$|^count\b")
+_TOTAL_OF = re.compile(
+    rf"{_MENTIONS_TOTAL.pattern}|\b(of|for|all|the|grand|fleet|groups?|{UNIT}s|{REGION}|\d+)\b"
+)
+_MARKED = re.compile(r"[*(\[=_~<>\u2020\u2021\u2022!\u2013\u2014-]|#(?!\d)|//|\d\) |.*:$")
+_LABELLED = re.compile(
+    r"(notes?|n\.?b|remarks?|comments?|legend|key|sources?|page|rev|revision|version|date|draft|author|owner"
+    rf"|contact|sheet|file|report|summary|classification|groups|rows|records|{UNIT}s)"
+    r"( ?[:.]| [-\d]| history|$)|number of "
+)
+_REMARKS = re.compile(
+    r"\b(exported|generated|printed|prepared|approved|checked|reviewed|updated|created|issued|extracted|added"
+    r"|confidential|internal|restricted|proprietary|copyright|continued|end of|as of"
+    r"|rows? (selected|affected)"
+    r"|is|are|was|were|be|will|must|has|have|see|please|do not)\b|\xa9"
+)
+_SECTION = re.compile(rf"\b({REGION}|section|groups|sites|substations|stations|additions)\b")
+_DEVICE = re.compile(rf"\b({UNIT}|gateway|ctrl)\b")
+_SHORT = 4  # words in a name
+
+
+def _stem(name: str) -> str:
+    return re.sub(r"\d+", "9", name)
+
+
+class Table:
+    """The rows under one header."""
+
+    def __init__(self, entries: list[Entry]) -> None:
+        self._entries, self._layout = entries, entries[0].layout
+
+    def data(self, notes: list[str]) -> list[Entry]:
+        """Each row that is left out gets a line in `notes`."""
+        entries, kept = self._entries, []
+        end = next((i for i in reversed(range(len(entries))) if self._is_in_the_table(i)), len(entries))
+        is_footer = has_begun = False
+        for index, entry in enumerate(entries):
+            is_footer |= index > end and entry.row.number > entries[index - 1].row.number + 1
+            if self._is_total(entry):
+                what: str | None = "a total"
+            elif self._is_sure(entry):
+                what = None
+            elif index == 0 and self._holds_units(entry):
+                what = "a row of units"
+            elif is_footer:
+                what = "a remark" if self._is_footer(entry, has_begun) else None
+            else:
+                what = "a remark" if self._is_remark(entry, index, is_last=index > end) else None
+            if what:
+                notes.append(f'{entry.place} ("{entry.filled[0][:40]}") is left out as {what}')
+            else:
+                kept.append(entry)
+            is_footer = has_begun = bool(what) and index > end
+        return kept
+
+    def _is_in_the_table(self, index: int) -> bool:
+        entry = self._entries[index]
+        is_first_of_a_group = entry["group"] and self._has_rows_below(index)
+        return self._is_sure(entry) or bool(
+            is_first_of_a_group and not _is_worded_as_a_remark(fold(entry["group"]))
+        )
+
+    def _has_rows_below(self, index: int) -> bool:
+        """Whether a controller with no group follows, as it does a heading."""
+        return any(
+            not entry["group"] and entry["controller"] for entry in self._entries[index + 1 : index + 2]
+        )
+
+    def _is_sure(self, entry: Entry) -> bool:
+        group, controller = entry["group"], entry["controller"]
+        if not group and not controller:
+            return False
+        if entry["kind"] and cells.reads(cells.failure_kind, entry["kind"]):
+            return True
+        is_listed = controller and not controller.isdigit() and self._rows_of[fold(group)] > 1
+        has_address = controller and re.fullmatch(r"\S+[.:]\S*\d\S*", entry["address"])
+        return bool(is_listed or has_address) or entry.layout.holds_a_requirement(entry.row)
+
+    def describes_a_device(self, entry: Entry, by_identity: bool = False) -> bool:
+        """Whether a row has a cell like the controllers' own, or `by_identity`, one like a serial number."""
+        for column, (values, shapes) in self._details.items():
+            cell = entry.row.cell(column)
+            if not cell or re.fullmatch(r"\d{1,5}([.,]\d+)?", cell):  # a row's number, or a sum
+                continue
+            is_new = cell not in values and "9" in shape(cell) and shape(cell) in shapes
+            if is_new or (cell in values and not by_identity):
+                return True
+        return False
+
+    def _is_total(self, entry: Entry) -> bool:
+        group, controller = fold(entry["group"]), fold(entry["controller"])
+        if _ONLY_TOTAL.fullmatch(controller):
+            return True
+        if _ONLY_TOTAL.fullmatch(group):
+            return not (entry["kind"] and self._is_named_alike(controller))
+        if entry["kind"]:
+            return False
+        if TALLY.fullmatch(controller) and not self.describes_a_device(entry):
+            return True
+        label = next(filter(_MENTIONS_TOTAL.search, (group, controller, fold(entry.filled[0]))), None)
+        if not label or (re.search(r"[^\W\d]", controller) and not _MENTIONS_TOTAL.search(controller)):
+            return False
+        # "Total Refinery" is a name, unless other rows speak of a refinery.
+        subject = " ".join(re.findall(r"\w+", _TOTAL_OF.sub("", label)))
+        is_a_name = subject and subject not in self._subjects
+        return not (is_a_name and (self._asks_as_others_do(entry) or self.describes_a_device(entry)))
+
+    def _holds_units(self, entry: Entry) -> bool:
+        is_unnamed = all(entry[role][:1] in ("", "(", "[", "-") for role in ("group", "controller"))
+        return is_unnamed and not re.search(r"\d", "".join(entry.row.cells))
+
+    def _is_footer(self, entry: Entry, has_begun: bool) -> bool:
+        """For a row under the table, after a blank row or a remark."""
+        group, controller, text = fold(entry["group"]), fold(entry["controller"]), fold(entry.filled[0])
+        if _stem(controller) in self._stems:
+            return False
+        if _is_worded_as_a_remark(text) or not (group or controller):
+            return not (entry["address"] and self.describes_a_device(entry))
+        if not group and self._fills_down and not self._is_first_column and _is_short(controller):
+            entry.doubt = _either(entry)
+            return False
+        is_device = _DEVICE.search(controller) and _is_short(controller) and not (group and has_begun)
+        if self._is_named_alike(controller) or is_device:
+            entry.doubt = None if group else _either(entry)
+            return False
+        has_value = entry["kind"] or any(cells.reads(cells.whole_number, entry[role]) for role in NUMBERS)
+        is_group = "9" in _stem(group) and _stem(group) in self._group_stems and not self._rows_of[group]
+        return not (is_group or self.describes_a_device(entry) or (group and has_value and not has_begun))
+
+    def _is_remark(self, entry: Entry, index: int, is_last: bool) -> bool:
+        """For a row within the table, or right under it."""
+        group, controller, text = fold(entry["group"]), fold(entry["controller"]), fold(entry.filled[0])
+        if len(entry.filled) > 1 or not (group or controller):
+            if entry["kind"] and (cells.reads(cells.failure_kind, entry["kind"]) or not is_last):
+                return False
+            if self._is_named_alike(controller) or self._asks_as_others_do(entry):
+                return False
+            if not (group or controller):
+                asks = not is_last and any(cells.reads(cells.fault_count, entry[one]) for one in FAULT_ROLES)
+                return not (asks or self.describes_a_device(entry))
+            is_known = self._rows_of[group] > bool(controller) or (
+                controller and not is_last and self._fills_down
+            )
+            return _is_worded_as_a_remark(text) and not is_known and not self.describes_a_device(entry)
+        if controller:
+            return self._is_remark_among_controllers(entry, controller)
+        if self._rows_of[group] or (NO_NAME.fullmatch(group) and "---" not in group):
+            return False
+        if self._has_rows_below(index):
+            is_marked = _MARKED.match(group) and not self._has_marked_names
+            return bool(
+                is_marked or _LABELLED.match(group) or (_REMARKS.search(group) and group.count(" ") > 1)
+            )
+        if _is_worded_as_a_remark(group) or not _is_short(group):
+            return True
+        if is_last:
+            return not (re.fullmatch(r"\w[\w-]*( [\w-]+)?", group) or _stem(group) in self._group_stems)
+        return bool(_SECTION.search(group)) and _stem(group) not in self._group_stems
+
+    def _is_remark_among_controllers(self, entry: Entry, text: str) -> bool:
+        """For a row that holds nothing but a cell in the controllers' column."""
+        words = re.findall(r"\w[\w-]*", text)
+        if not {_stem(text), _stem(re.sub(r" ?\(.*\)$|^\W|\W$", "", text))}.isdisjoint(self._stems):
+            return False
+        if _LABELLED.match(text) or (not words and len(text) > 2):
+            return True
+        if NO_NAME.fullmatch(text):
+            return False
+        may_be_a_name = _is_short(text) and (_DEVICE.search(text) or _stem("".join(words[:1])) in self._stems)
+        if _is_worded_as_a_remark(text) or (may_be_a_name and re.search(r" \w{3,}ed\b", text)):
+            entry.doubt = _either(entry) if may_be_a_name else None
+            return not may_be_a_name
+        if self._is_named_alike(text) or may_be_a_name:
+            return False
+        if not self._fills_down and not re.search(r"\d", text):
+            return True
+        if (
+            (self._is_first_column and (" " in text or text.isalpha()))
+            or not _is_short(text)
+            or text.isdigit()
+        ):
+            entry.doubt = _either(entry)
+        return False
+
+    @property
+    def _is_first_column(self) -> bool:
+        """Whether the controllers stand in the first column, where people write remarks."""
+        return not any(self._layout.header.cells[: self._layout.column("controller")])
+
+    def _is_named_alike(self, controller: str) -> bool:
+        return shape(controller) in self._shapes
+
+    def _asks_as_others_do(self, entry: Entry) -> bool:
+        return any((role, entry[role]) in self._requirements for role in FAULT_ROLES)
+
+    @cached_property
+    def _rows_of(self) -> Counter[str]:
+        """How many rows name each group beside a controller."""
+        return Counter(
+            fold(entry["group"]) for entry in self._entries if entry["group"] and entry["controller"]
+        )
+
+    @cached_property
+    def _names(self) -> list[str]:
+        """Of the rows that are surely controllers, and of any others that come three or more alike."""
+        named = [entry for entry in self._entries if entry["controller"]]
+        texts = [fold(entry["controller"]) for entry in named]
+        stems = Counter(_stem(text) for text in texts if not _LABELLED.match(text))
+        return [
+            name
+            for entry in named
+            if (stems[_stem(name := fold(entry["controller"]))] > 2 and not name.isdigit())
+            or self._is_sure(entry)
+        ]
+
+    @cached_property
+    def _stems(self) -> set[str]:
+        return set(map(_stem, self._names))
+
+    @cached_property
+    def _shapes(self) -> set[str]:
+        return set(map(shape, self._stems))
+
+    @cached_property
+    def _group_stems(self) -> set[str]:
+        return {_stem(fold(entry["group"])) for entry in self._entries if self._is_sure(entry)}
+
+    @cached_property
+    def _has_marked_names(self) -> bool:
+        names = [entry["group"] for entry in self._entries if entry["group"]]
+        return 2 * sum(bool(_MARKED.match(name)) for name in names) > len(names)
+
+    @cached_property
+    def _subjects(self) -> set[str]:
+        texts = {fold(cell) for entry in self._entries for cell in (entry["group"], *entry.places.values())}
+        names = [re.findall(r"\w+", text) for text in texts if not _MENTIONS_TOTAL.search(text)]
+        return {" ".join(words[:end]) for words in names for end in (1, len(words))}
+
+    @cached_property
+    def _requirements(self) -> set[tuple[str, str]]:
+        rows = [
+            one for one in self._entries if one["group"] and not _MENTIONS_TOTAL.search(fold(one["group"]))
+        ]
+        return {
+            (role, entry[role])
+            for entry in filter(self._is_sure, rows)
+            for role in FAULT_ROLES
+            if entry[role]
+        }
+
+    @cached_property
+    def _details(self) -> dict[int, tuple[set[str], set[str]]]:
+        """The values and their shapes, for each column in which controllers' rows say more about them."""
+        layout = self._layout
+        columns = [
+            *(column for role in ("address", "status") for column in layout.candidates.get(role, ())),
+            *(one for one in layout.unread if not REMARKS.fullmatch(plain_name(layout.header.cell(one)))),
+        ]
+        rows = [
+            entry.row
+            for entry in self._entries
+            if entry["controller"]
+            and (self._is_sure(entry) or self._is_named_alike(fold(entry["controller"])))
+        ]
+        values = {column: {row.cell(column) for row in rows} for column in set(columns) - set(layout.places)}
+        return {column: (seen, set(map(shape, seen))) for column, seen in values.items()}
+
+    @cached_property
+    def _fills_down(self) -> bool:
+        return not repeats_its_groups(self._entries)
+
+
+def repeats_its_groups(entries: list[Entry]) -> bool:
+    return any(
+        this["group"]
+        and fold(this["group"]) == fold(following["group"])
+        and this.row.cells != following.row.cells
+        for this, following in pairwise(entries)
+    )
+
+
+def _is_worded_as_a_remark(text: str) -> bool:
+    return bool(_MARKED.match(text) or _LABELLED.match(text) or _REMARKS.search(text))
+
+
+def _is_short(text: str) -> bool:
+    return text.count(" ") < _SHORT
+
+
+def _either(entry: Entry) -> str:
+    return (
+        f'{entry.place}: "{entry["controller"][:60]}" may be a controller or a remark; '
+        'write its group beside it, or start it with "Note:"'
+    )

@@ -1,0 +1,220 @@
+"""What a column's title says: the roles that it fits, or the role that it seems to speak of."""
+
+import re
+from collections.abc import Mapping
+from functools import lru_cache
+
+from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS
+from rbfoundry.fleet.sheets import FOOTNOTE, fold
+
+REGION = r"(region|area|district|division)"
+SITE = r"(substation|station|site)"
+UNIT = r"(controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
+REMARKS = re.compile(r"|.*\b(notes?|remarks?|comments?|description|details?|info|memo|observations?)\b.*")
+NUMBERS = ("size", "count", "crashes", "liars", "budget", "steps")
+"""The roles whose cells are numbers."""
+HISTORY = 2
+"""The rank of a title such as "Outages", which beside a failure kind tells of the past."""
+
+_PLACE = rf"({SITE}|cluster|zone|feeder|bay|ring|segment)"
+_LABEL = r"( (id|name|no|number|code|tag|ref))?"
+_FAULT = r"(failure|fault|faulty|failed|threat)"
+_KIND = rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?"
+_CRASH = r"crash|crashes|crashed|crashers|fail stop"
+_OUTAGE = r"outages?|dead|offline|down|power (loss|losses|cuts|failures)"
+_LIAR = r"byzantine|byz|liars|lying|malicious|compromised|hacked|hijacked|rogue"
+_ATTACK = r"(cyber )?attack(s|ers)"
+_HOW_MANY = r"((max|maximum|number|no|num|n|count|total|tolerated|tolerate|required) (of |to )?)*"
+_SUFFIX = rf"( ({_FAULT}s?|{UNIT}s))*( (count|number|tolerance|tolerated|allowed|to (tolerate|survive)))?"
+_MESSAGE = r"(message|msg)s?"
+_EACH_BROADCAST = r"(per|each|for one) (broadcast|bcast|alarm|command|event|trip|alert|delivery|run)"
+_TOLERATE = r"toler\w+|surviv\w+|withstands?"
+_LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|allow\w+|permitted|required|must|f|{_TOLERATE}"
+_COUNTING = r"number|no|nr|num|n|count|total|of|to|at|up|upper|the|be|in"
+_FAILING = rf"{_FAULT}s?|{UNIT}s?|simultaneous(ly)?|concurrent|once|uniform|(per|in) group"
+
+
+def _made_of(topic: str, *others: str, is_limit: bool = False) -> str:
+    """A name that has the topic and, if it `is_limit`, a word such as "max", among words that add nothing."""
+    words = "|".join((topic, *others, _LIMIT, _COUNTING))
+    return rf"(?=.*\b({topic})\b)" + rf"(?=.*\b({_LIMIT})\b)" * is_limit + rf"(({words})( |$))+"
+
+
+# For each role, patterns for a whole name, the surest first.
+_NAMES = {
+    "group": (rf"(\w+ )?(group|grp){_LABEL}", rf"{_PLACE}{_LABEL}", "name"),
+    "controller": (
+        rf"(controller|ctrl){_LABEL}",
+        rf"{UNIT}{_LABEL}",
+        rf"(controller )?serial{_LABEL}|host ?name",
+    ),
+    "size": (
+        rf"n|(group )?size( n)?|{_HOW_MANY}{UNIT}s( (in|per) group| n)?|{UNIT}s? (count|qty|quantity)",
+        "qty|quantity",
+    ),
+    "kind": (
+        rf"{_KIND}|(kind|type) of {_FAULT}s?",
+        r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
+        "kind",
+    ),
+    "count": (
+        rf"f|(?!threat$){_HOW_MANY}{_FAULT}s?{_SUFFIX}( f)?|(fault )?tolerance|(must |to )?tolerate[sd]?"
+        r"|max f|f max|contingency",
+        _made_of("faults|failures|faulty|failed", _FAILING, is_limit=True),
+        "count|how many|number",
+    ),
+    "crashes": (
+        _made_of(_CRASH, _FAILING),
+        _made_of(CRASH_WORDS, _FAILING, is_limit=True),
+        _made_of(_OUTAGE, _FAILING),
+    ),
+    "liars": (
+        _made_of(_LIAR, _FAILING),
+        _made_of(f"{LIAR_WORDS}|{_ATTACK}", _FAILING, is_limit=True),
+        _made_of(_ATTACK, _FAILING),
+    ),
+    "uniform": ("uniform(ity)?( (delivery|agreement|broadcast))?( required)?",),
+    "budget": (
+        rf"(max )?({_MESSAGE} |traffic |comms )?budget( {_MESSAGE})?( {_EACH_BROADCAST})?",
+        _made_of(_MESSAGE, "budget", _EACH_BROADCAST, is_limit=True),
+        rf"{_MESSAGE}( {_EACH_BROADCAST})?",
+    ),
+    "steps": (
+        "(steps?|rounds?) budget|"
+        + _made_of("steps?|rounds?", "communication", _EACH_BROADCAST, is_limit=True),
+    ),
+    "status": (
+        rf"(({UNIT}|service|operational|operating|life ?cycle|equipment|hardware|install|installation"
+        r"|deployment|commissioning) )?status|life ?cycle( (stage|phase))?"
+        rf"|({UNIT}|service|operational|life ?cycle|equipment) state|(is )?(active|in service|in use)",
+    ),
+    "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
+    "address": (
+        r"(\w+ )?ip( ?v[46])?( addr(ess)?)?|endpoint|host port",
+        r"(network )?addr(ess)?|host( ?name)?",
+    ),
+    "port": (r"(tcp |listen(ing)? )?port( number)?",),
+}
+ROLES = tuple(_NAMES)
+_PATTERNS = {role: [re.compile(pattern) for pattern in patterns] for role, patterns in _NAMES.items()}
+
+# A rate, a share, money, another unit or a part: not a plain count.
+_NOT_A_COUNT = re.compile(
+    r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£¥%]"
+    r"|[(\[].*\b([km] ?(w|v|va|b)|km|bytes|thousands?|k|x? ?1,?000s?|(ex|in)cl(uding)?|without|spares?)\b"
+)
+_PLAIN_WORD = re.compile(
+    rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{CRASH_WORDS}|{LIAR_WORDS}|{_MESSAGE}|steps?|rounds?|\d+|[a-df-jnx]"
+    r"|or|and|all|any|if|see|notes?|hard|soft|approved|agreed|optional|mandatory|integer|int|whole|qty|value"
+    r"|new|current|final|draft|revised|target|design|from|planning|spec|worst|case|size|group|sent|pcs|ea"
+)
+_MEASURE = re.compile(
+    r"\b(per|each|every|second|minute|hour|day|month|year|rate|ratio|current|level|size|length|time|duration|date|voltage|tap|queue|log|dump|code|cost"
+    r"|id|hourly|daily|weekly|monthly|yearly|annual|ms|sec|seconds|minutes|hours|days|[kmg]?b(ps|it|ytes)"
+    r"|eur|euros?|usd|dollars|gbp|pounds)\b"
+)
+_PAST = re.compile(
+    r"\b(last|past|prev\w*|prior|old|histor\w+|ytd|year|month|week|recorded|observed|seen|actual|logged"
+    r"|reported|detected|sent|received|since|avg|average|mean|measured|used|events?|incidents?)\b"
+)
+_TELLING = {
+    "uniform": r"uniform\w*",
+    "liars": rf"{_LIAR}|bft|liar|compromises?|forged|spoofed|tampered|attackers?|traitors?|adversar\w+"
+    r"|dishonest|untrusted|corrupt(ed)?|intruders?|insiders?|subverted|misbehaving|equivocat\w+",
+    "crashes": _CRASH,
+}
+_SUGGESTIVE = {
+    "steps": r"steps?|rounds?|hops|delays",
+    "budget": rf"{_MESSAGE}|budget|packets|frames|transmissions",
+    "liars": rf"{LIAR_WORDS}|attacks?|bad|breach\w*|intrusions?|infected|hostile",
+    "crashes": CRASH_WORDS,
+    "size": rf"{UNIT}s|size",
+    "count": rf"{_FAULT}s?|fail|lost|loss(es)?|unavailable|contingenc\w+|{UNIT}s|{_TOLERATE}",
+}
+_VERSION = r"\d+|new|revised|proposed|planned|future|next|target|updated|final"
+
+
+@lru_cache(maxsize=4096)
+def _parts(title: str) -> tuple[str, str]:
+    """Lower-case words, outside brackets and inside: "MsgBudget (max)" is "msg budget" and "max"."""
+    text = fold(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", FOOTNOTE.sub("", title[:100]))).replace("#", " number ")
+    text = re.sub(r"/ ?(?=broadcast|alarm)|(?<=msg)/|(?<=msgs)/|(?<=messages)/", " per ", text)
+    brackets = r"\(.*?\)|\[.*?\]"
+    name, remark = re.sub(brackets, " ", text), " ".join(re.findall(brackets, text))
+    return " ".join(re.findall(r"[^\W_]+", name)), " ".join(re.findall(r"[^\W_]+", remark))
+
+
+def plain_name(title: str) -> str:
+    return _parts(title)[0]
+
+
+@lru_cache(maxsize=4096)
+def ranks(title: str) -> Mapping[str, int]:
+    """The roles that a title fits, and how surely: 0 is the surest."""
+    if _NOT_A_COUNT.search(fold(title[:100])):
+        return {}
+    name, remark = _parts(title)
+    # "Failure kind 2" must compete with "Failure kind", or a second requirement would go unread.
+    if another := re.fullmatch(rf"(second |secondary |other |2nd )?(?P<kind>{_KIND})( \d)?", name):
+        name = another["kind"]
+    found = _ranks(name)
+    if remark and not found.keys().isdisjoint(("kind", "count")):  # such as "Max faulty (byzantine)"
+        whole = _ranks(f"{name} {remark}")
+        found = {role: whole[role] for role in ("crashes", "liars") if role in whole} or found
+    return found if _is_plain(remark) else {role: found[role] for role in found if role not in NUMBERS}
+
+
+def _ranks(name: str) -> dict[str, int]:
+    return {
+        role: rank
+        for role, patterns in _PATTERNS.items()
+        for rank, pattern in reversed(list(enumerate(patterns)))
+        if pattern.fullmatch(name)
+    }
+
+
+def _is_plain(remark: str) -> bool:
+    """Whether a remark leaves a number as it is. A short one that is not known may well be a unit."""
+    remark = re.sub(rf"{_EACH_BROADCAST}|per group", "", remark)
+    if all(map(_PLAIN_WORD.fullmatch, remark.split())):
+        return True
+    return len(remark.split()) > 2 and not _MEASURE.search(remark)
+
+
+def says_uniform(title: str) -> bool:
+    return bool(re.search(r"(?<!non )(?<!not )\buniform\b", " ".join(_parts(title))))
+
+
+def is_limit(title: str) -> bool:
+    return bool(re.search(rf"\b({_LIMIT})\b", " ".join(_parts(title))))
+
+
+def is_past(title: str) -> bool:
+    return bool(_PAST.search(" ".join(_parts(title))))
+
+
+def is_telling(title: str) -> bool:
+    """Whether the title has a word that an inventory uses for a fault model and for little else."""
+    return bool(re.search(rf"\b({'|'.join(_TELLING.values())})\b", " ".join(_parts(title))))
+
+
+def concern(title: str) -> str | None:
+    """The role on which a column that is not read seems to set a requirement or a count."""
+    for role, rank in ranks(title).items():
+        if role in ("kind", "uniform", *NUMBERS) and (role not in ("crashes", "liars") or rank < HISTORY):
+            return role
+    name, remark = _parts(title)
+    text = re.sub(_EACH_BROADCAST, "", f"{name} {remark}").strip()
+    is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title))
+    if not is_limit(title) and (is_measure or is_past(title)):
+        return None
+    for role, words in _TELLING.items():
+        if re.search(rf"\b({words})\b", text):
+            return role
+    for role, words in _SUGGESTIVE.items():
+        is_bare = role in ("steps", "budget", "size") and re.fullmatch(_made_of(words, _VERSION), text)
+        is_bound = role != "size" and is_limit(title) and re.search(rf"\b({words})\b", text)
+        is_counted = role == "steps" or (not is_measure and _is_plain(remark))
+        if (is_bare or is_bound) and is_counted and not re.search(r"\btap\b", text):
+            return role
+    return None

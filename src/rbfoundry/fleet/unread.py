@@ -1,0 +1,117 @@
+"""Accounts for the columns that have no role: each is named, and none may ask for more than was read."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.columns import Layout, letter
+from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.titles import is_limit, is_past, is_telling
+
+_SAYS_NOTHING = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|[-\u2013\u2014]")
+_DEMAND = re.compile(
+    r"(?<!not )\b(?:tolerates?|survives?|withstands?) (?:up to |at most )?"
+    rf"((?:\d+|an?|one|two|three|four) (?:{cells.CRASH_WORDS}|{cells.LIAR_WORDS}))\b"
+)
+_FAULTS = ("kind", "count", "crashes", "liars", "uniform")
+
+
+@dataclass(frozen=True)
+class Reading:
+    """What was read for a group."""
+
+    size: int | None
+    faults: tuple[str, ...]
+    budget: int | None
+    steps: int | None
+
+    def most(self, kind: str = r"\w+") -> int:
+        return max((sum(map(int, re.findall(rf"{kind}:(\d+)", fault))) for fault in self.faults), default=0)
+
+    def covers(self, kind: cells.Kind) -> bool:
+        asked = sum(count or 0 for _, count in kind.counts) if kind.both == "together" else 0
+        return (
+            all(
+                self.most(name if count or name != "crash" else r"\w+") >= (count or 1)
+                for name, count in kind.counts
+            )
+            and self.most() >= asked
+            and (not kind.uniform or self.is_uniform)
+        )
+
+    @property
+    def is_uniform(self) -> bool:
+        return any("uniform" in fault for fault in self.faults)
+
+
+def name_columns(listings: list[Listing]) -> list[str]:
+    """A note that names the columns that were not read, if there are any."""
+    layouts: dict[Layout, None] = {entry.layout: None for listing in listings for entry in listing.entries}
+    titles = {
+        f'"{title[:40]}"': None
+        for one in layouts
+        for index in one.unread
+        if (title := one.header.cell(index))
+    }
+    return [f"these columns are not read: {', '.join(titles)}"] if titles else []
+
+
+def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, str]]:
+    """For each cell of an unread column that speaks against the reading: the value in doubt, and why."""
+    seen = set[tuple[Layout, int, str]]()
+    for entry in entries:
+        layout = entry.layout
+        for column, concern in layout.unread.items():
+            cell = entry.row.cell(column)
+            if not cell or (layout, column, cell) in seen:
+                continue
+            seen.add((layout, column, cell))
+            title, role = layout.header.cell(column), concern or "kind"
+            if concern:
+                objects = _objects(concern, title, cell, reading)
+            else:
+                kind = None if "kind" in layout.overrides else _demanded(cell)
+                objects = bool(kind and not is_past(title) and reading.faults and not reading.covers(kind))
+            if objects:
+                other = letter(layout.candidates[role][0]) if role in layout.candidates else "none"
+                yield (
+                    "faults" if role in _FAULTS else role,
+                    f'{entry.place} has "{cell[:40]}" under "{title[:40]}", which is not read; pass '
+                    f"--column {role}={letter(column)} to read it, "
+                    f"or --column {role}={other} to leave it out",
+                )
+
+
+@lru_cache(maxsize=4096)
+def _demanded(cell: str) -> cells.Kind | None:
+    """A requirement in a column of any title: "2 liars", or "must also survive 2 liars"."""
+    text = fold(cell)
+    if demand := _DEMAND.search(text):
+        text = re.sub(r"^an? ", "1 ", demand[1])
+    elif not re.search(rf"byzantine|\bbft|\d.*(crash|{cells.LIAR_WORDS})|crash:", text):
+        return None
+    return cells.failure_kind(text) if cells.reads(cells.failure_kind, text) else None
+
+
+def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
+    text = fold(cell)
+    if _SAYS_NOTHING.fullmatch(text) or (role in _FAULTS and not reading.faults):
+        return False
+    if role in _FAULTS and cells.reads(cells.failure_kind, cell):
+        return not reading.covers(cells.failure_kind(cell))
+    is_yes = is_telling(title) and cells.reads(cells.yes_or_no, cell)
+    if role == "uniform":
+        return (is_yes or text.startswith("uniform")) and not reading.is_uniform
+    if not is_yes and not cells.reads(cells.fault_count, cell):
+        # A word that is not understood matters only where the title leaves no doubt.
+        return is_limit(title) and (is_telling(title) or role == "kind" or bool(NO_NAME.fullmatch(text)))
+    number = 1 if is_yes else cells.fault_count(cell)
+    if role in ("liars", "crashes"):
+        return number > reading.most("byzantine" if role == "liars" else "crash")
+    if role in ("count", "kind"):
+        return number > reading.most() and number != reading.size
+    value = {"size": reading.size, "budget": reading.budget, "steps": reading.steps}[role]
+    return number != value and (role == "steps" or value is not None) and (role, number) != ("size", 1)

@@ -1,0 +1,252 @@
+"""Every row is counted, is plainly no controller, or gives its group a problem that names the row."""
+
+import pytest
+
+from rbfoundry.core.errors import InputError
+from tests.fleet.inventories import read, sizes
+
+HEADER = "Group,Controller,Failure kind,Budget"
+FIVE = [f"RTU {number}" for number in range(1, 6)]
+
+
+def plain(names, group="North"):
+    return "".join(f'{group},"{name}",2 crashes,60\n' for name in names)
+
+
+def merged(names, group="North"):
+    return plain(names[:1], group) + "".join(f',"{name}",,\n' for name in names[1:])
+
+
+def by_group(names, group="North"):
+    return f"{group},{len(names)},2 crashes,60\n"
+
+
+def swapped(text):
+    """With the controllers in the first column."""
+    rows = [line.split(",") for line in text.splitlines()]
+    return "\n".join(",".join([*row[1::-1], *row[2:]]) for row in rows) + "\n"
+
+
+LAYOUTS = {
+    "plain": lambda: (f"{HEADER}\n{plain(FIVE)}", plain(FIVE, "South")),
+    "merged": lambda: (f"{HEADER}\n{merged(FIVE)}", merged(FIVE, "South")),
+    "plain, controller first": lambda: map(swapped, LAYOUTS["plain"]()),
+    "merged, controller first": lambda: map(swapped, LAYOUTS["merged"]()),
+    "by group": lambda: (f"Group,Size,Failure kind,Budget\n{by_group(FIVE)}", by_group(FIVE, "South")),
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize(
+    "footer",
+    [
+        "\nExported 2026-03-01\nConfidential",
+        "Confidential",
+        "Page 1",
+        "Page 1 of 1",
+        "\nAcme Power",
+        "\nPrepared by,J Smith\nDate,2026-03-01",
+        "Note: budgets are provisional, see the memo",
+        "* as agreed with planning",
+        "(10 rows affected)",
+        "Total,10,,120",
+        ",,,120",
+        "\nLegend\ncrash,the controller stops\nbyzantine,the controller lies",
+        "\nRev,Date,Author,Change\nA,2026-01-05,JS,First issue\nB,2026-02-09,JS,Budgets raised",
+        "----------",
+    ],
+)
+def test_footers(tmp_path, layout, footer):
+    north, south = LAYOUTS[layout]()
+    assert sizes(read(tmp_path, f"{north}{south}{footer}\n")) == {"North": 5, "South": 5}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize(
+    "remark",
+    ["Note: RTU 5 gets new firmware", "-- checked in May --", "The rest is from the old list", ",,,"],
+)
+def test_remarks_between_groups(tmp_path, layout, remark):
+    north, south = LAYOUTS[layout]()
+    assert sizes(read(tmp_path, f"{north}{remark}\n{south}")) == {"North": 5, "South": 5}
+
+
+@pytest.mark.parametrize("write", [plain, merged])
+@pytest.mark.parametrize(
+    "last",
+    [
+        ["Bay 1 relay", "Bay 2 relay"],
+        ["87 Relay", "21 Relay"],
+        ["Gateway", "HMI"],
+        ["I/O unit 1", "P&C 2"],
+        ["SS1-C6/SS1-C7"],
+        ["RTU-A/RTU-B"],
+        ["RTU 6\nRTU 7"],
+        ["RTU 6", "Bay 1\nrelay"],
+        ["RTU 6", "RTU 7", "RTU\u200e 7"],
+    ],
+)
+def test_names_that_are_counted(tmp_path, write, last):
+    assert sizes(read(tmp_path, f"{HEADER}\n{write(FIVE + last)}")) == {"North": 7}
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *("RTU6\nIED7", "RTU 6, IED 7", "RTU6 & IED7", "RTU 6/7", "RTU 6-8", "Main and backup", "2 x RTU"),
+        *("3 relays", "RTU 05", "RTU\u20115", "C6,north"),
+    ],
+)
+def test_a_cell_that_may_be_more_or_less_than_one_controller(tmp_path, cell):
+    assert str(sizes(read(tmp_path, f"{HEADER}\n{plain([*FIVE, cell])}"))["North"]).startswith("row 7")
+
+
+def test_a_separator_that_every_name_has_is_part_of_it(tmp_path):
+    assert sizes(read(tmp_path, f"{HEADER}\n{plain([f'HBR/{name}' for name in FIVE])}")) == {"North": 5}
+
+
+@pytest.mark.parametrize("group", ["North", ""])
+@pytest.mark.parametrize("blank", [3, 8])
+@pytest.mark.parametrize(("title", "stem"), [("IP address", "10.0.0."), ("Asset tag", "T-")])
+def test_a_controller_with_no_name_is_not_dropped(tmp_path, group, blank, title, stem):
+    rows = "".join(f"{group},{f'C{i}' * (i != blank)},,,{stem}{i}\n" for i in range(2, 9))
+    text = f"{HEADER},{title}\nNorth,C1,3 crashes,60,{stem}1\n{rows}"
+    assert f"row {blank + 1} names no controller" in str(sizes(read(tmp_path, text))["North"])
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "words"),
+    [
+        ("Serial,IP address", lambda i: f"{400123000100 + i // 2 * 10**6:.5E},10.0.0.{i}", "last digits"),
+        ("Device,Serial", lambda i: f"M-45{i // 2},SN{i}", "--column controller=C"),
+    ],
+)
+def test_different_controllers_are_not_counted_once(tmp_path, titles, cells, words):
+    rows = "".join(f"North,{cells(i)},2 crashes,60\n" for i in range(7))
+    assert words in str(sizes(read(tmp_path, f"Group,{titles},Kind,Budget\n{rows}"))["North"])
+
+
+def test_a_row_that_is_entered_again_with_a_new_number_and_remark_counts_once(tmp_path):
+    rows = "".join(f"{i},North,C{min(i, 5)},2 crashes,60,remark {i}\n" for i in range(1, 7))
+    assert sizes(read(tmp_path, f"#,{HEADER},Notes\n{rows}")) == {"North": 5}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{HEADER}\nNorth,5,,\n{plain(FIVE)}",
+        f"{HEADER}\n{plain(range(101, 106))}North,5,,\n",
+        f"{plain(FIVE[:1])}{HEADER}\n{plain(FIVE[1:])}",
+        f"{HEADER}\n{merged(FIVE[:3])}later\n,RTU 4,,\n,RTU 5,,\n",
+        swapped(f"{HEADER}\n{merged([*FIVE[:3], 'ask planning', *FIVE[3:]])}"),
+        "Group,Size,Kind,Budget\nEast,7,1 liar,90\nTeam,Allowance,Threat,Boxes\nNorth,24,1 liar,9\n",
+        "Group,Size,Kind,Budget\nNorth,9,3 crashes,90\n,,2 liars,\n",
+    ],
+)
+def test_a_row_that_could_be_read_in_two_ways(tmp_path, text):
+    assert "row" in str(sizes(read(tmp_path, text))["North"])
+
+
+def test_a_group_that_is_named_like_a_total(tmp_path):
+    text = "Group,Size,Max crashes,Budget\nNorth,7,2,60\nTotal Refinery,5,2,60\nNorth total,7,2,60\n"
+    assert sizes(read(tmp_path, text)) == {"North": 7, "Total Refinery": 5}
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        (f"{HEADER}\n{plain(FIVE[:2])}\n{HEADER},Max steps\n{plain(FIVE[2:])}{plain(FIVE, 'South')}", {}),
+        (
+            "Group,Controllers,Failure kind,Budget\nNorth,5,1 liar,60\n"
+            "Site,Max messages,Fault model,Size\nSouth,24,1 liar,5\n",
+            {},
+        ),
+        (
+            plain(FIVE) + plain(FIVE, "South"),
+            {"columns": {"group": "A", "controller": "B", "kind": "C", "budget": "D"}},
+        ),
+        (f"{HEADER}\n{merged(FIVE[:3])}{HEADER}\n,RTU 4,,\n,RTU 5,,\n{merged(FIVE, 'South')}", {}),
+    ],
+)
+def test_no_header_hides_a_row(tmp_path, text, options):
+    assert sizes(read(tmp_path, text, **options)) == {"North": 5, "South": 5}
+
+
+def with_remarks(remarks):
+    rows = "".join(
+        f"{'North' if i < 7 else 'South'},C{i},2 crashes,60,{remarks.get(i, '')}\n" for i in range(14)
+    )
+    return f"{HEADER},Remarks\n{rows}"
+
+
+@pytest.mark.parametrize("remarks", [{1: '"', 2: '"'}, {1: '"Old hut', 9: 'rack 19"'}])
+def test_stray_quotation_marks_swallow_no_rows(tmp_path, remarks):
+    with pytest.raises(InputError, match="row 3 has a quotation mark"):
+        read(tmp_path, with_remarks(remarks))
+
+
+def test_a_remark_of_several_lines_with_commas(tmp_path):
+    text = with_remarks({1: '"Key at:\n12 Mill Road, Unit 4, Leeds, Yorkshire, UK\nring first"'})
+    assert sizes(read(tmp_path, text)) == {"North": 7, "South": 7}
+
+
+def by_place(titles, places, kind="1 crash", groups=("Ring A",)):
+    rows = [
+        f"{place},{group},C{i}{group[-1]},{kind},90\n" for i, place in enumerate(places) for group in groups
+    ]
+    return f"{titles},{HEADER}\n{''.join(rows)}"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        by_place("Region,Substation", ["East,Harbour"] * 7 + ["East,Quarry"] * 7, "2 liars"),
+        by_place("Region", ["East"] * 7 + ["West"] * 7, groups=("Ring A", "Ring B")),
+        by_place("Region", ["East", "West"] * 3),
+        by_place("Substation", ["Harbour"] * 3 + ["Quarry"] * 3),
+    ],
+)
+def test_one_name_in_two_places_whatever_the_order(tmp_path, text):
+    assert "this name is used under" in str(sizes(read(tmp_path, text))["Ring A"])
+    assert read(tmp_path, text, columns={"region": "none"}).groups[0].problem is None
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        by_place("Region,Substation", [f"East,{name}" for name in "aaabbbcc"], "2 crashes"),
+        by_place("Bay", "11223344"),
+        by_place("Size,Substation", [f"8,{name}" for name in "aaaabbbb"]),
+    ],
+)
+def test_a_group_that_plainly_spans_places(tmp_path, text):
+    assert sizes(read(tmp_path, text)) == {"Ring A": 8}
+
+
+def in_order(names):
+    return HEADER + "\n" + "".join(f"{name},C{i},1 crash,90\n" for i, name in enumerate(names))
+
+
+@pytest.mark.parametrize(
+    ("one", "other", "is_doubted"),
+    [
+        ("Harbour", "Harbor", True),
+        ("Mill Lane", "MillLane", True),
+        ("Kingsway 2", "Kignsway 2", True),
+        ("S\xfcd", "Sud", True),
+        ("Milton", "Hilton", False),
+        ("ZoneA", "ZoneB", False),
+        ("Feeder A", "Feeder B", False),
+    ],
+)
+def test_a_name_that_is_misspelt_on_several_rows_far_away(tmp_path, one, other, is_doubted):
+    first, _, last = read(tmp_path, in_order([one] * 4 + ["Quarry"] * 4 + [other] * 3)).groups
+    assert (first.n, last.n) == ((None, None) if is_doubted else (4, 3))
+
+
+@pytest.mark.parametrize(
+    "added", [(2, 5, 9, 12, 12), (2, 2, 2, 5, 20), (2, 5, 21, 21, 21, 9), (2, 5, 21, 21, 21), (3, 20, 20)]
+)
+def test_controllers_that_were_added_at_the_end(tmp_path, added):
+    names = [f"G{number:02}" for number in (*sorted([*range(1, 21)] * 7), *added)]
+    assert sizes(read(tmp_path, in_order(names))) == {name: names.count(name) for name in names}
