@@ -4,6 +4,9 @@ A member fetches a payload only when a rule or enough witnesses would make it ac
 it. So every correct voter can serve it, the wait is only a delay, and a junk digest costs nothing. The origin
 is asked first: when all is calm each member then gets exactly one copy, and no liar is in its way.
 After it comes the source whose transfers have lately been the quickest.
+
+A program reads all origins' events from one queue. So where an origin may lie, its new payloads are fetched
+no faster than a program can take them, and its streams take turns. What others have taken never waits.
 """
 
 import hashlib
@@ -26,6 +29,7 @@ _SLOTS_AHEAD = 16  # of the first that lacks a payload
 _SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin, and for what one stream is sure of
 _ORIGIN_STALLS = 8  # how many stalls' time an origin gets, once another member has voted for the payload
 USUAL_BYTES_A_SECOND = 64 << 10
+PACED_BYTES_A_SECOND, _BURST_BYTES = 8 << 20, 4 << 20  # of one flow
 _HALF_LIFE = 10.0  # seconds after which a slow transfer counts half as much against its source
 _SLOWEST_BYTES_A_SECOND = 1024  # a source that trickles more slowly than this has stalled
 
@@ -67,6 +71,7 @@ class _Fetch:
     overruns: int = 0  # of that time
     resumed: bool = False  # `data` began with another source's bytes
     may_resume: bool = True
+    paced: bool = False  # it counts toward its flow's rate
 
 
 class Payloads:
@@ -81,6 +86,9 @@ class Payloads:
         self._requests: dict[int, _Fetch] = {}
         self._last_request = 0
         self._delays: dict[str, tuple[float, float]] = {}  # by source: its worst recent transfer, and when
+        self._used: Counter[bytes] = Counter()  # by flow: bytes beyond its rate
+        self._turns: dict[Stream, int] = {}  # each one's last request that was paced
+        self._ticked_at, self._is_pacing = world.monotonic(), False
         # Held, or on their way: by flow and source, and by stream and source.
         self._bytes: Counter[tuple[bytes | Stream, str]] = Counter()
         for stream in streams:
@@ -90,7 +98,7 @@ class Payloads:
 
     @property
     def busy(self) -> bool:
-        return any(not fetch.candidate.unobtainable for fetch in self._requests.values())
+        return self._is_pacing or any(not fetch.candidate.unobtainable for fetch in self._requests.values())
 
     def received(self, stream: Stream) -> int:
         """Bytes of the stream's transfers that are under way."""
@@ -116,6 +124,8 @@ class Payloads:
         self._forget(stream, candidate)
         if candidate.held:
             self._charge(stream, candidate.source or stream.name.origin, -candidate.value.size)
+            if candidate is taken and candidate.source not in ("", stream.name.origin):
+                self._used[stream.flow] = min(self._used[stream.flow] + taken.value.size, 2 * _BURST_BYTES)
             kept = part_keys(stream.id, slot, taken.value) if taken and taken.held else []  # may be shared
             for key in part_keys(stream.id, slot, candidate.value):
                 if key not in kept:
@@ -169,6 +179,12 @@ class Payloads:
             self._stop(fetch)
 
     def tick(self, now: float) -> None:
+        earned, self._ticked_at, self._is_pacing = (
+            int((now - self._ticked_at) * PACED_BYTES_A_SECOND),
+            now,
+            False,
+        )
+        self._used = Counter({flow: used - earned for flow, used in self._used.items() if used > earned})
         for fetch in list(self._requests.values()):
             if (source := fetch.source) is None:
                 continue
@@ -194,7 +210,7 @@ class Payloads:
 
     def start_transfers(self, now: float) -> None:
         stirred, self.stirred = self.stirred, {}
-        for stream in stirred:
+        for stream in sorted(stirred, key=lambda stream: self._turns.get(stream, 0)):
             for fetch in list(self._wanted.get(stream, {}).values()):
                 if fetch.source is None and not _is_needed(fetch):
                     self._forget(stream, fetch.candidate)
@@ -210,6 +226,9 @@ class Payloads:
                 )
                 is_due = lost or fetch.slot <= fetches[0].slot + _SLOTS_AHEAD
                 for source in self._sources(fetch, now) if is_due else ():
+                    if _is_paced(source, fetch) and self._used[stream.flow] >= _BURST_BYTES:
+                        self._is_pacing = True
+                        break
                     room = 1 if lowest else _TRANSFERS if lost else self._room(stream, source)
                     if running[source, lowest] < room:
                         running[source, lowest] += 1
@@ -261,7 +280,10 @@ class Payloads:
         self._last_request += 1
         fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
         fetch.began_at, fetch.given_until, fetch.resumed = now, math.inf, bool(fetch.data)
-        self._requests[fetch.request] = fetch
+        self._requests[fetch.request], fetch.paced = fetch, _is_paced(source, fetch)
+        if fetch.paced:
+            self._used[stream.flow] += candidate.value.size
+            self._turns[stream] = fetch.request
         self._charge(stream, source.name, candidate.value.size)
         source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body, len(fetch.data)))
 
@@ -270,6 +292,8 @@ class Payloads:
             now = self._world.monotonic()
             seconds = (now - fetch.began_at) / (1 + len(fetch.data) / USUAL_BYTES_A_SECOND)
             self._delays[fetch.source.name] = max(seconds, self._delay(fetch.source, now)), now
+            if fetch.paced:  # a liar can make a member ask a correct origin for what that never sent
+                self._used[fetch.stream.flow] -= max(fetch.candidate.value.size - len(fetch.data), 0)
             fetch.tried.add(fetch.source.name)
             self._charge(fetch.stream, fetch.source.name, -fetch.candidate.value.size)
             fetch.source, fetch.data, fetch.deadline = None, bytearray(), 0.0
@@ -295,6 +319,11 @@ def _is_needed(fetch: _Fetch) -> bool:
 
 def _holds(peer: Peer, fetch: _Fetch) -> bool:
     return peer.floor(fetch.stream.id) <= fetch.slot < peer.taken(fetch.stream.id)
+
+
+def _is_paced(source: Peer, fetch: _Fetch) -> bool:
+    epoch = fetch.stream.epoch
+    return epoch is not None and epoch.config.liars > 0 and _is_first_choice(source, fetch)
 
 
 def _is_first_choice(source: Peer, fetch: _Fetch) -> bool:
