@@ -270,7 +270,9 @@ async def test_replacing_a_controller_revokes_its_keys(tmp_path):
                 await traffic.flow()
                 await rig.nodes[name].reconfigure(*rig.files(name))
             good = rig.keys["a"]
-            rig.keys["a"] = type(good)(member="a", key_set=good.key_set, pairs=stolen)
+            rig.keys["a"] = type(good)(
+                member="a", key_set=good.key_set, pairs=stolen | {"a": good.pairs["a"]}
+            )
             await rig.start("a", resume=False)
             await rig.send("a", [b"with revoked keys"])
             await until(lambda: any("does not hold the pair's key" in alarm for alarm in rig.alarms["a"]))
