@@ -139,15 +139,16 @@ def test_an_answer_says_that_its_protocol_over_the_budget_was_withdrawn(bench):
     assert (answer.cheapest_over_budget, answer.retracted) == (None, (KEY,))
 
 
-def test_a_live_run_that_never_finishes_is_reported_as_such(bench):
+def test_no_number_of_unfinished_live_runs_lets_a_winner_out(bench):
     bench.offer(BRACHA)
     bench.submit("r")
-    for attempt in (1, 1, 2, 3):
+    for attempt in (1, 1, 2, 3, 4):
+        bench.live(KEY, "inconclusive", attempt)
         bench.time_up("r")
         assert not bench.request("r").closed
-        bench.live(KEY, "inconclusive", attempt)
+    bench.live(KEY, "confirmed", 5)
     bench.time_up("r")
-    assert bench.request("r").answer.protocols[0].proofs[0].live.outcome == "inconclusive"
+    assert bench.request("r").answer.protocols[0].proofs[0].live.outcome == "confirmed"
 
 
 def test_a_restored_ledger_serves_nothing_until_it_is_proved_and_run_again(bench):
@@ -163,7 +164,8 @@ def test_a_restored_ledger_serves_nothing_until_it_is_proved_and_run_again(bench
     bench.do(c.Restored("origin"), "operator")
     bench.do(c.SaveAudit(bench.stamp, "background", 1, 2, (c.Finding(1, BRACHA.recheck),)))
     assert (keys(bench.request("before")), bench.request("before").answer.retracted) == ([], (KEY,))
-    assert (keys(bench.submit("hit", seconds=0)), bench.standing(KEY)) == ([], "unconfirmed")
+    assert (bench.submit("hit", seconds=0).front, bench.standing(KEY)) == ((), "unconfirmed")
+    assert not bench.request("hit").closed
     assert bench.ask(c.GetAtlas(None)).cells[0].front == ()
     assert (bench.ask(c.GetCheck("k")).state, bench.ask(c.GetCheck("k")).verdict) == ("queued", None)
 

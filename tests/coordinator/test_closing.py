@@ -119,13 +119,17 @@ def test_a_protocol_that_cannot_be_carried_is_tried_once():
     assert world.submit("again", seconds=0).closed
 
 
-def test_a_request_for_the_ledger_alone_does_not_wait_long_for_workers():
-    world = World(0)
-    world.stamp = world.do(c.Join("gone", "life"))
+def test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so():
+    world = World(0, EVERYTHING)
+    world.stamp = world.do(c.Join("w0", "life"))
     world.offer(proved(committee(5), Model(5, liars=1)))
     world.submit("r", seconds=0)
-    world.run(timing.UNSTAFFED + 2 * TICK)
-    assert world.costs("r") == []
+    world.run(5)
+    assert world.costs("r") is None
+    assert "no worker" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    world.stamps["w0"] = world.stamp
+    world.run(TICK)
+    assert world.costs("r") == [(18, 2)]
 
 
 def test_idle_workers_carry_a_protocol_to_every_larger_size():

@@ -5,10 +5,10 @@ import pytest
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob
-from rbfoundry.coordinator import retries, shares
+from rbfoundry.coordinator import shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, Poll
+from rbfoundry.net.messages import Find
 from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
 
@@ -176,7 +176,7 @@ def test_a_silent_worker_loses_its_job_and_then_its_lease():
     assert not world.do(c.SaveVerdicts(world.stamps[holder], ())).stale
     world.run(timing.LEASE)
     assert world.do(c.SaveVerdicts(world.stamps[holder], ())).stale
-    assert world.scheduler.heard(Poll(world.stamps[holder], (), "", 0), world.now)[0] is None
+    assert world.scheduler.heard(world.poll(holder), world.now)[0] is None
 
 
 def queue_a_live_run(world):
@@ -198,9 +198,9 @@ def test_a_job_that_workers_are_unable_to_do_finds_the_one_that_can(kind):
     else:
         world.save(evidence("bracha").verdict)
         world.do(c.StartAudit("a"))
-    world.run(retries.PATIENCE_SECONDS + 5)
+    world.run(35)
     assert {name for name, _ in world.tries} == world.setbacks.keys()
-    assert {orders.final for _, orders in world.tries} == {()}
+    assert {orders.give_up for _, orders in world.tries} == {""}
     world.stalled = set()
     world.run(1)
     assert "w0" in world.holders(kind)
@@ -217,15 +217,15 @@ def test_each_try_of_a_live_run_is_on_another_machine():
     assert len(machines) == 3
 
 
-@pytest.mark.parametrize(("setback", "seconds"), [("crashed", 2), ("unable", retries.PATIENCE_SECONDS + 2)])
+@pytest.mark.parametrize(("setback", "seconds"), [("crashed", 4), ("killed", 35)])
 @pytest.mark.parametrize("workers", [1, 3])
 def test_a_job_that_nobody_can_do_ends(workers, setback, seconds):
     world = World(workers)
     world.setbacks = dict.fromkeys(world.stamps, setback)
     world.check("k")
     world.run(seconds)
-    assert setback not in world.tries[0][1].final
-    assert setback in world.tries[-1][1].final
+    assert not world.tries[0][1].give_up
+    assert "it went wrong" in world.tries[-1][1].give_up
     assert len(world.tries) <= workers * seconds + 1
 
 

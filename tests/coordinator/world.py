@@ -11,7 +11,7 @@ from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, Re
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import Find, JobReport, Orders, Poll, Work
+from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work
 from rbfoundry.worker.jobs import _polish, _resize
 from tests.catalog.bench import LIAR, Bench, proved
 
@@ -20,12 +20,20 @@ proved, _resize = cache(proved), cache(_resize)
 
 
 class World(Bench):
-    """A searching worker finds only what `find` tells it to. Jobs of the kinds in `quick` take one round."""
+    """A searching worker finds only what `find` tells it to. Jobs of the kinds in `quick` take one round.
+
+    Growing a text and shrinking it again can improve it. That is left out unless there are `round_trips`, so
+    that a cell has only the protocols that its test gave it.
+    """
+
+    round_trips = False
 
     def __init__(self, workers, quick=(ProveJob, ResizeJob)):
         super().__init__()
         self.now, self.silent, self.quorum, self.unsaved, self.quick = 0.0, set(), True, None, quick
         self.stalled, self.setbacks, self.tries, self.finds, self.done = set(), {}, [], {}, {}
+        self.frozen, self.computed, self.still, self.too_large = set(), Counter(), Counter(), set()
+        self.ledgers, self.identity = {}, self.ask(c.GetChanges(None)).ledger
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Report(self.epoch, (self.stamp,)))
         self.stamp = self.stamps.get("w0")
@@ -49,6 +57,7 @@ class World(Bench):
         while True:
             changes = self.ask(c.GetChanges(self.cursor, self.scheduler.searches.wanted()))
             self.scheduler.update(changes, self.now)
+            self.identity = changes.ledger
             if (changes.cursor, self.scheduler.searches.wanted()) == (self.cursor, ()):
                 break
             self.cursor = changes.cursor
@@ -67,18 +76,33 @@ class World(Bench):
         orders, work = self.orders.get(name, Orders()), {}
         if search := orders.search:
             work[search.scope] = Work(api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.scope, ()))
+        for order in orders.jobs:
+            stands = name in self.stalled | self.frozen
+            self.computed[name, order.handed] += 0 if stands else cpu_seconds
+            self.still[name, order.handed] = stands * (self.still[name, order.handed] + cpu_seconds)
         jobs = {order.job.id: self.report(name, order) for order in orders.jobs}
-        address, stalled = f"m{int(name[1:]) // 2}:1", name in self.stalled
-        return Poll(self.stamps[name], ("build",), address, 0, work=work, jobs=jobs, stalled=stalled)
+        address, stalled = f"m{int(name[1:]) // 2}:1", "it is cut off" * (name in self.stalled)
+        lead = Lead(self.ledgers.get(name, self.identity), self.epoch)
+        return Poll(
+            self.stamps[name], ("build",), address, 0, work=work, jobs=jobs, stalled=stalled, lead=lead
+        )
 
     def report(self, name, order):
-        job, setback = order.job, self.setbacks.get(name)
+        job, setback, own = order.job, self.setbacks.get(name), (name, order.handed)
         if setback and (name, order) not in self.tries:
             self.tries.append((name, order))
-        if setback or not isinstance(job, self.quick) or name in self.stalled:
+        if setback and not order.give_up:
+            return JobReport(order.handed, True, setback, why="it went wrong")
+        if setback or not isinstance(job, self.quick) or name in self.stalled | self.frozen:
             return JobReport(
-                order.handed, False, None if setback in order.final else setback, awaited=order.awaited
+                order.handed, awaited=order.awaited, computed=self.computed[own], still=self.still[own]
             )
+        if isinstance(job, ProveJob) and job.local and job.models[0].n in self.too_large:
+            self.done[order] = JobReport(order.handed, True, undecided=True)
+        if isinstance(job, ResizeJob):
+            stored = [(self.ask(c.GetText(digest)), n) for digest, n in job.stored]
+            grown = {one.source for one in self.finished(ProveJob) if one.grown and not self.round_trips}
+            job = replace(job, sources=tuple(one for one in (*job.sources, *stored) if one[0] not in grown))
         if order not in self.done:
             version, finds = 0, _resize(job) if isinstance(job, ResizeJob) else ()
             if isinstance(job, PolishJob):

@@ -15,7 +15,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import JobOrder
 from rbfoundry.worker import jobs, proving
 from rbfoundry.worker.jobs import _for_caller
-from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime
+from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
 from testbed.check.sharp import hard_case
 from testbed.known import source
 
@@ -44,12 +44,17 @@ def outcome(cluster, **options):
     [
         ([Reason.CANCELLED] * 5, "verified"),
         ([Reason.LOST] * 2, "verified"),
-        ([Reason.LOST] * 3, "inconclusive"),
     ],
 )
 def test_a_displaced_director_never_ends_a_check(monkeypatch, endings, expected):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     assert outcome(Shards(*endings), shards=2) == expected
+
+
+def test_a_check_whose_shards_keep_being_lost_is_handed_back(monkeypatch):
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    with pytest.raises(Unable, match="shards"):
+        outcome(Shards(*[Reason.LOST] * 3), shards=2)
 
 
 def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monkeypatch):
@@ -81,18 +86,23 @@ def test_a_rechecker_that_crashes_after_a_pass_leaves_no_evidence(monkeypatch):
         outcome(Shards())
 
 
+def lack_a_thread(job):
+    raise RuntimeError("can't start new thread")
+
+
 @pytest.mark.parametrize(
-    ("resize", "final", "setback"),
+    ("resize", "give_up", "setback"),
     [
-        (lambda job: os.kill(os.getpid(), signal.SIGKILL), (), "crashed"),
-        (lambda job: os.kill(os.getpid(), signal.SIGKILL), ("crashed",), None),
-        (lambda job: any(iter(int, 1)), (), None),
+        (lambda job: os.kill(os.getpid(), signal.SIGKILL), "", "killed"),
+        (lambda job: os.kill(os.getpid(), signal.SIGKILL), "it kills workers", None),
+        (lambda job: 1 / 0, "", "crashed"),
+        (lambda job: bytes(1 << 60), "", "unable"),
+        (lack_a_thread, "", "unable"),
     ],
-    ids=["killed", "killed again", "out of time"],
+    ids=["killed", "given up", "crashed", "no memory", "no thread"],
 )
-def test_a_resizing_that_was_killed_is_not_taken_as_tried(monkeypatch, tmp_path, resize, final, setback):
+def test_a_resizing_that_failed_is_not_taken_as_tried(monkeypatch, tmp_path, resize, give_up, setback):
     monkeypatch.setattr(jobs, "_resize", resize)
-    monkeypatch.setattr(jobs.timing, "CARRY_CPU", 0.2)
-    order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, final, awaited=True)
+    order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, give_up, awaited=True)
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback

@@ -39,10 +39,10 @@ def session_on(ledger):
     return session.Session(Stamp("worker", "life", 1), ledger, Counter())
 
 
-def do(ledger, job, final=()):
+def do(ledger, job, give_up=""):
     async def run():
         prover = Prover("worker", None, None, Offload())
-        return await jobs.do(JobOrder(job, 1, final, awaited=True), session_on(ledger), prover, None)
+        return await jobs.do(JobOrder(job, 1, give_up, awaited=True), session_on(ledger), prover, None)
 
     return asyncio.run(run())
 
@@ -98,9 +98,9 @@ def test_a_wrong_candidate_is_saved_as_a_failure(quick):
     assert [(piece.verdict.outcome, piece.recheck) for piece in ledger.offers[0]] == [("failed", None)]
 
 
-@pytest.mark.parametrize(("final", "setback"), [((), "crashed"), (("crashed",), None)])
-def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(final, setback):
-    report = do(ledger := Ledger(), ProveJob("p", "nonsense", (Model(4),), False, None), final)
+@pytest.mark.parametrize(("give_up", "setback"), [("", "crashed"), ("it crashes", None)])
+def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(give_up, setback):
+    report = do(ledger := Ledger(), ProveJob("p", "nonsense", (Model(4),), False, None), give_up)
     assert (report.done, report.setback, ledger.offers) == (True, setback, [])
 
 
@@ -132,7 +132,7 @@ def test_resizing_never_does_better_than_the_catalog_foresees(record):
     fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=saved)]}
     for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
         models = tuple(replace(model, n=size) for model in record.models)
-        hoped = carries(models, fronts)
+        hoped = carries(models, [], fronts)
         for way in resized(text, n, models):
             assert hoped[0].messages <= way.messages
             assert hoped[0].steps <= way.steps

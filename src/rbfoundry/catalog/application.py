@@ -8,7 +8,7 @@ from typing import assert_never, cast
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, views, withdrawals
+from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, runs, views, withdrawals
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.earlier import Earlier, Supervise, tables_for_command, tables_for_query
 from rbfoundry.catalog.fronts import Fronts
@@ -159,7 +159,7 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command), version=tables.next_version)
         case c.SaveLive():
-            jobs.save_live(tables, command)
+            runs.save_live(tables, command)
             return c.Receipt(version=tables.next_version)
         case c.SaveCheck():
             jobs.save_check(tables, command)
@@ -212,11 +212,13 @@ def _report(tables: Tables, command: c.Report) -> int:
     for stamp in command.expired:
         leases.expire(tables, stamp)
     for scope, record in command.cells.items():
-        tables.cells.put(scope, record)
+        cells.save(tables, scope, record)
     served = Requests(tables, Fronts.remembered(tables))
     for request_id in command.decided:
         served.decide(request_id)
     withdrawals.review(tables)
+    if tables.format >= 5:
+        runs.review(tables)
     return tables.next_version
 
 
@@ -226,6 +228,10 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return views.view(tables, Fronts(tables), requests.load(tables, query.id))
         case c.ListRequests():
             return views.listed(tables, query)
+        case c.GetText():
+            if (text := tables.texts.get(query.digest)) is None:
+                raise api.NotFound(f"there is no text {query.digest[:64]!r}")
+            return text.source
         case c.GetAtlas():
             return cells.atlas(tables, query.after)
         case c.GetCheck():

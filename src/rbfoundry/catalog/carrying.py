@@ -1,12 +1,14 @@
-"""Which protocols of other group sizes might improve a cell's front. Pure arithmetic on costs.
+"""Which proven texts that are not on a cell's front might improve it. Pure arithmetic on costs.
 
 The catalog asks before it closes a request, and the scheduler to know what to try, so both mean the same.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
-from rbfoundry.catalog.records import Indexed, Models
+from rbfoundry.catalog.records import MOST_STEPS, Indexed, Models
+from rbfoundry.language.theorems import lower_bound
 
 
 class Carry(NamedTuple):
@@ -22,35 +24,71 @@ class Carry(NamedTuple):
         return f"{self.n}:{self.digest[:10]}"
 
 
+@lru_cache(maxsize=4096)
+def bounds(models: Models) -> list[tuple[int, int]]:
+    """The best front that the theorems allow, as (messages, steps), cheapest first."""
+    corners: list[tuple[int, int]] = []
+    for steps in range(MOST_STEPS + 1):
+        least = lower_bound(models, None if steps == MOST_STEPS else steps)
+        if least is not None and (not corners or least < corners[0][0]):
+            corners.insert(0, (least, steps))
+    return corners
+
+
 def is_beaten(messages: int, steps: int, front: Iterable[Indexed]) -> bool:
     return any(entry.messages <= messages and entry.steps <= steps for entry in front)
 
 
-def carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
-    """Those worth trying, given the family's fronts by group size.
+def carries(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
+    """Those worth trying beside the cell's `own` front, of the texts that are `held` for each group size.
+
+    A text that is beaten at its own size may still resize best. One of this size that nothing beats is off
+    the front because it awaits a new proof. One that was grown is not grown again, since its source will do,
+    but it may shrink to less than that grows to, by losing the source's dearer listeners.
+    """
+    size, corners = models[0].n, bounds(models)
+    if all(is_beaten(*corner, own) for corner in corners):
+        return []
+    hopeful = []
+    for n, entries in held.items():
+        for entry in (entry for entry in entries if not (entry.grown and n < size)):
+            if least := _least(models, entry, n):
+                messages, steps = least
+                if entry.savings is None and n > size:  # A smaller ring may be quicker.
+                    steps = max(steps - (n - size), 0)
+                if not is_beaten(messages, steps, own):
+                    hopeful.append(Carry(messages, steps, n, entry.digest))
+    return hopeful
+
+
+def earlier_carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
+    """Up to format 4, only the searched texts of the other sizes' fronts counted."""
+    size = models[0].n
+    return [
+        Carry(*least, n, entry.digest)
+        for n, front in fronts.items()
+        for entry in front
+        if n != size and not entry.grown
+        if (least := _least(models, entry, n)) and not is_beaten(*least, fronts.get(size, ()))
+    ]
+
+
+def _least(models: Models, entry: Indexed, n: int) -> tuple[int, int] | None:
+    """The least that a text for `n` nodes could cost in the cell, or None if it has too few listeners.
 
     Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1). So a new listener costs at
-    least that, and so does each node of a ring that closes sooner. A text that was itself grown has no more
-    to give than the one that it came from.
+    least that, and so does each node of a ring that closes sooner.
     """
     size = models[0].n
     each = max(model.f for model in models) + max(model.liars for model in models) + 1
-    own, hopeful = fronts.get(size, ()), []
-    for n, front in fronts.items():
-        for entry in front if n != size else ():
-            steps = entry.steps
-            if n < size:
-                least = entry.messages + each * (size - n)
-            elif entry.savings is None:
-                least = min(each, size - 1) * (size - 1)
-            elif len(entry.savings) >= n - size:
-                least = entry.messages - sum(entry.savings[: n - size])
-                steps -= len(entry.savings) == n - size  # The last step may have been the listeners' alone.
-            else:
-                continue
-            if not entry.grown and not is_beaten(least, steps, own):
-                hopeful.append(Carry(least, steps, n, entry.digest))
-    return hopeful
+    if n <= size:
+        return entry.messages + each * (size - n), entry.steps
+    if entry.savings is None:
+        return min(each, size - 1) * (size - 1), entry.steps
+    if len(entry.savings) < n - size:
+        return None
+    # The last step may have been the listeners' alone.
+    return entry.messages - sum(entry.savings[: n - size]), entry.steps - (len(entry.savings) == n - size)
 
 
 def untried(hopeful: Iterable[Carry], tried: Collection[str]) -> list[Carry]:

@@ -6,8 +6,9 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.carrying import bounds
 from rbfoundry.catalog.fronts import Fronts, scopes_after
-from rbfoundry.catalog.records import MOST_STEPS, CellRecord, Indexed, Models, models_of
+from rbfoundry.catalog.records import Aim, CellRecord, Indexed, models_of
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.language.theorems import lower_bound
 
@@ -16,30 +17,32 @@ RECENT_FAMILIES = 64
 
 
 def load(tables: Tables, scope: str) -> CellRecord:
-    return current(tables.cells.get(scope) or CellRecord(), tables.meta.generation)
+    """Up to format 4, delays could end a search or a resizing, so what was then given up is tried again."""
+    record, generation = tables.cells.get(scope) or CellRecord(format=tables.format), tables.meta.generation
+    if tables.format < 5:
+        return record if record.generation == generation else replace(_anew(record, generation), aims={})
+    return _anew(record, generation) if record.format < 5 else current(record, generation)
+
+
+def save(tables: Tables, scope: str, record: CellRecord) -> None:
+    tables.cells.put(scope, replace(record, format=tables.format))
 
 
 def current(record: CellRecord, generation: int) -> CellRecord:
     """Once something has been doubted, what was found may be gone, so every search starts anew."""
-    if record.generation == generation:
-        return record
-    return replace(record, generation=generation, aims={}, carried=(), gained_at=record.effort.seconds)
+    return record if record.generation == generation else _anew(record, generation)
+
+
+def _anew(record: CellRecord, generation: int) -> CellRecord:
+    """The aims stay, with no effort, so that idle workers go on with what was asked for."""
+    aims = dict.fromkeys(record.aims, Aim())
+    return replace(record, generation=generation, aims=aims, carried=(), gained_at=record.effort.seconds)
 
 
 def note_wanted(tables: Tables, family: str) -> None:
     recent = tables.recent.get("") or []
     if recent[:1] != [family]:
         tables.recent.put("", [family, *(other for other in recent if other != family)][:RECENT_FAMILIES])
-
-
-def bounds(models: Models) -> list[tuple[int, int]]:
-    """The best front that the theorems allow, as (messages, steps), cheapest first."""
-    corners: list[tuple[int, int]] = []
-    for steps in range(MOST_STEPS + 1):
-        least = lower_bound(models, None if steps == MOST_STEPS else steps)
-        if least is not None and (not corners or least < corners[0][0]):
-            corners.insert(0, (least, steps))
-    return corners
 
 
 def atlas(tables: Tables, after: str | None) -> api.Atlas:

@@ -9,13 +9,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import audits, cells, jobs
-from rbfoundry.catalog.carrying import is_beaten
+from rbfoundry.catalog import audits, cells, runs
 from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
 from rbfoundry.catalog.fronts import Fronts, scopes_after
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, family_of, models_of
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
-from rbfoundry.catalog.verdicts.disputes import is_disputed
 
 PAGE_BYTES = 1 << 20
 ITEM_BYTES = 4 << 10
@@ -36,6 +34,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         meta.withdrawn,
         meta.revoked,
         meta.restored_as,
+        ledger=meta.identity,
     )
     if not query.leading:
         changes.cursor = Cursor(meta.version)
@@ -130,7 +129,7 @@ class _Page:
             case "lease" if not (lease := tables.leases[name]).expired:
                 changes.leases.append(lease.stamp)
             case "live":
-                changes.attempts[name] = jobs.next_attempt(tables, name)
+                changes.attempts[name] = runs.next_attempt(tables, name)
             case "cell":
                 return changes.cells.setdefault(name, self._cell(name))
         return None
@@ -142,13 +141,7 @@ class _Page:
                 front.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
                 for proof in found.proofs:
                     self.add("live", proof.key)
-        return CellState(cells.load(self._tables, scope), tuple(front), tuple(self._doubted(scope)))
-
-    def _doubted(self, scope: str) -> Iterator[Proven]:
-        better, models = list(self._fronts.front(scope)), models_of(scope)
-        for entry in self._fronts.indexed(scope):
-            if not is_beaten(entry.messages, entry.steps, better):
-                text = self._tables.texts[entry.digest]
-                if not any(is_disputed(self._tables, p.key) for p in text.proofs if p.model in models):
-                    better.append(entry)
-                    yield Proven(entry, text.source, ())
+        shown = {proven.entry.digest for proven in front}
+        others = (entry for entry in self._fronts.indexed(scope) if entry.digest not in shown)
+        reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, scope))
+        return CellState(cells.load(self._tables, scope), tuple(front), reserve)

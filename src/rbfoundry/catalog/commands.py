@@ -254,6 +254,10 @@ class ListRequests(Query[Listing], frozen=True):
     outcome: api.Ending | None = None
 
 
+class GetText(Query[str], frozen=True):
+    digest: str
+
+
 class GetAtlas(Query[api.Atlas], frozen=True):
     after: str | None
 
@@ -329,11 +333,11 @@ class Proven(Record, frozen=True):
 
 
 class CellState(Record, frozen=True):
-    """`doubted` would be on the front, but await new proofs after a withdrawal or a restore."""
+    """`reserve` are its other undisputed texts, which are beaten or await new proofs."""
 
     record: CellRecord
     front: tuple[Proven, ...]
-    doubted: tuple[Proven, ...] = ()
+    reserve: tuple[Indexed, ...] = ()
 
 
 class Cursor(Record, frozen=True):
@@ -353,6 +357,7 @@ class Changes(Struct):
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
     `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
     key, the number of the next live run, or 0 if none is needed. A check comes without its text.
+    `ledger` tells this ledger from any other.
     """
 
     cursor: Cursor
@@ -371,6 +376,7 @@ class Changes(Struct):
     attempts: dict[str, int] = {}
     families: list[str] = []
     recent: list[str] = []
+    ledger: str = ""
 
 
 class GetChanges(Query[Changes], frozen=True):
@@ -387,6 +393,7 @@ class GetChanges(Query[Changes], frozen=True):
 AnyQuery = (
     GetRequest
     | ListRequests
+    | GetText
     | GetAtlas
     | GetCheck
     | GetAudit

@@ -7,7 +7,7 @@ out as they did. Nothing here runs once the log has an entry of format 4.
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, leases, withdrawals
+from rbfoundry.catalog import jobs, leases, runs, withdrawals
 from rbfoundry.catalog.commands import Cancel, Command, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, RequestRecord, Stamp, scope_of
@@ -47,6 +47,8 @@ def to_format_5(tables: Tables) -> None:
     if tables.converted.get("5"):
         return
     tables.converted.put("5", True)
+    if tables.meta.withdrawn or tables.meta.restored_at:
+        tables.meta.reviewing = "text", ""  # A proof to redo could leave the queue undone.
 
 
 def upgrade(tables: Tables) -> None:
@@ -157,8 +159,8 @@ class Earlier:
         """Order a winner's live runs. True while a result is still to come."""
         if (winner := self._fronts.found(text, question.models())) is None:
             return False
-        jobs.order_live_runs(self._tables, winner, question.models())
-        return any(self._tables.jobs.get(jobs.live_job_id(proof.key)) for proof in winner.proofs)
+        runs.order_live_runs(self._tables, winner, question.models())
+        return any(self._tables.jobs.get(runs.live_job_id(proof.key)) for proof in winner.proofs)
 
     def _closed(self, record: RequestRecord, outcome: api.Outcome, reason: str | None) -> RequestRecord:
         return replace(record, state="done", finished=self._tables.now, outcome=outcome, reason=reason)

@@ -9,7 +9,7 @@ from functools import cache
 from itertools import combinations
 
 from rbfoundry import api
-from rbfoundry.catalog.carrying import Carry, carries, is_beaten
+from rbfoundry.catalog.carrying import Carry, carries, earlier_carries, is_beaten
 from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.records import (
     Evidence,
@@ -96,8 +96,18 @@ def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
     )
 
 
+def live_runs(tables: Tables, key: str) -> list[api.LiveRun]:
+    """Those that count. Early releases could confirm a protocol with no drill, which says little of it."""
+    runs = tables.live.get(standing.live_name(tables, key)) or []
+    return [run for run in runs if tables.format < 5 or not _is_undrilled(run)]
+
+
+def _is_undrilled(run: api.LiveRun) -> bool:
+    return run.report.get("outcome") == "confirmed" and not run.report.get("drills")
+
+
 def _shown(tables: Tables, proof: ProofRecord) -> api.Proof:
-    runs = tables.live.get(standing.live_name(tables, proof.key))
+    runs = live_runs(tables, proof.key)
     builds = proof.checker_build, proof.rechecker_build
     return api.Proof(
         proof.model.fault, proof.key, proof.steps, proof.states, *builds, runs[-1] if runs else None
@@ -115,7 +125,7 @@ class Fronts:
     """What is proven, as of one revision of the catalog. Each thing is worked out once."""
 
     def __init__(self, tables: Tables) -> None:
-        self._tables, self._revision = tables, tables.meta.revision
+        self._tables, self._revision = tables, (tables.meta.revision, tables.format)
         self.found = cache(self._found)
         self.indexed = cache(self._indexed)
         self.front = cache(self._front)
@@ -126,7 +136,8 @@ class Fronts:
     def remembered(cls, tables: Tables) -> "Fronts":
         """Those that the last command left. Call it before the revision changes, which could be undone."""
         kept: Fronts | None = tables.memory.get(cls)
-        if kept is None or kept._revision != tables.meta.revision or kept._size > MOST_REMEMBERED:
+        revision = tables.meta.revision, tables.format
+        if kept is None or kept._revision != revision or kept._size > MOST_REMEMBERED:
             kept = tables.memory[cls] = cls(tables)
         kept._tables = tables
         return kept
@@ -161,11 +172,21 @@ class Fronts:
         """Until something has been doubted, all do. What is handed out goes through `found` in any case."""
         return not self._tables.meta.generation or self.found(entry.digest, models_of(scope)) is not None
 
-    def _family(self, family: str) -> dict[int, list[Indexed]]:
-        return {int(scope[-2:]): self.front(scope) for scope in scopes_after(self._tables, f"{family}/")}
+    def is_disputed(self, digest: str, scope: str) -> bool:
+        tables, models = self._tables, models_of(scope)
+        proofs = tables.texts[digest].proofs if tables.counts.disputes else ()
+        return any(is_disputed(tables, proof.key) for proof in proofs if proof.model in models)
+
+    def _family(self, family: str) -> dict[int, str]:
+        return {int(scope[-2:]): scope for scope in scopes_after(self._tables, f"{family}/")}
 
     def _carries(self, models: Models) -> list[Carry]:
-        return carries(models, self.family(family_of(models)))
+        scopes = self.family(family_of(models))
+        if self._tables.format < 5:
+            return earlier_carries(models, {n: self.front(scope) for n, scope in scopes.items()})
+        held = {n: self.indexed(scope) for n, scope in scopes.items()}
+        hopeful = carries(models, self.front(scope_of(models)), held)
+        return [carry for carry in hopeful if not self.is_disputed(carry.digest, scopes[carry.n])]
 
     def simplest(self, question: api.Question) -> Indexed | None:
         scope = scope_of(question.models())

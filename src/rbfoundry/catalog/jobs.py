@@ -1,4 +1,4 @@
-"""The queue of work that is no search: live runs and engineers' checks, with the limits on open work.
+"""The queue of work that is no search, engineers' checks in it, and the limits on open work.
 
 A job stays in the queue until the command that saves its result takes it out, so none can be lost.
 """
@@ -7,16 +7,13 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import fronts
-from rbfoundry.catalog.commands import CancelCheck, SaveCheck, SaveLive
-from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, LiveJob, Models, unpack_verdict
+from rbfoundry.catalog.commands import CancelCheck, SaveCheck
+from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, unpack_verdict
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
-from rbfoundry.catalog.verdicts.standing import live_name
+from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
-
-LIVE_ATTEMPTS = 3
 
 
 def enqueue(tables: Tables, job: AnyJob) -> None:
@@ -49,51 +46,6 @@ def free_slot(tables: Tables, engineer: str) -> None:
 def require_owner(caller: api.Engineer, owner: str, what: str) -> None:
     if caller.name != owner and not caller.operator:
         raise api.Forbidden(f"{what} belongs to {owner}: only they or an operator may cancel it")
-
-
-def live_job_id(key: str) -> str:
-    return f"live/{key}"
-
-
-def next_attempt(tables: Tables, key: str) -> int:
-    """The number of the live run that a key needs next, or 0 once it has its result."""
-    runs = tables.live.get(live_name(tables, key)) or []
-    settled = len(runs) >= LIVE_ATTEMPTS or any(run.outcome != "inconclusive" for run in runs)
-    return 0 if settled else len(runs) + 1
-
-
-def order_live_runs(tables: Tables, winner: api.Found, models: Models) -> None:
-    """Queue a run under each model that has had none."""
-    for proof, model in zip(winner.proofs, models, strict=True):
-        if proof.live is None or proof.live.outcome == "inconclusive":
-            job = LiveJob(
-                live_job_id(proof.key), proof.key, winner.source, model, next_attempt(tables, proof.key)
-            )
-            if job.attempt and tables.jobs.get(job.id) is None:
-                enqueue(tables, job)
-
-
-def save_live(tables: Tables, command: SaveLive) -> None:
-    """Of two runs with one number, the first counts, unless it did not finish. A violation always does."""
-    key, run = command.key, command.run
-    if tables.keys.get(key) is None:
-        raise InputError(f"a live run of {key[:64]} has no verdict to stand beside")
-    wanted = next_attempt(tables, key)
-    if run.outcome == "violated" or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
-        name = live_name(tables, key)
-        tables.live.put(name, [*(tables.live.get(name) or ()), run])
-        tables.counts.live_runs += 1
-        tables.touch("live", key)
-    if run.outcome == "violated":
-        message = (
-            f"a live run of a verified protocol broke a promise; its logs are in {run.folder} on {run.worker}"
-        )
-        dispute(tables, key, "live-violation", message, run.report)
-    if isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
-        if attempt := next_attempt(tables, key):
-            enqueue(tables, replace(job, attempt=attempt))
-        else:
-            dequeue(tables, job.id)
 
 
 def submit_check(tables: Tables, job: CheckJob) -> api.Check:

@@ -163,6 +163,8 @@ class CellRecord(Record, frozen=True):
 
     `aims` are by `aim_of`, and `carried` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
+    `unproven` are the messages and steps of finds that await their proofs. `format` is the ledger's
+    when it was saved.
     """
 
     effort: Effort = Effort()
@@ -171,6 +173,8 @@ class CellRecord(Record, frozen=True):
     generation: int = 0
     aims: dict[int, Aim] = {}
     carried: tuple[str, ...] = ()
+    unproven: tuple[tuple[int, int], ...] = ()
+    format: int = 4
 
 
 class RequestRecord(Record, frozen=True):
@@ -238,20 +242,24 @@ class AuditJob(Job, frozen=True):
 
 
 class ProveJob(Job, frozen=True):
-    """Prove a candidate for a cell's front, giving up after `cpu_seconds` if they are set. None is stored."""
+    """Prove a candidate for a cell's front, without shards if it is `local`. None is stored."""
 
     source: str
     models: Models
     grown: bool
-    cpu_seconds: int | None
+    local: bool
     quick: bool = False
 
 
 class ResizeJob(Job, frozen=True):
-    """Make candidates for a cell out of proven texts for other sizes, each with its n. None is stored."""
+    """Make candidates for a cell out of proven texts for other sizes, each with its n. None is stored.
+
+    The texts that are `stored` come as digests, and are read from the ledger.
+    """
 
     sources: tuple[tuple[str, int], ...]
     models: Models
+    stored: tuple[tuple[str, int], ...] = ()
 
 
 class PolishJob(Job, frozen=True):
@@ -287,7 +295,8 @@ class Meta(Struct):
     `revision` grows with every change to what is proven or run. `restored_at` names the era in which a proof
     must have been made to count, which began at position `restored_verdicts`. `reviewing` is how far the scan
     for doubted proofs has got. `upgraded` is set by the first command of format 4. `restored_as` is the
-    origin that a token must name, if the ledger was restored.
+    origin that a token must name, if the ledger was restored. `winners_reviewed` names the latest review of
+    the answers' live runs, and `next_winner` is the request at which it goes on.
     """
 
     counts: Counts = msgspec.field(default_factory=Counts)
@@ -305,6 +314,13 @@ class Meta(Struct):
     auditing: list[str] = []
     upgraded: bool = False
     restored_as: str = ""
+    winners_reviewed: tuple[int, bool] | None = None
+    next_winner: str | None = None
+
+    @property
+    def identity(self) -> str:
+        """Differs between ledgers, and between one and what is restored from its backup."""
+        return f"{self.born!r}/{self.restored_at!r}"
 
     @property
     def lineage(self) -> str:

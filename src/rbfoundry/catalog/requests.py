@@ -1,7 +1,8 @@
 """A request's life: it is open, and then done or cancelled, with an answer that is fixed in that command.
 
 The scheduler says when a request has had enough search. Whatever it says, none is closed while a protocol of
-another size might yet do better, or before the live run of the cheapest protocol that the ledger then holds.
+another size might yet do better, or while its only protocol awaits a proof, or before a live run has
+confirmed the cheapest protocol that the ledger then holds.
 """
 
 from itertools import islice
@@ -9,7 +10,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import cells, jobs
+from rbfoundry.catalog import cells, jobs, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
@@ -31,6 +32,10 @@ def load(tables: Tables, request_id: str) -> RequestRecord:
 def needs_live_run(question: api.Question) -> bool:
     """Whether the answer waits for it. Otherwise it follows."""
     return not question.first and question.seconds != 0
+
+
+def _awaits_proof(question: api.Question, cell: CellRecord) -> bool:
+    return any(question.admits(*cost) for cost in cell.unproven)
 
 
 class Requests:
@@ -77,7 +82,8 @@ class Requests:
     def decide(self, request_id: str) -> None:
         """The scheduler sees no reason for this request to wait."""
         record = load(self._tables, request_id)
-        if not record.closed and (record.question.seconds == 0 or self._may_close(record.question)):
+        unchecked = self._tables.format < 5 and record.question.seconds == 0
+        if not record.closed and (unchecked or self._may_close(record.question)):
             self._close(record, "done")
 
     def answer_first(self, scope: str) -> None:
@@ -102,6 +108,8 @@ class Requests:
         has_protocol = bool(self._admitted(question))
         if question.seconds == 0 or (question.first and has_protocol):
             return True
+        if _awaits_proof(question, cell):
+            return False
         aim = cell.aims.get(aim_of(question))
         return question.seconds is None and aim is not None and aim.is_over(question.budget, has_protocol)
 
@@ -112,13 +120,10 @@ class Requests:
             return False
         admitted = self._admitted(question)
         winner = self._fronts.found(admitted[0].digest, models) if admitted else None
-        if winner is None or not needs_live_run(question):
-            return True
-        return all(
-            (proof.live and proof.live.outcome == "confirmed")
-            or not jobs.next_attempt(self._tables, proof.key)
-            for proof in winner.proofs
-        )
+        if winner is None:
+            return question.seconds == 0 or not _awaits_proof(question, self._cell(scope_of(models)))
+        unrun = (runs.next_attempt(self._tables, proof.key) for proof in winner.proofs)
+        return not (needs_live_run(question) and any(unrun))
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables, scope = self._tables, scope_of(record.question.models())
@@ -151,7 +156,7 @@ class Requests:
                 for proof in protocol.proofs:
                     self._tables.handed.put(f"{proof.key}/{record.id}", record.id)
                 if text in record.texts[:1]:
-                    jobs.order_live_runs(self._tables, protocol, models)
+                    runs.order_live_runs(self._tables, protocol, models)
         return record
 
     def _admitted(self, question: api.Question) -> list[Indexed]:

@@ -4,8 +4,10 @@ Audits are cut into ranges here, as workers become free, so the ledger stores on
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import chain
+from typing import NamedTuple
 
 from rbfoundry.api import Audit
 from rbfoundry.catalog.commands import Changes
@@ -16,6 +18,7 @@ from rbfoundry.catalog.records import (
     CheckJob,
     LiveJob,
     PolishJob,
+    ReproveJob,
     is_background,
 )
 from rbfoundry.net import timing
@@ -23,15 +26,29 @@ from rbfoundry.net import timing
 AUDIT_RANGE = 64
 
 
+class Turn(NamedTuple):
+    """A job to start. It is `first` if none of its engineer's, or of its kind, is running.
+
+    Unless it `has_room`, it may not take a further worker. One that is `urgent` gets the normal priority.
+    """
+
+    job: AnyJob
+    first: bool = False
+    has_room: bool = True
+    urgent: bool = False
+
+
 @dataclass(slots=True)
 class _Cutter:
     audit: Audit
     next: int = 0
-    returned: list[AuditJob] = field(default_factory=list)
+    returned: dict[str, AuditJob] = field(default_factory=dict)
 
-    def cut(self) -> AuditJob | None:
-        if self.returned:
-            return self.returned.pop()
+    def cut(self, running: Collection[str]) -> AuditJob | None:
+        while self.returned:
+            _, job = self.returned.popitem()
+            if job.id not in running and job.end > self.audit.audited:
+                return job
         start = max(self.next, self.audit.audited)
         self.next = max(start, min(start + AUDIT_RANGE, self.audit.total))
         if start == self.next:
@@ -71,77 +88,106 @@ class Backlog:
             if owner is not None:
                 self.owners.setdefault(job.id, owner)
 
-    @property
-    def has_runs(self) -> bool:
-        return any(isinstance(job, LiveJob) for job in (*self.jobs.values(), *self.derived.values()))
+    def runs(self) -> Iterator[str]:
+        return (job.id for job in (*self.jobs.values(), *self.derived.values()) if isinstance(job, LiveJob))
 
     def get(self, job_id: str) -> AnyJob | None:
         return self.derived.get(job_id) or self.jobs.get(job_id)
 
     def is_open(self, job: AnyJob) -> bool:
         if isinstance(job, AuditJob):
-            return job.audit in self._audits
+            return job.audit in self._audits and job.end > self._audits[job.audit].audit.audited
         current = self.get(job.id)
         if isinstance(job, LiveJob) and isinstance(current, LiveJob):
             return job.attempt == current.attempt  # Several texts may share its key.
         return current == job
 
     def may_return(self, job_id: str) -> bool:
-        return bool(self.get(job_id)) or (
-            job_id.startswith("audit/") and job_id.split("/")[1] in self._audits
-        )
+        kind, _, rest = job_id.partition("/")
+        if kind != "audit":
+            return bool(self.get(job_id))
+        name, _, start = rest.rpartition("/")
+        cutter = self._audits.get(name)
+        return cutter is not None and cutter.audit.audited < min(int(start) + AUDIT_RANGE, cutter.audit.total)
 
     def give_back(self, job: AnyJob) -> None:
         """A worker has lost a job before finishing it."""
         if isinstance(job, AuditJob) and job.audit in self._audits:
-            self._audits[job.audit].returned.append(job)
+            self._audits[job.audit].returned[job.id] = job
 
-    def awaited(self, running: Collection[str], workers: int) -> list[AnyJob]:
+    def awaited(self, running: Collection[str], workers: int) -> list[Turn]:
         """The jobs that requests wait for and that are not `running`, engineer by engineer.
 
         Nobody may hold so many slow ones that they leave no room on the workers.
         """
         waiting = [self.derived[job_id] for job_id in self.owners if job_id not in running]
         turns = _turns(waiting, running, self.owners)
-        return sorted((job for job in waiting if turns[job.id] < 2 * workers), key=lambda job: turns[job.id])
+        waiting = sorted(
+            (job for job in waiting if turns[job.id] < 2 * workers), key=lambda job: turns[job.id]
+        )
+        return [Turn(job, first=turns[job.id] == 0, urgent=True) for job in waiting]
 
     def others(
-        self, running: Mapping[str, AnyJob], workers: int, searching: bool, calm: bool, now: float
-    ) -> Iterator[AnyJob]:
-        """Yield the other jobs to start, for as long as the caller has workers."""
+        self,
+        running: Mapping[str, AnyJob],
+        workers: int,
+        searching: bool,
+        calm: bool,
+        now: float,
+        may_start: Callable[[AnyJob], bool],
+    ) -> Iterator[Turn]:
+        """Yield the other jobs to start, the `first` ones first, for as long as the caller has workers."""
         held = [job for job in running.values() if job.id not in self.owners]
         waiting = [job for job in self.jobs.values() if job.id not in running and job.id not in self.owners]
+        waiting = list(filter(may_start, waiting))
+        spare = [job for job in held if isinstance(job, LiveJob) or job.id in self.derived]
+        runs = [job for job in waiting if isinstance(job, LiveJob)]
+        due = [job for job in runs if now >= self._since[job.id] + (timing.CALM if calm else timing.OVERDUE)]
+
+        def run(job: AnyJob, first: bool = False) -> Turn:
+            return Turn(job, first, urgent=now >= self._since[job.id] + timing.OVERDUE)
+
+        if due and not any(isinstance(job, LiveJob) and job.id in self.jobs for job in held):
+            spare.append(due[0])
+            yield run(due.pop(0), first=True)
 
         # Checks, proofs to redo and audits that somebody asked for.
         asked = [job for job in waiting if not isinstance(job, LiveJob)]
-        spare = [job for job in held if isinstance(job, LiveJob) or job.id in self.derived]
         room = max(1, workers // 4) if searching else workers
-        room -= len(held) - len(spare) - sum(map(is_background, held))
-        if room > 0 and asked:
-            engineers = {job.id: job.engineer for job in (*asked, *held) if isinstance(job, CheckJob)}
-            turns = _turns(asked, running, engineers)
-            yield from sorted(asked, key=lambda job: turns[job.id])[:room]
-        room -= len(asked)
-        for cutter in self._audits.values():
-            while cutter.audit.id != BACKGROUND_AUDIT and room > 0 and (cut := cutter.cut()):
+        room -= sum(
+            not (isinstance(job, LiveJob) or job.id in self.derived or is_background(job)) for job in held
+        )
+        engineers = {job.id: job.engineer for job in (*asked, *held) if isinstance(job, CheckJob)}
+        turns = _turns(asked, [job.id for job in held if isinstance(job, CheckJob | ReproveJob)], engineers)
+        asked.sort(key=lambda job: turns[job.id])
+        audits = [cutter for cutter in self._audits.values() if cutter.audit.id != BACKGROUND_AUDIT]
+        auditing = {job.audit for job in held if isinstance(job, AuditJob)}
+        unstarted = (cutter.cut(running) for cutter in audits if cutter.audit.id not in auditing)
+        firsts = sum(turns[job.id] == 0 for job in asked)
+        for first in chain(asked[:firsts], filter(None, unstarted)):
+            yield Turn(first, first=True, has_room=room > 0)
+            room -= 1
+        yield from map(Turn, asked[firsts : firsts + max(0, room)])
+        room -= len(asked) - firsts
+        for cutter in audits:
+            while room > 0 and (cut := cutter.cut(running)):
                 room -= 1
-                yield cut
+                yield Turn(cut)
 
         # What nobody waits for: promised live runs, the work of improving the atlas, and polish.
-        wait = timing.CALM if calm else timing.OVERDUE
-        due = [job for job in waiting if isinstance(job, LiveJob) and now >= self._since[job.id] + wait]
         room = max(1, workers // 16 if not calm else workers // 4 if searching else workers) - len(spare)
-        yield from due[: max(0, room)]
+        yield from map(run, due[: max(0, room)])
         derived = [job for job in self.derived.values() if not (job.id in running or job.id in self.owners)]
+        derived = [job for job in derived if job.id not in self.jobs and may_start(job)]
         carrying = [job for job in derived if not isinstance(job, PolishJob)] if calm else []
-        yield from carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))]
+        yield from map(Turn, carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))])
         room = (workers + 4) // 8 if searching or not calm else max(1, workers // 4)
         polish = [job for job in derived if isinstance(job, PolishJob)]
-        yield from polish[: max(0, room - len(spare) - len(due) - len(carrying))]
+        yield from map(Turn, polish[: max(0, room - len(spare) - len(due) - len(carrying))])
         if calm and not (searching or self.jobs) and BACKGROUND_AUDIT in self._audits:
             for _ in range(max(1, workers // 4) - sum(map(is_background, held))):
-                if cut := self._audits[BACKGROUND_AUDIT].cut():
-                    yield cut
+                if cut := self._audits[BACKGROUND_AUDIT].cut(running):
+                    yield Turn(cut)
 
 
 def _turns(waiting: Iterable[AnyJob], running: Collection[str], owners: Mapping[str, str]) -> dict[str, int]:

@@ -5,7 +5,7 @@ ones that are `owed` to a request, or due for saving, get a proof, and each gets
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from rbfoundry.catalog.carrying import is_beaten
@@ -16,6 +16,8 @@ MOST_CANDIDATES = 32
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
 """Of one cell at a time. With workers to spare, a whole front is proved in one round."""
 MOST_REJECTED = 64
+SLOW_SECONDS = 1.0
+"""Once a proof has been computed for this long, no text that a request counts on waits behind it."""
 BRIEFER = 1.5
 """A find is worth proving for its brevity alone if all that beat its cost have this many times its lines."""
 
@@ -35,6 +37,8 @@ class Candidate:
     held_since: float | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its proof."""
+    computed: float = 0.0
+    """The seconds of computing that its proof has had, in the try that got furthest."""
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
@@ -80,9 +84,26 @@ class Candidates:
         for one in self:
             one.owed |= wanted(one.entry.messages, one.entry.steps)
 
+    def advance(self, digest: str, computed: float) -> None:
+        if one := self._all.get(digest):
+            one.computed = max(one.computed, computed)
+
     def saved(self, digest: str, version: int) -> None:
         if digest in self._all:
             self._all[digest].saved_at = version
+
+    def too_large(self, digest: str, awaited: bool) -> None:
+        """A carried text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
+        if (one := self._all.pop(digest, None)) and awaited:
+            self._all[digest] = Candidate(
+                one.entry, one.source, one.checked, False, True, computed=one.computed
+            )
+
+    def reconsider(self) -> None:
+        """Something has been doubted, and a proof may have been turned down only for its build."""
+        self.rejected.clear()
+        for one in self:
+            one.saved_at = None
 
     def prune(self, front: Sequence[Indexed], version: int) -> None:
         """Drop what the ledger has or beats, as of `version`, and what it has turned down."""
@@ -94,17 +115,26 @@ class Candidates:
                 if not is_beaten(one.entry.messages, one.entry.steps, front):
                     self.rejected.append(digest)
 
-    def to_prove(self, roomy: bool) -> list[Candidate]:
-        """Those under way, and owed ones that need not wait to see whether a better one passes."""
+    def in_line(self, roomy: bool, sole: Collection[str] = ()) -> list[Candidate]:
+        """Those under way, and owed ones that need not wait to see whether a better one passes.
+
+        The `sole` ones would be some request's only protocol.
+        """
         chosen = [one for one in self if one.started]
         most = MOST_ROOMY_PROOFS if roomy else MOST_PROOFS
         for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
             # Requests wait for carried texts, whose proofs have a limit. Unchecked finds may take minutes.
             ahead = [other for other in chosen if other.carried or other.checked or not one.carried]
+            if one.checked or one.entry.digest in sole:
+                ahead = [other for other in ahead if other.computed < SLOW_SECONDS]
             rivals = (other.entry for other in ahead if other.checked or not one.checked)
             if len(ahead) < most + one.checked and not any(map(one.is_beaten_by, rivals)):
-                one.started = True
                 chosen.append(one)
+        return chosen
+
+    def to_prove(self, roomy: bool, sole: Collection[str] = ()) -> list[Candidate]:
+        for one in (chosen := self.in_line(roomy, sole)):
+            one.started = True
         return [one for one in chosen if one.saved_at is None]
 
 

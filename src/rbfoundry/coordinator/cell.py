@@ -3,7 +3,8 @@
 A request waits for four things in turn, and `review` finds out where each stands:
 
 1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
-2. The proofs of the candidates that it is owed.
+2. The proofs of the candidates that it is owed. With no protocol, it waits for them however long they take.
+   With one, it allows each so much computing, and time in a queue is none.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
 """
@@ -17,25 +18,27 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.carrying import Carry, is_beaten
-from rbfoundry.catalog.cells import bounds, current
+from rbfoundry.catalog.carrying import Carry, bounds, is_beaten
+from rbfoundry.catalog.cells import current
 from rbfoundry.catalog.commands import Proven
-from rbfoundry.catalog.jobs import live_job_id
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,
+    AnyJob,
     CellRecord,
     Indexed,
     LiveJob,
     PolishJob,
+    ProveJob,
     RequestRecord,
     ResizeJob,
     aim_of,
     models_of,
 )
 from rbfoundry.catalog.requests import needs_live_run
+from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator import stretches
-from rbfoundry.coordinator.candidates import Candidate, Candidates
+from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find
 
@@ -56,8 +59,8 @@ class Waiter:
     """It has needed some search."""
     decided_at: float | None = None
     """When it stopped needing any."""
-    in_time: frozenset[str] = frozenset()
-    """The digests of the candidates that there were then."""
+    in_time: dict[Indexed, float] = field(default_factory=dict)
+    """The candidates that there were then, with the computing that their proofs had had."""
 
 
 @dataclass(slots=True)
@@ -109,7 +112,10 @@ class Cell:
         self.record, self.unsaved = CellRecord(), False
         self.front: tuple[Proven, ...] = ()
         self.entries: list[Indexed] = []
+        self.reserve: tuple[Indexed, ...] = ()
         self.candidates = Candidates()
+        self._lost: dict[tuple[int, int], float] = {}
+        """The costs of finds that an earlier coordinator had, each with the cell's seconds of search then."""
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
         self.carrying: list[Carrying] = []
@@ -135,6 +141,7 @@ class Cell:
         self.record = current(record or self.record, generation)
         if record is not None:
             self._best = self.best()
+            self._lost = dict.fromkeys(record.unproven, record.effort.seconds)
 
     def change(self, **fields: object) -> None:
         self.record, self.unsaved = replace(self.record, **fields), True
@@ -162,9 +169,10 @@ class Cell:
     def best(self) -> list[tuple[int, int]]:
         return [(entry.messages, entry.steps) for entry, _ in self.best_texts()]
 
-    def source_of(self, digest: str) -> str:
+    def source_of(self, digest: str) -> str | None:
+        """None for a text of the reserve."""
         texts: list[Proven | Candidate] = [*self.front, *self.candidates]
-        return next(text.source for text in texts if text.entry.digest == digest)
+        return next((text.source for text in texts if text.entry.digest == digest), None)
 
     @cached_property
     def _bounds(self) -> list[tuple[int, int]]:
@@ -196,6 +204,7 @@ class Cell:
         """
         self.roomy = roomy
         self._mature(kin.covered)
+        self._note_unproven()
         self.candidates.owe(lambda *cost: cost in self._bounds)
         needs = self.needs = Needs()
         for waiter in self.waiters.values():
@@ -203,8 +212,8 @@ class Cell:
             admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
             winner = admitted[0] if admitted else None
             carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
-            if (left := self._search_left(waiter)) > 0:
-                self._keep_searching(waiter, left, kin.leads.get(aim_of(question)))
+            if (left := max(self._search_left(waiter), again := self._search_again(question, winner))) > 0:
+                self._keep_searching(waiter, left, None if again else kin.leads.get(aim_of(question)))
             else:
                 needs.closing.append(waiter)
             needs.ending |= left <= timing.HEAD_START
@@ -223,6 +232,30 @@ class Cell:
                 needs.ready.append(waiter)
             elif waiter.decided_at is not None:
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
+
+    def _note_unproven(self) -> None:
+        """The effort that led to a find is saved, so the find's cost is too, in case the text is lost."""
+        known = [*self.entries, *(one.entry for one in self.candidates)]
+        longest = max([timing.PATIENCE, *(w.record.question.seconds or 0 for w in self.waiters.values())])
+        self._lost = {
+            cost: lost_at
+            for cost, lost_at in self._lost.items()
+            if self.record.effort.seconds < lost_at + longest and not is_beaten(*cost, known)
+        }
+        costs = {*self._lost, *((one.entry.messages, one.entry.steps) for one in self.candidates)}
+        unproven = tuple(cost for cost in sorted(costs) if not is_beaten(*cost, self.entries))
+        if unproven != self.record.unproven:
+            self.change(unproven=unproven)
+
+    def _search_again(self, question: Question, winner: Proven | None) -> float:
+        """The seconds left in which to find again what was lost with a coordinator and a worker."""
+        if question.seconds == 0 or not any(question.admits(*cost) for cost in self._lost):
+            return 0.0
+        if winner is None:
+            return math.inf
+        lost_at = max(at for cost, at in self._lost.items() if question.admits(*cost))
+        again = 0.0 if question.first else question.seconds or timing.LONG_STRETCH
+        return max(0.0, lost_at + again - self.record.effort.seconds)
 
     def _keep_searching(self, waiter: Waiter, left: float, lead: str | None) -> None:
         needs, question = self.needs, waiter.record.question
@@ -280,7 +313,7 @@ class Cell:
             return 0.0
         if question.seconds is not None:
             own = self.record.effort - waiter.began
-            tried = own.cpu_seconds >= min(question.seconds, timing.PATIENCE_CPU) / 4
+            tried = own.cpu_seconds >= min(question.seconds, 1.0) * timing.TIMED_CPU
             return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
         aim = self.record.aims.get(steps := aim_of(question), Aim())
         if aim.is_over(question.budget, met):
@@ -304,30 +337,55 @@ class Cell:
         if question.seconds == 0 or (question.first and winner):
             return []
         if waiter.decided_at is None:
-            waiter.decided_at, waiter.in_time = now, frozenset(one.entry.digest for one in self.candidates)
+            waiter.decided_at, waiter.in_time = now, {one.entry: one.computed for one in self.candidates}
             if waiter.searched and not question.first:
                 self.candidates.owe()
+        if not self.candidates:
+            return []
         if winner is None:
             self.candidates.owe(question.admits)
-
-        def grace(entry: Indexed) -> float:
-            if winner is None:
-                return (
-                    timing.PROOF_GRACE
-                    if question.admits(entry.messages, entry.steps)
-                    else timing.SLIGHT_GRACE
-                )
-            if not question.admits(entry.messages, entry.steps):
-                return 0.0
-            if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
-                return timing.GAIN_GRACE
-            gain = 1 - entry.messages / max(1, winner.entry.messages)
-            if gain <= SLIGHT_GAIN and entry.digest not in waiter.in_time:
-                return 0.0
-            return min(timing.SLIGHT_GRACE * max(1.0, gain / SLIGHT_GAIN), timing.GAIN_GRACE)
-
+        present = {one.entry for one in self.candidates}
+        replaced = [
+            entry
+            for entry in waiter.in_time.keys() - present
+            if not is_beaten(entry.messages, entry.steps, self.entries)
+        ]
+        in_line = {one.entry for one in self.candidates.in_line(self.roomy)}
         waited = now - waiter.decided_at
-        return [one.entry for one in self.candidates if one.owed and waited < grace(one.entry)]
+
+        def is_awaited(one: Candidate) -> bool:
+            entry = one.entry
+            fits = question.admits(entry.messages, entry.steps)
+            if winner is None and fits:
+                waiter.in_time.setdefault(entry, one.computed)
+                return True
+            grace = self._grace(question, entry, winner)
+            if entry not in waiter.in_time and not any(
+                is_beaten(old.messages, old.steps, [entry]) for old in replaced
+            ):  # It came after the request's time was up, so it is only a bonus.
+                slight = winner is not None and _gain(entry, winner) <= SLIGHT_GAIN
+                return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
+            has_turn = one.checked or one.carried or one.held or entry in in_line
+            return has_turn and one.computed - waiter.in_time.get(entry, 0.0) < grace
+
+        return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
+
+    def _grace(self, question: Question, entry: Indexed, winner: Proven | None) -> float:
+        """The computing that a proof is allowed, if it is not that of the request's only protocol."""
+        if winner is None:
+            return timing.SLIGHT_GRACE
+        if not question.admits(entry.messages, entry.steps):
+            return 0.0
+        if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
+            return timing.GAIN_GRACE
+        return min(timing.SLIGHT_GRACE * max(1.0, _gain(entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE)
+
+    def is_passed_over(self, job: AnyJob) -> bool:
+        """Whether it is a proof that has had its allowance. It must not use up its engineer's turns."""
+        if not (self.needs.closing and isinstance(job, ProveJob)) or job.local:
+            return False
+        slow = (one for one in self.candidates if one.computed >= SLOW_SECONDS)
+        return any(one.source == job.source and one.entry.digest not in self.needs.awaited for one in slow)
 
     def to_polish(self) -> Iterator[PolishJob]:
         """Nobody waits for these. They stop before an answer, since a new text would need a new live run."""
@@ -375,6 +433,10 @@ class Cell:
             aims[steps] = stretches.matured(aim, cheapest and cheapest[0], optimal, improved)
         if aims != self.record.aims:
             self.change(aims=aims)
+
+
+def _gain(entry: Indexed, winner: Proven) -> float:
+    return 1 - entry.messages / max(1, winner.entry.messages)
 
 
 def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:

@@ -60,11 +60,14 @@ class Family:
         self._finish_carrying(cell, [*hopeful, *foreseen])
         tried = set(cell.record.carried)
         awaited = untried(hopeful, tried)
-        coming = [*awaited, *untried(foreseen, tried)]
+        questions = {waiter.record.question for waiter in cell.waiters.values()}
+        coming = [
+            one
+            for one in (*awaited, *untried(foreseen, tried))
+            if any(question.admits(one.messages, one.steps) for question in questions)
+        ]
         cell.review(now, awaited, self._kin_of(cell, coming, roomy), attempts, roomy)
-        questions = [waiter.record.question for waiter in cell.waiters.values()]
-        if any(question.admits(one.messages, one.steps) for one in coming for question in questions):
-            self._start_carrying(cell, coming)
+        self._start_carrying(cell, coming)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has
         # closed, only what is owed is proved, so that the front stands still. On a crowded cluster, so it is
         # until a search has had its stretch: its early finds would all be carried, and all be beaten.
@@ -75,6 +78,7 @@ class Family:
             cell.candidates.owe()
 
     def _kin_of(self, cell: Cell, coming: list[Carry], roomy: bool) -> Kin:
+        """A cell follows only what is under way: a search, or texts that are `coming` from its size."""
         kin, size = Kin(), cell.models[0].n
         for steps in cell.asked_aims():
             own, gap = cell.record.aims.get(steps, Aim()), cell.gap(steps)
@@ -101,10 +105,12 @@ class Family:
         under_way = {name for one in cell.carrying for name in one.names}
         if not (chosen := sorted(untried(wanted, under_way))[: max(0, MOST_CARRIED - len(under_way))]):
             return
-        sources = tuple((self.cells[carry.n].source_of(carry.digest), carry.n) for carry in chosen)
+        texts = {carry: self.cells[carry.n].source_of(carry.digest) for carry in chosen}
+        sources = tuple((text, carry.n) for carry, text in texts.items() if text is not None)
+        stored = tuple((carry.digest, carry.n) for carry, text in texts.items() if text is None)
         names = [carry.name for carry in chosen]
         job_id = f"resize/{cell.scope}/{text_digest(' '.join(names))[:16]}"
-        cell.carrying.append(Carrying(ResizeJob(job_id, sources, cell.models), names))
+        cell.carrying.append(Carrying(ResizeJob(job_id, sources, cell.models, stored), names))
 
     def resized(self, cell: Cell, job: ResizeJob, finds: tuple[Find, ...]) -> None:
         for one in cell.carrying:
@@ -124,13 +130,10 @@ class Family:
         """Short ones first."""
         cell.hold_back(min(other.needs.closing_since for other in self.cells.values()), now)
         jobs: list[AnyJob] = [one.job for one in cell.carrying if one.digests is None]
-        for one in cell.candidates.to_prove(cell.roomy):
-            job_id, seconds = (
-                f"prove/{cell.scope}/{one.entry.digest}",
-                timing.CARRY_CPU if one.carried else None,
-            )
+        for one in cell.candidates.to_prove(cell.roomy, cell.needs.sole):
+            job_id = f"prove/{cell.scope}/{one.entry.digest}"
             quick = one.checked and one.entry.lines <= SHORT_LINES
-            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, seconds, quick))
+            jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, one.carried, quick))
         return [*jobs, *cell.needs.live.values()]
 
     def advise(self, cell: Cell, now: float) -> Advice:
@@ -147,7 +150,8 @@ class Family:
         # For each limit on steps, the budget that is next to be met, or else the loosest.
         targets: dict[int, tuple[bool, int, int | None]] = {}
         for question in (waiter.record.question for waiter in cell.needs.searching):
-            target = not any(question.admits(*point) for point in best), question.budget, question.max_steps
+            steps = None if aim_of(question) == MOST_STEPS else question.max_steps
+            target = not any(question.admits(*point) for point in best), question.budget, steps
             if target[:2] > targets.get(aim_of(question), (False, -1))[:2]:
                 targets[aim_of(question)] = target
         advice = Advice(
@@ -163,8 +167,8 @@ class Family:
     def _hopeful_for(self, cell: Cell) -> list[Carry]:
         size = cell.models[0].n
         if size not in self._hopeful:
-            fronts = {n: other.entries for n, other in self.cells.items()}
-            self._hopeful[size] = carries(cell.models, fronts)
+            held = {n: (*other.entries, *other.reserve) for n, other in self.cells.items()}
+            self._hopeful[size] = carries(cell.models, cell.entries, held)
         return self._hopeful[size]
 
     def _foreseen_for(self, cell: Cell) -> list[Carry]:
@@ -176,7 +180,7 @@ class Family:
         }
         known = {one.name for one in self._hopeful_for(cell)}
         own = [entry for entry, _ in cell.best_texts()] if proving else []
-        return untried(carries(cell.models, proving | {cell.models[0].n: own}), known)
+        return untried(carries(cell.models, own, proving), known)
 
 
 @cache

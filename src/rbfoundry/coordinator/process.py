@@ -139,12 +139,8 @@ class Coordinator:
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
         self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
-        if self.scheduler is not None and self.scheduler.epoch != self.leader.epoch:
-            _log.warning("another coordinator leads", extra={"epoch": self.leader.epoch})
-            self.scheduler = None
-            self._leading.clear()
-            for worker in list(self._polls):
-                self._release(worker)
+        if self.scheduler is not None and not self.scheduler.is_named_in(changes):
+            self._step_down(self.leader.epoch)
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
             self._leading.set()
@@ -152,6 +148,18 @@ class Coordinator:
                 (changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families)
             ):
                 self._plan_soon()
+
+    def _hear_of(self, lead: m.Lead) -> None:
+        """One that is cut off from the ledger learns that it is deposed from its successor or a worker."""
+        if self.scheduler is not None and lead.outranks(self.scheduler.lead):
+            self._step_down(lead.epoch)
+
+    def _step_down(self, epoch: int) -> None:
+        _log.warning("another coordinator leads", extra={"epoch": epoch})
+        self.scheduler = None
+        self._leading.clear()
+        for worker in list(self._polls):
+            self._release(worker)
 
     async def _report(self) -> None:
         while True:
@@ -205,7 +213,7 @@ class Coordinator:
     def _plan(self) -> None:
         self._plan_at, now, used = math.inf, time.monotonic(), time.thread_time()
         if scheduler := self.scheduler:
-            self._beacon.feed()
+            self._beacon.feed(scheduler.lead)
             try:
                 for seat in scheduler.plan(now):
                     self._release(seat.stamp.worker)
@@ -226,6 +234,7 @@ class Coordinator:
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
         if isinstance(message, m.Alive):
+            self._hear_of(message.lead)
             self._greeted()
             return None
         if isinstance(message, m.GetOverview):
@@ -236,6 +245,7 @@ class Coordinator:
             return self._leading.is_set()
         await self._informed.wait()
         if isinstance(message, m.Poll):
+            self._hear_of(message.lead)
             self._succession.polled(time.monotonic())
         scheduler = self._active()
         match message:
@@ -270,7 +280,8 @@ class Coordinator:
             timer = loop.call_later(idle if seat.search is None else busy, _end, held)
             await held
             timer.cancel()
-            self._active()
+            if self._active() is not scheduler:
+                raise Refused(f"coordinator {self.number} has begun another epoch")
             if self._polls.get(worker, held) is not held:
                 return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
         seat.answered = time.monotonic()

@@ -1,53 +1,110 @@
-"""Which worker gets a job that others did not finish, and when a failure must stand. Pure; knows no job."""
+"""Which worker gets a job that others did not finish, and when the fault is the job's. Pure; knows no job.
 
-from collections.abc import Callable, Iterable, Mapping
+A worker's own trouble never counts against a job, however long it lasts. Only crashes of the computation do,
+and deaths that follow the job from worker to worker while no other worker dies.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from rbfoundry.net.messages import Setback
 
-RETRY_SECONDS = 1.0
-"""How long a worker waits before it gets the same job again."""
-PATIENCE_SECONDS = 30.0
-"""If every worker is unable to do a job for this long, that is its result."""
+RETRY_SECONDS, LONGEST_RETRY_SECONDS = 1.0, 5.0
+"""How long a worker waits before it gets the same job again: a second more each time, up to the longest."""
+MOST_CRASHES = 2
+SUSPECT_DEATHS, MOST_DEATHS = 2, 8
+LONGEST_REST_SECONDS = 30.0
+"""A suspect job rests a second for each death, and this long once it has had the most."""
+TROUBLED_SECONDS = 3.0
+"""A job that has been failing for this long is worth a warning."""
 
 
 @dataclass(slots=True)
 class _History:
     since: float
+    why: str = ""
+    tries: Counter[str] = field(default_factory=Counter)
     workers: dict[str, float] = field(default_factory=dict)
+    """When each may have it again."""
     machines: set[str] = field(default_factory=set)
-    crashed: bool = False
+    crashes: list[tuple[str, str]] = field(default_factory=list)
+    deaths: list[tuple[str, str]] = field(default_factory=list)
+    """The workers and machines of each. These deaths had no other job beside them."""
+    suspicion: int = 0
+    rest_until: float = -math.inf
 
 
 class Retries:
     def __init__(self) -> None:
         self._jobs: dict[str, _History] = {}
 
-    def note(self, job: str, worker: str, machine: str, setback: Setback | None, now: float) -> None:
-        """`setback` is None for a try that the ledger has counted."""
+    def note(
+        self, job: str, worker: str, machine: str, now: float, setback: Setback | None = None, why: str = ""
+    ) -> None:
+        """A try has ended without a result."""
         history = self._jobs.setdefault(job, _History(now))
-        history.workers[worker] = now
+        history.tries[worker] += 1
+        history.workers[worker] = now + min(RETRY_SECONDS * history.tries[worker], LONGEST_RETRY_SECONDS)
         history.machines.add(machine)
-        history.crashed |= setback == "crashed"
+        history.why = why or history.why
+        if setback == "crashed":
+            history.crashes = [*history.crashes[-MOST_DEATHS:], (worker, machine)]
+        elif setback == "killed":
+            history.deaths = [*history.deaths[-MOST_DEATHS:], (worker, machine)]
+
+    def died(self, jobs: Collection[str], worker: str, machine: str, now: float) -> None:
+        """A worker's process has ended while it held these. If none is suspect, workers die anyway."""
+        if not any(map(self.is_suspect, jobs)):
+            for job in self._jobs.keys() - set(jobs):
+                self._jobs[job].deaths, self._jobs[job].suspicion = [], 0
+        for job in jobs:
+            self.note(job, worker, machine, now, "killed" if len(jobs) == 1 else None)
+            history = self._jobs[job]
+            history.suspicion += 1
+            if self.is_suspect(job):
+                history.why = f"{history.suspicion} workers in a row died while they held it"
+                most = history.suspicion >= MOST_DEATHS
+                history.rest_until = now + (LONGEST_REST_SECONDS if most else history.suspicion)
+
+    def is_suspect(self, job: str) -> bool:
+        return job in self._jobs and self._jobs[job].suspicion >= SUSPECT_DEATHS
+
+    def has_failed(self, job: str) -> bool:
+        return job in self._jobs
 
     def keep(self, is_open: Callable[[str], bool]) -> None:
         self._jobs = {job: history for job, history in self._jobs.items() if is_open(job)}
 
-    def choose(self, job: str, free: Mapping[str, str], now: float) -> str | None:
-        """`free` gives each worker's machine, best worker first. One that has not had the job goes before."""
+    def choose(self, job: str, free: Mapping[str, str], now: float, ending: bool = False) -> str | None:
+        """`free` gives each worker's machine, best worker first. One that has not had the job goes before.
+
+        A job that is `ending` is not computed again, so it need not rest.
+        """
         history = self._jobs.get(job)
-        if history is None:
-            return next(iter(free))
+        if history is None or not free:
+            return next(iter(free), None)
+        if now < history.rest_until and not ending:
+            return None
         if fresh := [worker for worker in free if worker not in history.workers]:
             return min(fresh, key=lambda worker: free[worker] in history.machines)
         rested = min(free, key=history.workers.__getitem__)
-        return rested if now >= history.workers[rested] + RETRY_SECONDS else None
+        return rested if now >= history.workers[rested] else None
 
-    def final(self, job: str, workers: Iterable[str], now: float) -> tuple[Setback, ...]:
-        """The setbacks that the next try must save as the job's result."""
+    def fault(self, job: str, workers: Mapping[str, str]) -> str:
+        """Why the job itself cannot be done, if that is so. `workers` gives each one's machine."""
         history = self._jobs.get(job)
         if history is None:
-            return ()
-        if now >= history.since + PATIENCE_SECONDS and history.workers.keys() >= set(workers):
-            return "crashed", "unable"
-        return ("crashed",) if history.crashed else ()
+            return ""
+        for failures, most in ((history.crashes, MOST_CRASHES), (history.deaths, MOST_DEATHS)):
+            machines = len({machine for _, machine in failures})
+            if len(failures) >= most and machines >= min(2, len(set(workers.values()))):
+                return f"it was given up after {len(failures)} tries: {history.why}"
+        return ""
+
+    def troubles(self, now: float) -> Iterator[tuple[str, str]]:
+        """The jobs that have been failing for a while, each with the latest reason."""
+        for job, history in self._jobs.items():
+            if history.why and now >= history.since + TROUBLED_SECONDS:
+                yield job, history.why

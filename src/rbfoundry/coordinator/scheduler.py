@@ -11,18 +11,20 @@ Each `plan` starts from what is true now, and not from what was ordered before:
    protocol carried from another size (family.py), or a live run.
 2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
 3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
-   and audits follow, and what nobody waits for comes last, once there has been a moment of calm.
+   and audits follow, and what nobody waits for comes last, once there has been a moment of calm. A job that
+   does not advance goes to another worker (placing.py).
 4. The other workers are divided among the cells that need search (shares.py). If none does, and no live run
    is queued, they improve the open cells of the atlas.
 
 `news` then names the requests that need nothing more. The catalog tests that again as it closes them.
 
 It does no I/O and reads no clock. All that it holds can be rebuilt from the ledger and the next heartbeats,
-so losing it costs time and nothing else. A deposed one does no harm, since the ledger refuses its epoch.
+so losing it costs time and nothing else. The ledger refuses a deposed one's epoch, and so do the workers.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
 from itertools import islice
 from operator import attrgetter
 
@@ -30,22 +32,18 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Stamp, is_background
+from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Stamp, scope_of
 from rbfoundry.coordinator.backlog import Backlog
-from rbfoundry.coordinator.retries import Retries
+from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
 from rbfoundry.net import timing
-from rbfoundry.net.messages import JobOrder, JobReport, Orders, Overview, Poll, SearchOrder
+from rbfoundry.net.messages import JobReport, Lead, Orders, Overview, Poll, SearchOrder
 
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
-MOST_JOBS = 4
-"""On one worker."""
-SLOW_JOB_SECONDS = 2.0
-"""An awaited job has its worker to itself for this long. The next may then go beside it."""
-MOST_SHOWN = 1000
+MOST_SHOWN, MOST_WARNINGS = 1000, 5
 _SERIAL_BITS = 32
 
 
@@ -57,7 +55,10 @@ class Scheduler:
         self.backlog = Backlog()
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
-        self._retries = Retries()
+        self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
+        self._ledger: str | None = None
+        self._strays: dict[str, Seat] = {}
+        """Workers that use another ledger."""
         self._withdrawn: frozenset[str] = frozenset()
         self._fenced: dict[str, int] = {}
         self._expired: list[Stamp] = []
@@ -68,12 +69,20 @@ class Scheduler:
         self._unspent = 0.0
         self._unsaved_since = math.inf
         self._inherited: set[str] = set()
+        self._planned = True
+
+    @property
+    def lead(self) -> Lead:
+        return Lead(self._ledger or "", self.epoch)
+
+    def is_named_in(self, changes: Changes) -> bool:
+        return changes.leader.epoch == self.epoch and self._ledger in (None, changes.ledger)
 
     # What goes in
 
     def update(self, changes: Changes, now: float) -> None:
         self._advance(now)
-        self._withdrawn = frozenset(changes.withdrawn)
+        self._ledger, self._withdrawn = changes.ledger, frozenset(changes.withdrawn)
         self.searches.update(changes)
         self.backlog.update(changes, now)
         for stamp in changes.leases:
@@ -86,15 +95,22 @@ class Scheduler:
         """Returns the worker's seat, or None if it is fenced out, and whether it is worth planning again."""
         self._advance(now)
         stamp, seat = poll.stamp, self.seats.get(poll.stamp.worker)
+        if self._ledger not in (None, poll.lead.ledger):  # What it saved would never arrive here.
+            self._strays[stamp.worker] = Seat(stamp, now, poll)
+            return None, False
         if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (seat and stamp.epoch < seat.stamp.epoch):
             return None, False
         if seat is None or seat.stamp != stamp:
+            self._strays.pop(stamp.worker, None)
             self.lose(stamp.worker)
+            if seat and seat.lost_with and seat.stamp.life != stamp.life:
+                self._placing.retries.died(seat.lost_with[1], stamp.worker, seat.lost_with[0], now)
             seat = self.seats[stamp.worker] = Seat(stamp, now)
         if seat.poll is None:
             seat.number = 0
         was_ready = seat.is_ready(now)
         seat.poll, seat.heard, seat.answered = poll, now, math.inf
+        seat.stalled_since = min(seat.stalled_since, now) if poll.stalled else math.inf
         news = was_ready != seat.is_ready(now)
         for scope, work in poll.work.items():
             seat.checked += work.effort.checked
@@ -111,8 +127,9 @@ class Scheduler:
             return False
         job = seat.jobs[job_id].job
         if report.setback:
-            self._retries.note(job_id, seat.stamp.worker, seat.machine, report.setback, self._now)
-            self._take_job(seat, job_id)
+            self._placing.hand_back(seat, job_id, report, self._now)
+        elif not report.done and isinstance(job, ProveJob):
+            self.searches.proving(job, report.computed)
         elif report.done and isinstance(job, CellJob):
             self.searches.finished(job, report)
             del seat.jobs[job_id]
@@ -125,6 +142,9 @@ class Scheduler:
         if seat := self.seats.get(worker):
             if cell := self.searches.active.get(seat.search or ""):
                 cell.losses += 1
+            if seat.poll:
+                is_guest = seat.lent_to not in (None, worker)
+                seat.lost_with = None if is_guest else (seat.machine, tuple(seat.jobs))
             seat.poll, seat.lent_to = None, None
             self._take_work(seat)
 
@@ -161,6 +181,7 @@ class Scheduler:
         self._settle(now)
         if not self.informed:
             return []
+        self._planned = False
         self._drop_the_absent()
         usable = self._usable()
         self._staffed_at = now if usable else self._staffed_at
@@ -175,11 +196,14 @@ class Scheduler:
         size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
         if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
             size = max(size, (len(ready) + (not self.backlog.owners)) // 2)
-        improving = self.searches.improve(now) if calm and not self.backlog.has_runs else []
+        has_runs = not all(map(self._placing.retries.has_failed, self.backlog.runs()))
+        improving = self.searches.improve(now) if calm and not has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)
         self._place_searches(ready, size, wanted)
         orders: dict[str, SearchOrder] = {}
-        return [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
+        reordered = [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
+        self._planned = True
+        return reordered
 
     @property
     def is_pressed(self) -> bool:
@@ -193,20 +217,23 @@ class Scheduler:
     def news(self, now: float) -> Report:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
-        cells, decided = self.searches.news(now, unstaffed=now > self._staffed_at + timing.UNSTAFFED)
+        cells, decided = self.searches.news(now)
         return Report(self.epoch, tuple(self._expired), cells, tuple(decided))
 
     def overview(self, now: float) -> Overview:
         present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
-        barred = len(present) - len(self._usable())
+        barred, delays = len(present) - len(self._usable()), self._placing.delays(now)
         warnings = [f"{barred} workers run a withdrawn build and get no work: upgrade them"] if barred else []
         if not present:
             warnings.append("no worker is connected, so requests queue: start one with `rbfoundry worker`")
+        warnings += self._worker_warnings(now)
+        warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
         warnings += [
             f"{cell.losses} workers in a row died searching {cell.scope}, so it gets only one"
             for cell in cells
             if cell.losses >= SUSPECT_LOSSES and cell.workers
         ]
+        listed = [*((s, _doing(s)) for s in present), *((s, "wrong ledger") for s in self._strays.values())]
         closing = (waiter.record.id for cell in cells for waiter in cell.needs.closing)
         return Overview(
             searching={cell.scope: cell.workers for cell in cells if cell.workers},
@@ -217,14 +244,39 @@ class Scheduler:
                 for job_id, order in seat.jobs.items()
             },
             workers=tuple(
-                WorkerStatus(s.stamp.worker, _doing(s), s.stamp.epoch, now - s.heard, s.checked, s.address)
-                for s in present
+                WorkerStatus(s.stamp.worker, doing, s.stamp.epoch, now - s.heard, s.checked, s.address)
+                for s, doing in listed
             ),
             searches=sum(bool(cell.needs.searching) for cell in cells),
             jobs=len(self.backlog.jobs.keys() | self.backlog.owners.keys()),
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
+            delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
         )
+
+    def _worker_warnings(self, now: float) -> Iterator[str]:
+        if self._strays:
+            yield f"{_some(self._strays)} use another ledger and get no work: correct their --replicas"
+        troubled: defaultdict[str, list[str]] = defaultdict(list)
+        for name, seat in self.seats.items():
+            if seat.trouble and now >= seat.stalled_since + timing.OVERDUE_POLL:
+                troubled[seat.trouble].append(name)
+        for trouble, names in troubled.items():
+            yield f"{_some(names)} get no work. Each says that {trouble}"
+
+    def _by_cell(self, delays: dict[str, str]) -> dict[str, str]:
+        """Adds the reasons for which the requests of cells are held up."""
+        staffed = any(not seat.trouble for seat in self._usable())
+        by_cell = {}
+        for job_id, why in delays.items():
+            if isinstance(job := self.backlog.get(job_id), CellJob) and job_id in self.backlog.owners:
+                by_cell[scope_of(job.models)] = f"{_named(job_id)} is held up: {why}"
+        for cell in self.searches.active.values():
+            for job_id in cell.needs.live.keys() & delays.keys():
+                by_cell[cell.scope] = f"{_named(job_id)} is held up: {delays[job_id]}"
+            if not staffed:
+                by_cell[cell.scope] = "no worker can take it: see `rbfoundry status`"
+        return by_cell | delays
 
     # Time and absence
 
@@ -241,8 +293,8 @@ class Scheduler:
         """Charge the time since the last plan to the cells and their engineers."""
         self._advance(now)
         seconds, self._unspent = self._unspent, 0.0
-        # Without workers nothing is found, and without the ledger nothing saved, so the clock stands still.
-        if now - self._unsaved_since < timing.STALL and any(s.is_ready(now) for s in self._usable()):
+        # Without plans or workers nothing is found, and without the ledger nothing saved.
+        if self._planned and self._is_saving and any(s.is_ready(now) for s in self._usable()):
             self.searches.spend(seconds)
         kept = math.exp(-seconds / MEMORY_SECONDS)
         recent = {name: share * kept for name, share in self._recent.items() if share * kept > 1e-3}
@@ -250,7 +302,12 @@ class Scheduler:
             recent[name] = recent.get(name, 0.0) + workers * (1 - kept)
         self._recent = recent
 
+    @property
+    def _is_saving(self) -> bool:
+        return self._now - self._unsaved_since < timing.STALL
+
     def _drop_the_absent(self) -> None:
+        self._strays = {name: s for name, s in self._strays.items() if self._now < s.heard + timing.SILENT}
         for seat in list(self.seats.values()):
             if seat.poll and self._now - seat.heard > timing.SILENT:
                 self.lose(seat.stamp.worker)
@@ -270,78 +327,15 @@ class Scheduler:
     def _take_work(self, seat: Seat) -> None:
         seat.search = None
         for job_id in list(seat.jobs):
-            self._take_job(seat, job_id)
+            self._placing.take(seat, job_id)
 
-    def _take_job(self, seat: Seat, job_id: str) -> None:
-        self.backlog.give_back(job := seat.jobs.pop(job_id).job)
-        for host in self.seats.values() if isinstance(job, CheckJob) else ():
-            if host.lent_to == seat.stamp.worker:
-                host.lent_to = None  # The next director finds its shards there.
-
-    def _adopt(self, seat: Seat, copies: Counter[str]) -> None:
-        """A worker that arrives after a takeover or a lost connection keeps the jobs that nobody else has."""
-        for job_id, report in seat.poll.jobs.items() if seat.poll else ():
-            if (job := self.backlog.get(job_id)) and not (copies[job_id] or report.done):
-                copies[job_id], seat.jobs[job_id] = 1, JobOrder(job, report.handed, awaited=report.awaited)
-
-    def _running_jobs(self, usable: list[Seat], searching: bool) -> dict[str, AnyJob]:
-        """Take away the jobs that should stop, and return those that can be counted on."""
-        running: dict[str, AnyJob] = {}
-        copies = Counter(job_id for seat in usable for job_id in seat.jobs)
-        for seat in usable:
-            if not seat.number:
-                self._adopt(seat, copies)
-            for job_id, order in list(seat.jobs.items()):
-                awaited = job_id in self.backlog.owners
-                if not self.backlog.is_open(order.job):  # It is done or unwanted, or its next try is queued.
-                    self._retries.note(job_id, seat.stamp.worker, seat.machine, None, self._now)
-                    self._take_job(seat, job_id)
-                elif (awaited and not order.awaited) or (
-                    is_background(order.job) and (searching or self.backlog.jobs or seat.lent_to)
-                ):  # It runs at the lowest priority.
-                    self._take_job(seat, job_id)
-                elif not awaited or seat.is_ready(self._now, timing.OVERDUE_POLL) or copies[job_id] > 1:
-                    running[job_id] = order.job
+    def _place_jobs(self, usable: list[Seat], searching: bool, calm: bool) -> None:
+        running: dict[str, AnyJob] = self._placing.running(usable, searching, self._is_saving, self._now)
         if self._now < self._began + timing.SILENT and not all(seat.poll for seat in self.seats.values()):
             # A worker that has not found this coordinator yet may be hours into one of them.
             inherited = (self.backlog.jobs.get(job_id) for job_id in self._inherited)
             running |= {job.id: job for job in inherited if isinstance(job, CheckJob)}
-        return running
-
-    def _place_jobs(self, usable: list[Seat], searching: bool, calm: bool) -> None:
-        running, now = self._running_jobs(usable, searching), self._now
-        self._retries.keep(self.backlog.may_return)
-        ready = [seat for seat in usable if seat.is_ready(now) and len(seat.jobs) < MOST_JOBS]
-        ready.sort(
-            key=lambda seat: (len(seat.jobs), seat.lent_to is not None, seat.search is not None, -seat.since)
-        )
-
-        def is_free(seat: Seat) -> bool:
-            """A check may last for hours, so an awaited job goes beside it."""
-            return now >= seat.job_at + SLOW_JOB_SECONDS or not any(o.awaited for o in seat.jobs.values())
-
-        free = {seat.stamp.worker: seat.machine for seat in ready if is_free(seat)}
-        for job in self.backlog.awaited(running, len(usable)) if free else ():
-            if free and (seat := self._hand_out(job, free, usable, awaited=True)):
-                seat.job_at, running[job.id] = now, job
-        free = {worker: machine for worker, machine in free.items() if not self.seats[worker].jobs}
-        passed = []
-        for job in self.backlog.others(running, len(usable), searching, calm, now) if free else ():
-            if not self._hand_out(job, free, usable, awaited=False):
-                passed.append(job)
-            if not free:
-                break
-        for job in passed:
-            self.backlog.give_back(job)
-
-    def _hand_out(self, job: AnyJob, free: dict[str, str], usable: list[Seat], awaited: bool) -> Seat | None:
-        if (worker := self._retries.choose(job.id, free, self._now)) is None:
-            return None
-        del free[worker]
-        self._number += 1
-        final = self._retries.final(job.id, (seat.stamp.worker for seat in usable), self._now)
-        self.seats[worker].jobs[job.id] = JobOrder(job, self._number, final, awaited)
-        return self.seats[worker]
+        self._placing.place(usable, running, searching, calm, self._now)
 
     # Searches
 
@@ -393,6 +387,18 @@ class Scheduler:
         self._number += 1
         seat.orders, seat.number = orders, self._number
         return True
+
+
+def _some(workers: Collection[str]) -> str:
+    more = f" and {len(workers) - 3} more" if len(workers) > 3 else ""
+    return f"the workers {', '.join(sorted(workers)[:3])}{more}"
+
+
+def _named(job_id: str) -> str:
+    kind, _, rest = job_id.partition("/")
+    if not rest:
+        return f"check {job_id}"
+    return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
 
 
 def _doing(seat: Seat) -> str:

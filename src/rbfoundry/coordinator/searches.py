@@ -18,6 +18,7 @@ from rbfoundry.catalog.records import (
     CellJob,
     CellRecord,
     PolishJob,
+    ProveJob,
     RequestRecord,
     ResizeJob,
     aim_of,
@@ -29,7 +30,7 @@ from rbfoundry.coordinator.cell import Cell, Needs, Waiter
 from rbfoundry.coordinator.family import Family
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, JobReport, SearchOrder, Work
+from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
 """Cells, and requests to close, in one command."""
@@ -52,7 +53,7 @@ class Searches:
         self.attempts: dict[str, int] = {}
         self.active: dict[str, Cell] = {}
         """By scope, the cells that have requests, workers or candidates."""
-        self.effort_is_due = False
+        self.effort_is_due = self._listing = False
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._families: dict[str, Family] = {}
         self._recent: dict[str, None] = {}
@@ -76,19 +77,16 @@ class Searches:
             self._generation = changes.generation
             self._families = {name: self._reloaded(family) for name, family in self._families.items()}
         self.attempts |= changes.attempts
+        inherited, self._listing = changes.fresh or self._listing, changes.cursor.listing is not None
         for record in changes.requests.values():
-            self._leave(record.id) if record.closed else self._join(
-                record, changes.cursor.listing is not None
-            )
+            self._leave(record.id) if record.closed else self._join(record, inherited)
         for scope, state in changes.cells.items():
             family = self._families.get(scope[:-3])
             if family and (family.loaded or family.name in changes.families):
                 cell = family.cell(int(scope[-2:]))
                 known = cell.unsaved or cell.record.effort.seconds > state.record.effort.seconds
                 cell.learn(state.front, None if family.loaded or known else state.record, self._generation)
-                for old in state.doubted:  # Its turn in the queue of proofs to redo may be far off.
-                    find = Find(old.source, old.entry.messages, old.entry.steps, grown=old.entry.grown)
-                    cell.candidates.add(find, cell.entries, carried=True)
+                cell.reserve = state.reserve
                 family.front_changed()
                 self._stir(family)
         for family in filter(None, map(self._families.get, changes.families)):
@@ -102,7 +100,8 @@ class Searches:
         family.loaded = False
         for cell in family.cells.values():
             cell.learn((), None, self._generation)
-            cell.needs, cell.carrying = Needs(), []
+            cell.candidates.reconsider()
+            cell.needs, cell.carrying, cell.reserve = Needs(), [], ()
         family.front_changed()
         return family
 
@@ -155,13 +154,20 @@ class Searches:
         self.effort_is_due |= news > 0 and any(w.record.question.first for w in cell.needs.searching)
         return news > 0
 
+    def proving(self, job: ProveJob, computed: float) -> None:
+        if cell := self.active.get(scope_of(job.models)):
+            cell.candidates.advance(text_digest(job.source), computed)
+
     def finished(self, job: CellJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):
             cell.reviewed_at = -math.inf
             if isinstance(job, ResizeJob):
                 self._families[cell.scope[:-3]].resized(cell, job, report.finds)
+                self._improved_at = -math.inf  # More may be waiting than one job takes.
             elif isinstance(job, PolishJob):
                 cell.finish_polish(job, report.finds)
+            elif job.local and report.undecided:
+                cell.candidates.too_large(text_digest(job.source), awaited=bool(cell.waiters))
             else:
                 cell.candidates.saved(text_digest(job.source), report.version)
 
@@ -215,17 +221,15 @@ class Searches:
         for cell in sorted(cells, key=lambda cell: not cell.needs.closing):
             owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
             if (family := self._families[cell.scope[:-3]]).loaded:
-                yield from ((job, owner) for job in family.jobs(cell, self.clock))
+                jobs = family.jobs(cell, self.clock)
+                yield from ((job, None if cell.is_passed_over(job) else owner) for job in jobs)
         yield from ((job, None) for cell in self.active.values() for job in self._spare_jobs(cell))
 
     def _spare_jobs(self, cell: Cell) -> list[AnyJob]:
-        """For a cell that engineers have asked about: the runs that the next would wait for, and polish.
-
-        Such a run has the lowest priority and may starve, so the later tries are left for a request.
-        """
+        """For a cell that engineers have asked about: the runs that the next would wait for, and polish."""
         at_rest = cell.front and cell.record.aims and not (cell.waiters or cell.candidates or cell.carrying)
         runs = cell.runs(cell.front[0], self.attempts) if at_rest else ()
-        return [*(run for run in runs if run.attempt == 1), *cell.to_polish()]
+        return [*runs, *cell.to_polish()]
 
     def claims(self) -> list[Claim]:
         """Those of the cells that requests need searched, for themselves or for another size."""
@@ -272,14 +276,11 @@ class Searches:
         search_id = int.from_bytes(hashlib.sha256(identity).digest()[:7])
         return SearchOrder(search_id, scope, seed, 0, self._families[scope[:-3]].advise(cell, now))
 
-    def news(self, now: float, unstaffed: bool) -> tuple[dict[str, CellRecord], list[str]]:
+    def news(self, now: float) -> tuple[dict[str, CellRecord], list[str]]:
         """The records to save, and the requests to close."""
         records, decided, self.effort_is_due = {}, list[str](), False
         for cell in self.active.values():
-            ready = cell.needs.ready
-            if unstaffed:
-                ready = ready + [w for w in cell.needs.closing if w.record.question.seconds == 0]
-            names = (w.record.id for w in ready if w.record.id in cell.waiters)
+            names = (w.record.id for w in cell.needs.ready if w.record.id in cell.waiters)
             due = (name for name in names if self._named.get(name, -math.inf) <= now)
             if named := list(islice(due, MOST_REPORTED - len(decided))):
                 decided += named

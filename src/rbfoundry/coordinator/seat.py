@@ -6,7 +6,7 @@ from typing import Any
 
 from rbfoundry.catalog.records import Stamp
 from rbfoundry.net import timing
-from rbfoundry.net.messages import JobOrder, Orders, Poll
+from rbfoundry.net.messages import JobOrder, JobReport, Orders, Poll
 
 
 @dataclass(slots=True)
@@ -18,6 +18,7 @@ class Seat:
     """That poll. None while it is absent: known only from the ledger, disconnected or silent."""
     answered: float = math.inf
     """When that poll was answered, or infinite while it is held. The next should follow at once."""
+    stalled_since: float = math.inf
     checked: int = 0
     """Its exhaustive checks so far, for `status`."""
 
@@ -28,9 +29,10 @@ class Seat:
     since: float = 0.0
     """When it was given that search. The newest workers are the first to be taken away."""
     jobs: dict[str, JobOrder] = field(default_factory=dict)
-    """At most one that nobody is waiting for this moment, and a few that somebody is."""
     job_at: float = -math.inf
-    """When it was last given one of the latter."""
+    """When it was last given one that a request waits for."""
+    lost_with: tuple[str, tuple[str, ...]] | None = None
+    """While it is absent, its machine and the jobs that it had. None if it hosted another's shard."""
     lent_to: str | None = None
     """The worker for whose sharded check it is a host, as of `lent_at`."""
     lent_at: float = 0.0
@@ -50,6 +52,15 @@ class Seat:
     @property
     def progress(self) -> dict[str, Any]:
         return self.poll.progress if self.poll else {}
+
+    @property
+    def trouble(self) -> str:
+        return self.poll.stalled if self.poll else ""
+
+    def report(self, job_id: str) -> JobReport:
+        """What it last said of its present try of a job."""
+        report, handed = self.poll and self.poll.jobs.get(job_id), self.jobs[job_id].handed
+        return report if report and report.handed == handed else JobReport(handed)
 
     def is_ready(self, now: float, lateness: float = timing.LATE) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""

@@ -119,8 +119,13 @@ class Service:
         check = await self._call(c.GetCheck(check_id), wait)
         if wait and check.state == "queued":
             self._require_usable_workers(f"job {check_id}")
-        progress = self._coordinator.overview().running.get(check_id) if check.state == "queued" else None
-        return check if progress is None else replace(check, state="running", progress=progress)
+        if check.state != "queued":
+            return check
+        overview = self._coordinator.overview()
+        if (progress := overview.running.get(check_id)) is not None:
+            check = replace(check, state="running", progress=progress)
+        delay = overview.delays.get(check_id)
+        return replace(check, progress=check.progress | {"delay": delay}) if delay else check
 
     async def cancel_check(self, engineer: api.Engineer, check_id: str) -> api.Check:
         return await self._call(c.CancelCheck(check_id, engineer))
@@ -184,7 +189,11 @@ class Service:
         if request.closed:
             return request
         overview = self._coordinator.overview()
-        workers = overview.searching.get(scope_of(request.question.models()), 0)
+        scope = scope_of(request.question.models())
+        request, workers = (
+            replace(request, delay=overview.delays.get(scope)),
+            overview.searching.get(scope, 0),
+        )
         if request.id in overview.confirming:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds

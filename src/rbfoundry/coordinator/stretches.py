@@ -35,7 +35,8 @@ def left(aim: Aim, stretch: float) -> float:
 def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
     gaining = aim.gained_at > aim.cpu_seconds / 2
     stalled = not gaining and aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
-    tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= timing.PATIENCE_CPU
+    enough = timing.PATIENCE_CPU if gaining or cheapest is None else timing.BARREN_CPU
+    tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= enough
     exhausted = stalled and (cheapest is None or aim.cpu_seconds >= timing.NEAR_CPU)
     near = math.floor((1 - NEAR) * cheapest) if stalled and cheapest else 0
     return replace(

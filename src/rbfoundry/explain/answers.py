@@ -67,9 +67,10 @@ def state_in_words(request: Request) -> str:
 def progress_in_words(request: Request) -> str:
     effort = request.effort
     best = f", best {cost_in_words(request.front[0])}" if request.front else ""
+    delay = f"; {request.delay}" if request.delay else ""
     return (
         f"{request.state} {effort.seconds:.1f} s{best}; {counted(request.workers, 'worker')}, "
-        f"{effort.proposed:,} proposed, {effort.checked:,} checked"
+        f"{effort.proposed:,} proposed, {effort.checked:,} checked{delay}"
     )
 
 

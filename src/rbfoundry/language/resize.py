@@ -31,6 +31,9 @@ def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
     """Texts for the group of `models`, cheapest first, from one for `n` nodes."""
     size, worst = models[0].n, max(models, key=lambda model: model.f)
     protocol = parse(source, replace(worst, n=n))
+    if size == n:
+        messages, steps = cost(protocol, worst)
+        return [] if steps is None else [Resized(messages, steps, source)]
     found = []
     for rules in _grown(protocol, models) if size > n else _shrunk(protocol, size):
         candidate = with_roles(size, rules)

@@ -9,12 +9,23 @@ from rbfoundry.catalog.records import AnyJob, Stamp
 
 AWAIT_LEAD_SECONDS = 10.0
 
-Setback = Literal["unable", "crashed"]
-"""Why a worker hands a job back: trouble of its own, such as a full disk, or what may be the job's fault."""
+Setback = Literal["unable", "crashed", "killed"]
+"""Why a worker hands a job back: trouble of its own such as a full disk, a fault in the computation, or a
+signal from outside, which may or may not be the job's doing."""
 
 
 class Message(Struct, array_like=True, frozen=True, tag=True):
     pass
+
+
+class Lead(Struct, array_like=True, frozen=True):
+    """Names a coordinator's term. Epochs of different ledgers say nothing of each other."""
+
+    ledger: str = ""
+    epoch: int = 0
+
+    def outranks(self, other: "Lead") -> bool:
+        return self.ledger == other.ledger and self.epoch > other.epoch
 
 
 class Find(Struct, array_like=True, frozen=True):
@@ -52,21 +63,23 @@ class SearchOrder(Struct, array_like=True, frozen=True):
 
 
 class JobOrder(Struct, array_like=True, frozen=True):
-    """`handed` tells one try of the job from the next. A setback in `final` is saved as the job's result.
+    """`handed` tells one try of the job from the next. It is `awaited` if it holds up a request.
 
-    It is `awaited` if it holds up a request.
+    With a reason to `give_up`, the job is not tried again, and that reason becomes its result.
     """
 
     job: AnyJob
     handed: int
-    final: tuple[Setback, ...] = ()
+    give_up: str = ""
     awaited: bool = False
 
 
 class JobReport(Struct, array_like=True, frozen=True):
-    """How the try that was called `handed` stands. `setback` says why the worker gave it up.
+    """How the try that was called `handed` stands. One that is handed back has a `setback` and a `why`.
 
-    A proof ends with the `version` of the catalog that holds it, and a resizing or polish with `finds`.
+    A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. A
+    resizing or polish ends with `finds`. Until then, it has `computed` for so many seconds, and has stood
+    `still` for so many.
     """
 
     handed: int
@@ -75,6 +88,10 @@ class JobReport(Struct, array_like=True, frozen=True):
     version: int = 0
     finds: tuple[Find, ...] = ()
     awaited: bool = False
+    why: str = ""
+    undecided: bool = False
+    computed: float = 0.0
+    still: float = 0.0
 
 
 class Orders(Struct, array_like=True, frozen=True):
@@ -96,7 +113,8 @@ class Poll(Message, frozen=True):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
-    the digest of its weights. It is `stalled` while the ledger does not take its results.
+    the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
+    ledger that it writes to, and the newest epoch that it has heard of.
     """
 
     stamp: Stamp
@@ -109,7 +127,8 @@ class Poll(Message, frozen=True):
     jobs: dict[str, JobReport] = {}
     has_shard: bool = False
     progress: dict[str, Any] = {}
-    stalled: bool = False
+    stalled: str = ""
+    lead: Lead = Lead()
 
 
 class Policy(Struct, array_like=True, frozen=True):
@@ -151,6 +170,7 @@ class Overview(Struct, array_like=True, frozen=True):
     """The active coordinator's view. `running` has the progress of each job that a worker holds.
 
     `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
+    `delays` says why a job, or the requests of a cell, are held up.
     It is `barred` if there are workers, and every one runs a withdrawn build.
     """
 
@@ -163,6 +183,7 @@ class Overview(Struct, array_like=True, frozen=True):
     jobs: int = 0
     barred: bool = False
     warnings: tuple[str, ...] = ()
+    delays: dict[str, str] = {}
 
 
 class GetOverview(Message, frozen=True):
@@ -175,6 +196,8 @@ class Hello(Message, frozen=True):
 
 class Alive(Message, frozen=True):
     """From the active coordinator to a standby."""
+
+    lead: Lead
 
 
 class AwaitLead(Message, frozen=True):

@@ -29,9 +29,11 @@ LATE = 0.4
 OVERDUE_POLL = 1.0
 """After this, or once a result has waited as long for the ledger, so do the jobs that requests wait for."""
 SILENT = 4.0
-"""After this, all of a worker's work goes to others."""
+"""After this, all of a worker's work goes to others. So does a job that has stood still for as long."""
 LEASE = 10.0
 """After this, its lease is ended, and what it then sends does not count."""
+STUCK = 30.0
+"""A job that has stood still for this long on a worker that is in no trouble is started again."""
 RENEW_LOAN, LOAN = 1.0, 2.5
 """How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
 
@@ -44,8 +46,11 @@ STRETCH_GROWTH = 10.0
 """A second is added to those for each 10% by which that is above the lower bound, or below the budget."""
 LONG_STRETCH, CROWDED_STRETCH = 3.5, 2.0
 """The longest stretch on a cluster with workers to spare, and on one without."""
-PATIENCE, PATIENCE_CPU = 24.0, 1.0
-"""The longest that a cell is searched for a budget that nothing meets, and the least CPU time for that."""
+PATIENCE, PATIENCE_CPU, BARREN_CPU = 24.0, 20.0, 5.0
+"""How long a cell is searched for a budget that nothing meets, and the least CPU time for that. The last is
+enough if it has a protocol, and has gained nothing in the second half."""
+TIMED_CPU = 0.25
+"""The least CPU time that a `--time` of a second or more is given."""
 YOUNG, YOUNG_CPU = 5.0, 240.0
 """After this much of both, it goes on only if the front has gained in the second half of its CPU time."""
 NEAR_CPU = 750.0
@@ -54,16 +59,12 @@ HEAD_START = 0.5
 """The best protocol so far is proved and run this long before a request's search ends."""
 SAVE = 1.0
 """How often a search's best candidates are proved while nobody needs them yet."""
-SLIGHT_GRACE, GAIN_GRACE, PROOF_GRACE = 1.0, 10.0, 30.0
-"""How long a request waits for a proof: for each 5% that it would save, at most, or for its only protocol."""
+SLIGHT_GRACE, GAIN_GRACE = 1.0, 10.0
+"""How much computing of a proof a request that has a protocol waits for: for each 5% saved, and at most."""
 SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-CARRY_CPU = 5
-"""The CPU time for resizing a text, and again for proving it. Every answer waits for those."""
-UNSTAFFED = 2.0
-"""Without workers for this long, a request for the ledger alone stops waiting for texts from other sizes."""
 
 # Work that nobody waits for
 CALM = 1.0
@@ -85,7 +86,6 @@ _RELATIONS = {
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a search starts before its winner is run": HEAD_START <= TIGHT_STRETCH <= STRETCH <= CROWDED_STRETCH,
     "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
-    "a held proof still comes in time for a request that has no other": 2 * HELD < PROOF_GRACE,
     "a request with a protocol waits less than one without": CROWDED_STRETCH
     < LONG_STRETCH
     < YOUNG

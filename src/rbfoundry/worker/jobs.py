@@ -1,17 +1,20 @@
 """A worker's jobs: proofs, resizing, polish, live runs, engineers' checks and audits.
 
-Each saves its result, or is handed back so that another worker may try.
+Each saves its result, or is handed back so that another worker may try. A result is never made of a failure
+to work: only the coordinator gives a job up (coordinator/retries.py).
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import shutil
 import time
 from dataclasses import replace
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
-from typing import Any, Literal, assert_never
+from typing import Any, assert_never
 
 from msgspec import structs
 
@@ -19,7 +22,6 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     AuditJob,
-    CellJob,
     CheckJob,
     Evidence,
     LiveJob,
@@ -34,53 +36,57 @@ from rbfoundry.catalog.records import (
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
 from rbfoundry.core.accounts import Reduction
-from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
-from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, JobOrder, JobReport, Setback
+from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
-from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
-from rbfoundry.worker.proving import Prover, recheck_of
+from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
+from rbfoundry.worker.proving import Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
 
 AUDIT_SECONDS = 60.0
-LIVE_BYTES = 64 << 20
-"""With less free than this, a run that did not finish is put down to the disk."""
+"""Of CPU time, for each re-check."""
+AUDIT_BYTES = 1 << 20
+"""A finding holds its whole text, so one command has those of at most this much text, or of one verdict."""
+POLISH_SLACK = 5.0
+"""The CPU time by which polish may overrun before it is stopped."""
 SPARE_NICENESS = 19
 """For what nobody waits for."""
-_LIVE_OUTCOMES: dict[str, Literal["confirmed", "violated", "inconclusive"]] = {
-    "confirmed": "confirmed",
-    "violated": "violated",
-}
 _log = logging.getLogger(__name__)
 
 
 async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) -> JobReport:
-    """A setback that the order calls `final` becomes the job's result."""
     job, done = order.job, JobReport(order.handed, done=True)
     nice = 0 if order.awaited else SPARE_NICENESS
     try:
         match job:
-            case ProveJob():
-                return structs.replace(done, version=await _prove(job, nice, session, prover))
-            case ResizeJob() | PolishJob():
-                write = partial(_resize, job) if isinstance(job, ResizeJob) else partial(_polish, job)
-                cpu_seconds = timing.CARRY_CPU + (job.seconds if isinstance(job, PolishJob) else 0)
-                finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice, cpu_seconds)
-                return structs.replace(done, finds=finds)
-            case LiveJob():
-                await _run_live(job, order.final, nice, session, prover.offload, folder)
             case CheckJob():
-                await _check(job, order.final, session, prover)
+                await _check(job, order.give_up, session, prover)
+            case _ if order.give_up:
+                return structs.replace(done, undecided=True)
+            case ProveJob():
+                version, decided = await _prove(job, nice, session, prover)
+                return structs.replace(done, version=version, undecided=not decided)
+            case ResizeJob():
+                stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
+                write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
+                finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice)
+                return structs.replace(done, finds=finds)
+            case PolishJob():
+                with contextlib.suppress(OutOfTime):
+                    finds = await prover.offload.in_child(
+                        "rewriting", partial(_polish, job), tuple[Find, ...], nice, job.seconds + POLISH_SLACK
+                    )
+                    return structs.replace(done, finds=finds)
+            case LiveJob():
+                await _run_live(job, nice, session, prover.offload, folder)
             case ReproveJob():
-                evidence = [await prover.evidence(job.source, model, note=b"") for model in job.models]
-                await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
+                await _reprove(job, session, prover)
             case AuditJob():
                 await _audit(job, session, prover.offload)
             case _:
@@ -89,23 +95,16 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         raise
     except Exception as error:
         _log.exception("a job failed", extra={"job": job.id})
-        if not (
-            isinstance(job, CellJob) and (isinstance(error, OutOfTime) or _setback(error) in order.final)
-        ):
-            return structs.replace(done, setback=_setback(error))
+        return structs.replace(done, setback=setback_of(error), why=str(error)[:300] or repr(error))
     return done
 
 
-def _setback(error: Exception) -> Setback:
-    return "unable" if isinstance(error, Unable | OSError | MemoryError) else "crashed"
-
-
-async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> int:
-    """Returns the version of the catalog that holds the result."""
+async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
+    """Returns the version of the catalog that holds the result, and whether that decides the text."""
 
     async def prove(model: Model) -> Evidence:
         quick = await prover.quick_evidence(job.source, model) if job.quick else None
-        return quick or await prover.evidence(job.source, model, b"", nice=nice, cpu_seconds=job.cpu_seconds)
+        return quick or await prover.evidence(job.source, model, b"", nice=nice, local=job.local)
 
     proofs = [asyncio.ensure_future(prove(model)) for model in job.models]
     evidence = []
@@ -121,7 +120,15 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     offer = c.Offer(
         session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, job.models[0]))
     )
-    return (await session.write(offer)).version
+    return (await session.write(offer)).version, all(map(is_decided, evidence))
+
+
+async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
+    """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
+    evidence = [await prover.evidence(job.source, model, b"", recheck_seconds=None) for model in job.models]
+    if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
+        raise Unable(f"it was not decided: {(open_piece.recheck or open_piece.verdict.result()).detail}")
+    await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:
@@ -135,9 +142,7 @@ def _polish(job: PolishJob) -> tuple[Find, ...]:
     return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
-async def _run_live(
-    job: LiveJob, final: tuple[Setback, ...], nice: int, session: Session, offload: Offload, folder: Path
-) -> None:
+async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
     from rbfoundry.live import prune_runs, run_live  # It takes 75 ms to load, and `--first` does without.
 
     seed = secrets.randbelow(2**31)
@@ -150,39 +155,31 @@ async def _run_live(
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "protocol.rbp").write_text(job.source, encoding="utf-8")  # A full disk shows at once.
         report = await offload.in_child("live run", run, dict[str, Any], nice)
-        if report["outcome"] == "unfinished" and shutil.disk_usage(folder).free < LIVE_BYTES:
-            raise Unable(f"the disk is full, and {report['reason']}")
-    except asyncio.CancelledError:
+    except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
         raise
-    except Exception as error:  # Somebody may be waiting, so it must end in a result.
-        if _setback(error) == "unable" and "unable" not in final:
-            shutil.rmtree(folder, ignore_errors=True)
-            raise
-        _log.exception("a live run failed", extra={"key": job.key})
-        report = {"outcome": "unfinished", "reason": str(error)}
-    outcome = _LIVE_OUTCOMES.get(report["outcome"], "inconclusive")
-    result = api.LiveRun(outcome, session.stamp.worker, str(folder), time.time(), report)
+    prune = partial(prune_runs, folder.parent)
+    if report["outcome"] == "unfinished":
+        await offload.on_thread(prune)
+        raise Unable(f"the run did not finish: {report['reason']}")
+    result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
     saving = asyncio.ensure_future(session.write(c.SaveLive(session.stamp, job.key, job.attempt, result)))
     saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
-    await asyncio.gather(asyncio.shield(saving), offload.on_thread(partial(prune_runs, folder.parent)))
+    await asyncio.gather(asyncio.shield(saving), offload.on_thread(prune))
 
 
-async def _check(job: CheckJob, final: tuple[Setback, ...], session: Session, prover: Prover) -> None:
-    """Whatever goes wrong, the engineer gets an answer in the end: inconclusive, with the reason."""
-    question = (await session.catalog.query(c.GetCheck(job.id))).question  # An order comes without the text.
+async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:
+    question = (await session.query(c.GetCheck(job.id))).question  # An order comes without the text.
     source, model = question.source, Model.parse(question.n, question.fault)
     reduce = Reduction(question.reduce or Reduction.FULL)
-    try:
-        evidence = await prover.evidence(source, model, None, reduce, question.max_states, question.shards)
-        body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
-        await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
-    except (ChildFailed, InputError, OSError, MemoryError) as error:
-        if _setback(error) not in final:
-            raise
-        nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=str(error))
+    if give_up:
+        nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
         await session.write(c.SaveCheck(session.stamp, job.id, pack_body(nothing.to_json()), None))
+        return
+    evidence = await prover.evidence(source, model, None, reduce, question.max_states, question.shards)
+    body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
+    await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
 
 
 def _for_caller(source: str, evidence: Evidence) -> bytes:
@@ -203,24 +200,25 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
 
 
 async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
-    records: list[tuple[int, VerdictRecord]] = []
-    position = job.start
-    while position < job.end:
-        page = await session.catalog.query(c.ReadVerdicts(position, job.end - position, "trusted"))
-        records += page.verdicts
-        position = page.next
-
-    def examine() -> tuple[c.Finding, ...]:
+    def examine(records: list[tuple[int, VerdictRecord]]) -> tuple[c.Finding, ...]:
         return tuple(finding for position, record in records if (finding := audit_verdict(position, record)))
 
-    findings = await offload.in_child(
-        "audit", examine, tuple[c.Finding, ...], nice=SPARE_NICENESS if is_background(job) else 0
-    )
-    await session.write(c.SaveAudit(session.stamp, job.audit, job.start, job.end, findings))
+    start, nice = job.start, SPARE_NICENESS if is_background(job) else 0
+    while start < job.end:
+        page = await session.query(c.ReadVerdicts(start, job.end - start, "trusted"))
+        sizes = accumulate(len(record.source.encode()) for _, record in page.verdicts)
+        count = max(1, sum(size <= AUDIT_BYTES for size in sizes))
+        end = page.verdicts[count][0] if count < len(page.verdicts) else page.next
+        examined = partial(examine, page.verdicts[:count])
+        findings = await offload.in_child("audit", examined, tuple[c.Finding, ...], nice)
+        await session.write(c.SaveAudit(session.stamp, job.audit, start, end, findings))
+        start = end
 
 
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
     """Replay a failure, or decide a pass again. None for a failure that is as it says."""
     if problem := admission.problem_in_depth(record):
         return c.Finding(position, problem=problem)
-    return c.Finding(position, recheck_of(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
+    return (
+        c.Finding(position, recheck_within(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
+    )

@@ -1,8 +1,11 @@
 """Computing off a worker's loop: short work on a thread, and long work in a child that can be killed."""
 
 import asyncio
+import logging
+import math
 import os
 import signal
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -10,9 +13,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.net.messages import Setback
 from rbfoundry.system.processes import Child, fork
+from rbfoundry.worker import pace
 
 R = TypeVar("R")
+_OWN_SIGNALS = {signal.SIGSEGV, signal.SIGABRT, signal.SIGFPE, signal.SIGILL, signal.SIGTRAP}
+_log = logging.getLogger(__name__)
 
 
 class ChildFailed(Exception):
@@ -27,20 +34,40 @@ class OutOfTime(ChildFailed):
     """It used up its CPU time, and would only do so again."""
 
 
+class Killed(ChildFailed):
+    """A signal from outside ended it, as the kernel's does when the machine is out of memory."""
+
+
+def setback_of(error: Exception) -> Setback:
+    """Only what the computation itself did counts against a job."""
+    if isinstance(error, Killed):
+        return "killed"
+    # Python has no error of its own for a thread that cannot start.
+    no_thread = isinstance(error, RuntimeError) and "thread" in str(error)
+    return "unable" if no_thread or isinstance(error, Unable | OSError | MemoryError) else "crashed"
+
+
 class Offload:
     """Never forks while its thread has work: a lock that the thread held would stay held in the child."""
 
     def __init__(self) -> None:
-        self._threads: set[asyncio.Future[Any]] = set()
+        self._threads: dict[asyncio.Future[Any], float] = {}
         self._turn = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
+
+    @property
+    def busy_since(self) -> float:
+        """When the oldest work that its thread has was asked for. Everything else waits for that."""
+        return min(self._threads.values(), default=math.inf)
 
     async def on_thread(self, compute: Callable[[], R]) -> R:
         async with self._turn:
             running = asyncio.get_running_loop().run_in_executor(self._executor, compute)
-            self._threads.add(running)
-            running.add_done_callback(self._threads.discard)
-        return await asyncio.shield(running)
+            self._threads[running] = time.monotonic()
+            running.add_done_callback(self._threads.pop)
+        result = await asyncio.shield(running)
+        pace.current().advance()
+        return result
 
     async def in_child(
         self,
@@ -56,22 +83,23 @@ class Offload:
         """
         async with self._turn:
             if self._threads:
-                await asyncio.wait(self._threads)
+                await asyncio.wait(list(self._threads))
             pid, reading = _start(name, compute, nice, cpu_seconds)
         try:
-            output = await _read_all(reading)
+            with pace.current().watching(pid):
+                output = await _read_all(reading)
         finally:
             os.close(reading)
             os.kill(pid, signal.SIGKILL)
-            reaped = asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0)
+            reaped = asyncio.ensure_future(_reap(pid))
         try:
             problem, local, result = msgspec.msgpack.decode(output, type=tuple[str | None, bool, msgspec.Raw])
         except msgspec.DecodeError:
-            if os.waitstatus_to_exitcode((await reaped)[1]) == -signal.SIGPROF:
+            if (code := await reaped) == -signal.SIGPROF:
                 raise OutOfTime(f"the {name} used up its {cpu_seconds:g} s of CPU time") from None
-            raise ChildFailed(
-                f"the {name} ended without a result: it crashed, was killed or ran out of memory"
-            ) from None
+            if code < 0 and -code not in _OWN_SIGNALS:
+                raise Killed(f"the {name} was killed, perhaps for lack of memory") from None
+            raise ChildFailed(f"the {name} crashed, and ended without a result") from None
         if problem is not None:
             raise Unable(problem) if local else ChildFailed(problem)
         return msgspec.msgpack.decode(result, type=kind)
@@ -88,8 +116,10 @@ def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: flo
         answer: tuple[str | None, bool, object]
         try:
             answer = None, False, compute()
-        except (InputError, OSError) as error:
-            answer = str(error), isinstance(error, OSError), None
+        except Exception as error:
+            if not (local := setback_of(error) != "crashed") and not isinstance(error, InputError):
+                _log.exception("the process failed")
+            answer = str(error) or repr(error), local, None
         with open(writing, "wb") as pipe:
             pipe.write(msgspec.msgpack.encode(answer))
 
@@ -100,6 +130,13 @@ def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: flo
         raise Unable(f"the {name} could not start: {error}") from error
     finally:
         os.close(writing)
+
+
+async def _reap(pid: int) -> int:
+    """Returns a killed child's exit code. It takes no thread, since a worker may be unable to start one."""
+    while not (ended := os.waitpid(pid, os.WNOHANG))[0]:
+        await asyncio.sleep(0.01)
+    return os.waitstatus_to_exitcode(ended[1])
 
 
 async def _read_all(pipe: int) -> bytes:

@@ -7,28 +7,30 @@ worker goes on with the orders that it has, and tells the next coordinator what 
 import asyncio
 import contextlib
 import ctypes
+import gc
 import logging
+import math
 import secrets
 import socket
 import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from rbfoundry import check, recheck
-from rbfoundry.catalog.commands import Join
+from rbfoundry.catalog.commands import GetChanges, Join
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.messages import JobOrder, JobReport, Orders, Policy, Poll, Polled
+from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled
 from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.transport import Unreachable
-from rbfoundry.worker import jobs
-from rbfoundry.worker.offload import Offload
+from rbfoundry.worker import jobs, pace
+from rbfoundry.worker.offload import Offload, setback_of
 from rbfoundry.worker.placement import NodeHost
 from rbfoundry.worker.proving import Prover
 from rbfoundry.worker.searching import CellSearch
@@ -36,6 +38,8 @@ from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
 MAX_PAUSED_SEARCHES = 12
+SHORTEST_LEASE_SECONDS = 1.0
+"""A worker that the coordinator turns away at once does not ask the ledger again any sooner."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 BUILDS = check.build_id(), recheck.build_id()
@@ -64,18 +68,20 @@ class Worker:
         await host.serve(shard_listener, advertise)
         offload = Offload()
         while True:
+            began = time.monotonic()
             stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))
             self.name = stamp.worker
             self.tally["leases"] += 1
             _log.info("took a lease", extra={"worker": stamp.worker, "epoch": stamp.epoch})
-            shift = _Shift(
-                Session(stamp, catalog, self.tally), coordinator, host, offload, self.folder, policy
-            )
+            cluster = await catalog.query(GetChanges(None, leading=False))
+            lead, session = Lead(cluster.ledger, cluster.leader.epoch), Session(stamp, catalog, self.tally)
+            shift = _Shift(session, lead, coordinator, host, offload, self.folder, policy)
             try:
                 await shift.run()
             except* LeaseOver:
                 _log.warning("the lease is over; taking a new one", extra={"epoch": stamp.epoch})
             policy = shift.policy
+            await asyncio.sleep(began + SHORTEST_LEASE_SECONDS - time.monotonic())
 
     def samples(self) -> Iterator[Sample]:
         for name, value in list(self.tally.items()):
@@ -90,12 +96,25 @@ def _keep_heap() -> None:
         mallopt(_M_ARENA_MAX, 1)
 
 
+class _Job(NamedTuple):
+    order: JobOrder
+    task: "asyncio.Task[JobReport]"
+    pace: pace.Pace
+
+    def report(self) -> JobReport:
+        computed, still = self.pace.read()
+        if self.task.done():
+            return replace(self.task.result(), handed=self.order.handed, still=still)
+        return JobReport(self.order.handed, awaited=self.order.awaited, computed=computed, still=still)
+
+
 class _Shift:
     """All that a worker does under one lease."""
 
     def __init__(
         self,
         session: Session,
+        lead: Lead,
         coordinator: CoordinatorClient,
         host: ShardHost,
         offload: Offload,
@@ -108,14 +127,17 @@ class _Shift:
         self._tasks = asyncio.TaskGroup()
         self._orders, self._number = Orders(), 0
         self._replica: int | None = None
-        self._epoch = 0
+        self._lead, self._epoch = lead, 0
+        """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
         self._searches: dict[str, CellSearch] = {}
-        self._jobs: dict[str, tuple[JobOrder, asyncio.Task[JobReport]]] = {}
+        self._jobs: dict[str, _Job] = {}
+        self._failed_at = -math.inf
         self._news = asyncio.Event()
 
     async def run(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._session.save_batches())
+            self._tasks.create_task(self._session.settle_doubts())
             self._tasks.create_task(self._follow_takeovers())
             while True:
                 with contextlib.suppress(Unreachable):
@@ -144,6 +166,9 @@ class _Shift:
             polled = call.result()
             if polled.fenced:
                 raise LeaseOver
+            if polled.epoch < self._lead.epoch:
+                return
+            self._lead = replace(self._lead, epoch=polled.epoch)
             self.policy, self._session.writers = polled.policy or self.policy, polled.workers
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
@@ -162,16 +187,19 @@ class _Shift:
             self.policy.digest,
             holding=tuple(self._searches),
             work={scope: work for scope, search in self._searches.items() if (work := search.take_work())},
-            jobs={
-                job_id: replace(task.result(), handed=order.handed)
-                if task.done()
-                else JobReport(order.handed, awaited=order.awaited)
-                for job_id, (order, task) in self._jobs.items()
-            },
+            jobs={job_id: job.report() for job_id, job in self._jobs.items()},
             has_shard=self._host.busy,
             progress=self._prover.progress,
-            stalled=self._session.is_stalled,
+            stalled=self._trouble(),
+            lead=self._lead,
         )
+
+    def _trouble(self) -> str:
+        if self._session.is_stalled:
+            return "the ledger does not answer it, or has no room for its results"
+        if time.monotonic() - self._prover.offload.busy_since > timing.SILENT:
+            return "a step of its search does not end"
+        return "it lacks a thread or memory" if time.monotonic() - self._failed_at < timing.SILENT else ""
 
     def _note_heard(self, poll: Poll, epoch: int) -> None:
         for scope, search in self._searches.items():
@@ -201,26 +229,31 @@ class _Shift:
         """The search is not trusted: a bug in it costs this attempt, and the next order starts another."""
         try:
             await search.run()
-        except Exception:
+        except Exception as error:
             _log.exception("a search failed")
+            self._failed_at = time.monotonic() if setback_of(error) == "unable" else self._failed_at
             if self._searches.get(scope) is search:
                 del self._searches[scope]
+        search.forget()
+        gc.collect()  # A searcher is full of cycles, and the collector does not count its native arrays.
 
     def _direct_jobs(self) -> None:
         """A job under way goes on, even if a new coordinator has handed it out again."""
         ordered = {order.job.id: order for order in self._orders.jobs}
         held, self._jobs = self._jobs, {}
-        for job_id, (earlier, task) in held.items():
+        for job_id, (earlier, task, its_pace) in held.items():
             order = ordered.get(job_id)
-            same = order and (order.job, order.awaited) == (earlier.job, earlier.awaited)
+            same = order and replace(order, handed=earlier.handed) == earlier
             if order and same and (order.handed == earlier.handed or not task.done()):
-                self._jobs[job_id] = ordered.pop(job_id), task
+                self._jobs[job_id] = _Job(ordered.pop(job_id), task, its_pace)
             else:
                 task.cancel()
         for job_id, order in ordered.items():
-            self._jobs[job_id] = order, self._tasks.create_task(self._do(order))
+            its_pace = pace.Pace()
+            self._jobs[job_id] = _Job(order, self._tasks.create_task(self._do(order, its_pace)), its_pace)
 
-    async def _do(self, order: JobOrder) -> JobReport:
+    async def _do(self, order: JobOrder, its_pace: pace.Pace) -> JobReport:
+        pace.adopt(its_pace)
         began, ending = time.monotonic(), "was stopped"
         try:
             report = await jobs.do(order, self._session, self._prover, self._folder)

@@ -5,8 +5,10 @@ It decides nothing. The ledger compares the two results, and only it can call th
 
 import asyncio
 import contextlib
+import signal
+from collections.abc import Iterator
 from dataclasses import replace
-from typing import Any
+from typing import Any, NoReturn
 
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
@@ -19,14 +21,17 @@ from rbfoundry.net import timing
 from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.net.transport import Unreachable
-from rbfoundry.recheck import recheck
-from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.shards.host import ShardHost
+from rbfoundry.recheck import build_id, recheck
+from rbfoundry.shard.progress import Progress
+from rbfoundry.worker import pace
+from rbfoundry.worker.offload import Offload, Unable
+from rbfoundry.worker.shards.host import PROGRESS_SECONDS, ShardHost
 
 LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 """A check that passes either limit moves to shards."""
 RECHECK_SECONDS = 600.0
+"""Of CPU time."""
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
 SHARDED_ATTEMPTS = 3
@@ -41,7 +46,7 @@ def record_of(source: str, verdict: Verdict, note: bytes | None) -> VerdictRecor
     )
 
 
-def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> RecheckRecord:
+def recheck_of(record: VerdictRecord, seconds: float | None = None) -> RecheckRecord:
     source, model = record.source, record.model
     result = recheck(source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
     detail = result.violation or result.reason
@@ -50,11 +55,45 @@ def recheck_of(record: VerdictRecord, seconds: float = RECHECK_SECONDS) -> Reche
     )
 
 
-def evidence_of(source: str, verdict: Verdict, note: bytes | None) -> Evidence:
+class _TimeUpError(BaseException):
+    pass
+
+
+@contextlib.contextmanager
+def _cpu_limit(seconds: float) -> Iterator[None]:
+    def stop(*_: object) -> NoReturn:
+        raise _TimeUpError
+
+    signal.signal(signal.SIGVTALRM, stop)
+    signal.setitimer(signal.ITIMER_VIRTUAL, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+
+
+def recheck_within(record: VerdictRecord, cpu_seconds: float | None) -> RecheckRecord:
+    """Neither a pause nor a busy machine shortens its time. A limit needs the process's main thread."""
+    try:
+        with _cpu_limit(cpu_seconds) if cpu_seconds else contextlib.nullcontext():
+            return recheck_of(record)
+    except _TimeUpError:
+        detail = f"the re-check stopped: it used up its {cpu_seconds:g} s of CPU time"
+        return RecheckRecord(record.key, record.source, "inconclusive", build_id(), detail=detail)
+
+
+def is_decided(evidence: Evidence) -> bool:
+    """Whether neither checker stopped short of an answer."""
+    return (evidence.recheck or evidence.verdict).outcome != "inconclusive"
+
+
+def evidence_of(
+    source: str, verdict: Verdict, note: bytes | None, recheck_seconds: float | None = None
+) -> Evidence:
     """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note)
-        return Evidence(record, recheck_of(record))
+        return Evidence(record, recheck_within(record, recheck_seconds))
     form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
@@ -95,25 +134,37 @@ class Prover:
         max_states: int | None = None,
         shards: int | None = None,
         nice: int = 0,
-        cpu_seconds: int | None = None,
+        local: bool = False,
+        recheck_seconds: float | None = RECHECK_SECONDS,
     ) -> Evidence:
-        """Raises ChildFailed if a checker crashes. With a limit of `cpu_seconds`, it uses no shards."""
+        """Raises ChildFailed if a checker crashes. A `local` one stops where it would move to shards."""
 
         def locally() -> Evidence:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             protocol = parse(source, model)
-            verdict = check(protocol, model, reduce=reduce, max_states=most, max_bytes=LOCAL_BYTES)
-            return evidence_of(source, verdict, note)
+            verdict = check(
+                protocol, model, reduce=reduce, max_states=most, seconds=None, max_bytes=LOCAL_BYTES
+            )
+            return evidence_of(source, verdict, note, recheck_seconds)
 
         if shards is None:
-            evidence = await self.offload.in_child("check", locally, Evidence, nice, cpu_seconds)
+            evidence = await self.offload.in_child("check", locally, Evidence, nice)
             reason = evidence.verdict.result().reason
             capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
-            if cpu_seconds or not (capped or reason in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT)):
+            if local or not (capped or reason == Reason.MEMORY_LIMIT):
                 return evidence
-        async with self._directing:
-            verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
-        return await self.offload.in_child("recheck", lambda: evidence_of(source, verdict, note), Evidence)
+        with pace.current().delegated():
+            async with self._directing:
+                verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
+        if verdict.reason is Reason.LOST:
+            raise Unable(f"its shards were lost: {verdict.detail}")
+        return await self.offload.in_child(
+            "recheck", lambda: evidence_of(source, verdict, note, recheck_seconds), Evidence
+        )
+
+    def _note_progress(self, progress: Progress) -> None:
+        pace.current().advance(PROGRESS_SECONDS * (progress.states > self.progress.get("states", 0)))
+        self.progress.update(progress.to_json())
 
     async def _on_shards(
         self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
@@ -135,7 +186,7 @@ class Prover:
                     model,
                     reduce=reduce,
                     max_states=max_states,
-                    progress=lambda progress: self.progress.update(progress.to_json()),
+                    progress=self._note_progress,
                 )
                 losses += verdict.reason is Reason.LOST
                 if verdict.reason not in (Reason.LOST, Reason.CANCELLED) or losses == SHARDED_ATTEMPTS:

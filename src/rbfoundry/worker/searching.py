@@ -56,6 +56,10 @@ class CellSearch:
         self._running, self._ended = False, True
         self._stirred.set()
 
+    def forget(self) -> None:
+        """Let go of the searcher's memory, once it runs no more."""
+        self._searcher = None
+
     def take_work(self) -> Work | None:
         """What it has done since this was last called, with the finds that the coordinator may not have."""
         work = Work(self._effort, self._last_failure, tuple(self._unheard))
@@ -90,6 +94,9 @@ class CellSearch:
             finds += [Find(one.source, one.messages, one.steps, checked=True) for one in harvest.found]
             finds += [Find(one.source, one.messages, one.steps) for one in harvest.oversized]
             records += [record_of(one.source, one.verdict, b"") for one in harvest.checked]
+        for find in finds:  # The coordinator will not hear of it again, so it must bar no other.
+            if self._searcher and text_digest(find.source).startswith(self._heeded[0].rejected):
+                self._searcher.reject(find.source)
         passes = len(self._models) * sum(find.checked for find in finds)
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 

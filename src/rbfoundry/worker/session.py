@@ -7,15 +7,18 @@ session: what it had not saved would not count.
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
+from typing import TypeVar
 
-from rbfoundry.catalog.commands import Receipt, SaveVerdicts, Write
+from rbfoundry.catalog.commands import GetChanges, Query, Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
+from rbfoundry.worker import pace
 
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
@@ -27,6 +30,7 @@ BURST_BYTES = 512 << 10
 RECORD_BYTES = 200
 """A verdict's size beside its text, body and note."""
 
+R = TypeVar("R")
 _log = logging.getLogger(__name__)
 
 
@@ -43,20 +47,41 @@ class Session:
         self._unsaved: list[VerdictRecord] = []
         self._unsaved_bytes = 0
         self._allowance, self._allowed_at = float(BURST_BYTES), time.monotonic()
-        self._writing_since: list[float] = []
-        self._waiting = asyncio.Event()
+        self._asked_at: list[float] = []
+        self._unanswered_since = math.inf
+        self._waiting, self._doubting = asyncio.Event(), asyncio.Event()
 
     @property
     def is_stalled(self) -> bool:
-        """Whether a result has waited so long that this worker may be cut off from the ledger."""
-        return any(time.monotonic() - since > timing.OVERDUE_POLL for since in self._writing_since)
+        """Whether a job has waited so long for the ledger that this worker may be cut off from it.
+
+        That outlasts the job, until the ledger answers something.
+        """
+        return time.monotonic() - min([self._unanswered_since, *self._asked_at]) > timing.OVERDUE_POLL
 
     async def write(self, command: Write) -> Receipt:
-        self._writing_since.append(since := time.monotonic())
+        return await self._timed(self._submit(command))
+
+    async def query(self, query: Query[R]) -> R:
+        return await self._timed(self.catalog.query(query))
+
+    async def _timed(self, call: Awaitable[R]) -> R:
+        self._asked_at.append(since := time.monotonic())
         try:
-            return await self._submit(command)
+            return await call
+        except asyncio.CancelledError:
+            self._unanswered_since = min(self._unanswered_since, since)
+            self._doubting.set()
+            raise
         finally:
-            self._writing_since.remove(since)
+            self._asked_at.remove(since)
+            pace.current().advance()
+
+    async def settle_doubts(self) -> None:
+        while await self._doubting.wait():
+            await self.catalog.query(GetChanges(None, leading=False))
+            self._unanswered_since = math.inf
+            self._doubting.clear()
 
     def add(self, verdicts: Sequence[VerdictRecord]) -> list[VerdictRecord]:
         """Returns those that will be saved."""

@@ -126,7 +126,8 @@ def _decide_on_cluster(
         check = client.submit_check(question, check_id, wait=1)
         while check.state in ("queued", "running"):
             known = {name: value for name, value in check.progress.items() if name in Progress.__slots__}
-            show(Progress(**known) if known else check.state)
+            delay = check.progress.get("delay")
+            show(f"{check.state}: {delay}" if delay else Progress(**known) if known else check.state)
             check = client.check(check_id, wait=1)
     except KeyboardInterrupt:
         client.patience = 0

@@ -1,0 +1,85 @@
+"""Live runs: which count, which a key still needs, and that every answer's winner gets its own.
+
+An answer's winner is the first of its texts that stands, so it changes with a dispute, a withdrawal or a
+restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
+"""
+
+from itertools import islice
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import fronts
+from rbfoundry.catalog.commands import SaveLive
+from rbfoundry.catalog.jobs import dequeue, enqueue
+from rbfoundry.catalog.records import LiveJob, Models
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.disputes import dispute
+from rbfoundry.catalog.verdicts.standing import live_name
+from rbfoundry.core.errors import InputError
+
+EARLIER_ATTEMPTS = 3
+"""Up to format 4, this many unfinished runs settled a key."""
+REVIEW_PAGE = 256
+
+
+def live_job_id(key: str) -> str:
+    return f"live/{key}"
+
+
+def next_attempt(tables: Tables, key: str) -> int:
+    """The number of the live run that a key needs next, or 0 once it has its result."""
+    runs = fronts.live_runs(tables, key)
+    given_up = tables.format < 5 and len(runs) >= EARLIER_ATTEMPTS
+    return 0 if given_up or any(run.outcome != "inconclusive" for run in runs) else len(runs) + 1
+
+
+def order_live_runs(tables: Tables, winner: api.Found, models: Models) -> None:
+    """Queue a run under each model that has had none."""
+    for proof, model in zip(winner.proofs, models, strict=True):
+        job = LiveJob(
+            live_job_id(proof.key), proof.key, winner.source, model, next_attempt(tables, proof.key)
+        )
+        if job.attempt and tables.jobs.get(job.id) is None:
+            enqueue(tables, job)
+
+
+def save_live(tables: Tables, command: SaveLive) -> None:
+    """Of two runs with one number, the first counts, unless it did not finish. A violation always does."""
+    key, run = command.key, command.run
+    if tables.keys.get(key) is None:
+        raise InputError(f"a live run of {key[:64]} has no verdict to stand beside")
+    wanted = next_attempt(tables, key)
+    if run.outcome == "violated" or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
+        name = live_name(tables, key)
+        tables.live.put(name, [*(tables.live.get(name) or ()), run])
+        tables.counts.live_runs += 1
+        tables.touch("live", key)
+    if run.outcome == "violated":
+        message = (
+            f"a live run of a verified protocol broke a promise; its logs are in {run.folder} on {run.worker}"
+        )
+        dispute(tables, key, "live-violation", message, run.report)
+    if isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
+        if attempt := next_attempt(tables, key):
+            enqueue(tables, replace(job, attempt=attempt))
+        else:
+            dequeue(tables, job.id)
+
+
+def review(tables: Tables) -> None:
+    """Order the runs that the next page of answers lacks.
+
+    While proofs are being redone, winners keep changing, so the review starts again once they are all done.
+    """
+    meta = tables.meta
+    redoing = meta.reviewing is not None or next(tables.jobs.items("reprove/"), None) is not None
+    if meta.winners_reviewed != (meta.generation, redoing):
+        meta.winners_reviewed, meta.next_winner = (meta.generation, redoing), ""
+    if meta.next_winner is None:
+        return
+    page = list(islice(tables.requests.values(start=meta.next_winner), REVIEW_PAGE + 1))
+    meta.next_winner = page.pop().id if len(page) > REVIEW_PAGE else None
+    for texts, models in dict.fromkeys((one.texts, one.question.models()) for one in page if one.texts):
+        if winner := next(filter(None, (fronts.found(tables, text, models) for text in texts)), None):
+            order_live_runs(tables, winner, models)

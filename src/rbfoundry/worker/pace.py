@@ -1,0 +1,79 @@
+"""Whether a job advances, and how much computing it has had.
+
+The coordinator goes by these and not by a clock, so a job is neither charged for waiting nor counted on while
+it stands still. Each job's task has its own `Pace`, which whatever computes for it finds with `current`.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from contextvars import ContextVar
+
+import psutil
+
+QUIET_SECONDS = 1.0
+"""A child that has not computed for this long may be waiting for its own children, as a live run does."""
+
+
+class Pace:
+    def __init__(self) -> None:
+        self._children: dict[psutil.Process, tuple[float, float]] = {}
+        """The CPU time of each, and when it last grew."""
+        self._ended = self._helped = 0.0
+        self._advanced_at = time.monotonic()
+        self._delegated = 0
+
+    def advance(self, seconds: float = 0.0) -> None:
+        """It has got further, by `seconds` of computing that no child of this process did."""
+        self._ended += seconds
+        self._advanced_at = time.monotonic()
+
+    @contextlib.contextmanager
+    def watching(self, pid: int) -> Iterator[None]:
+        self._children[child := psutil.Process(pid)] = 0.0, time.monotonic()
+        try:
+            yield
+        finally:
+            self.advance(self._children.pop(child)[0])
+
+    @contextlib.contextmanager
+    def delegated(self) -> Iterator[None]:
+        """For work that has its own ways of replacing whatever stands still."""
+        self._delegated += 1
+        try:
+            yield
+        finally:
+            self._delegated -= 1
+            self.advance()
+
+    def read(self) -> tuple[float, float]:
+        """The seconds of computing so far, and for how long it has stood still."""
+        now = time.monotonic()
+        for child, (before, grown_at) in self._children.items():
+            with contextlib.suppress(psutil.Error, OSError):
+                if (used := _cpu_seconds(child)) > before:
+                    self._children[child] = used, now
+                elif now - grown_at > QUIET_SECONDS:
+                    helped = sum(map(_cpu_seconds, child.children(recursive=True)))
+                    self._children[child] = before, grown_at if helped == self._helped else now
+                    self._helped = helped
+        computed = self._ended + sum(used for used, _ in self._children.values())
+        advanced_at = now if self._delegated else self._advanced_at
+        return computed, now - min((at for _, at in self._children.values()), default=advanced_at)
+
+
+def _cpu_seconds(process: psutil.Process) -> float:
+    times = process.cpu_times()
+    return float(times.user + times.system)
+
+
+_current: ContextVar[Pace] = ContextVar("pace")
+
+
+def adopt(pace: Pace) -> None:
+    """For this task and those that it starts."""
+    _current.set(pace)
+
+
+def current() -> Pace:
+    return _current.get(None) or Pace()

@@ -1,0 +1,179 @@
+"""A worker saves only what describes a protocol, and says truly how it and its jobs are getting on."""
+
+import asyncio
+import gc
+import os
+import signal
+import time
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import AuditJob, LiveJob, ReproveJob, encode, text_digest
+from rbfoundry.net import timing
+from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled, SearchOrder
+from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker import jobs, pace, process, proving
+from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.searching import CellSearch
+from rbfoundry.worker.session import Session
+from testbed.known import source
+from tests.catalog.bench import LIAR, Bench, evidence, proved
+
+BRACHA = evidence("bracha")
+
+
+class Catalog(Bench):
+    largest = 0
+
+    async def submit(self, command):
+        self.largest = max(self.largest, len(encode(command)))
+        return self.do(command)
+
+    async def query(self, query):
+        return self.ask(query)
+
+    def session(self):
+        return Session(self.stamp, self, Counter())
+
+    def work(self, job, folder=None):
+        prover = proving.Prover("worker", None, None, Offload())
+        return asyncio.run(jobs.do(JobOrder(job, 1, awaited=True), self.session(), prover, folder))
+
+
+def shift(catalog, coordinator=None, epoch=1):
+    host = SimpleNamespace(address="here:1", busy=False)
+    return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), None, Policy())
+
+
+def test_a_pause_does_not_use_up_a_rechecks_time(monkeypatch):
+    clock, reads = time.monotonic, iter(range(10**9))
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 700 * min(next(reads), 1))
+    assert proving.recheck_within(BRACHA.verdict, 600).outcome == "verified"
+
+
+def test_a_recheck_stops_when_it_has_used_up_its_cpu_time(monkeypatch):
+    monkeypatch.setattr(proving, "recheck", lambda *_, **__: sum(1 for _ in iter(int, 1)))
+    assert proving.recheck_within(BRACHA.verdict, 0.05).outcome == "inconclusive"
+
+
+def test_a_proof_to_redo_that_is_not_decided_stays_queued(monkeypatch):
+    catalog = Catalog()
+    catalog.offer(BRACHA)
+    catalog.do(c.Restored("origin"), "operator")
+    (job,) = catalog.jobs
+    recheck = proving.recheck
+    monkeypatch.setattr(proving, "recheck", lambda *given, **_: recheck(*given, seconds=0))
+    assert isinstance(job, ReproveJob)
+    assert (catalog.work(job).setback, catalog.jobs) == ("unable", [job])
+
+
+def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypatch, tmp_path):
+    catalog = Catalog()
+    catalog.offer(BRACHA)
+    result = SimpleNamespace(to_json=lambda: {"outcome": "unfinished", "reason": "a node was lost"})
+    monkeypatch.setattr("rbfoundry.live.run_live", lambda *_, **__: result)
+    report = catalog.work(LiveJob("live/x", BRACHA.verdict.key, BRACHA.verdict.source, LIAR), tmp_path)
+    assert (report.setback, "a node was lost" in report.why, catalog.counts.live_runs) == ("unable", True, 0)
+
+
+def test_an_audit_of_long_texts_is_saved_in_pieces():
+    catalog, padding = Catalog(), ("#" * 99 + "\n") * 2400
+    for n in range(4, 16):
+        catalog.save(proved(padding + source("eager"), LIAR.parse(n, "crash:0")).verdict)
+    catalog.do(c.StartAudit("a"))
+    catalog.work(AuditJob("audit/a/0", "a", 0, 12))
+    assert catalog.ask(c.GetAudit("a")).done
+    assert catalog.largest < 1.5 * jobs.AUDIT_BYTES
+
+
+def test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers(monkeypatch):
+    monkeypatch.setattr(timing, "OVERDUE_POLL", 0)
+
+    async def run():
+        healed = asyncio.Event()
+        session = Session(None, SimpleNamespace(query=lambda _: healed.wait()), Counter())
+        settling = asyncio.create_task(session.settle_doubts())
+        asking = asyncio.create_task(session.query(c.GetCheck("k")))
+        await asyncio.sleep(0.01)
+        assert session.is_stalled
+        asking.cancel()
+        await asyncio.sleep(0.01)
+        assert session.is_stalled
+        healed.set()
+        await asyncio.sleep(0.01)
+        assert not session.is_stalled
+        settling.cancel()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_job_advances_only_while_its_child_computes(stopped):
+    def compute():
+        os.kill(os.getpid(), signal.SIGSTOP) if stopped else any(iter(int, 1))
+
+    async def run():
+        pace.adopt(own := pace.Pace())
+        child = asyncio.create_task(Offload().in_child("test", compute, None))
+        while (seen := own.read())[stopped] < 0.3:
+            await asyncio.sleep(0.02)
+        child.cancel()
+        return seen
+
+    computed, _ = asyncio.run(run())
+    assert (computed < 0.3) == stopped
+
+
+def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():
+    order = SearchOrder(1, "crash:1/04", 1, 0, Advice())
+
+    class Deposed:
+        async def call(self, poll, *_):
+            assert poll.lead.epoch == 2
+            return Polled(5, Orders(order), epoch=1)
+
+    worker = shift(Catalog(), Deposed(), epoch=2)
+    asyncio.run(worker._poll())
+    assert worker._orders == Orders()
+
+
+def test_a_search_that_is_dropped_gives_up_its_memory():
+    async def run():
+        worker = shift(Catalog())
+        async with worker._tasks:
+            worker._orders = Orders(SearchOrder(1, "byzantine:2/09", 1, 0, Advice()))
+            worker._direct_searches()
+            await worker._news.wait()
+            worker._searches.pop("byzantine:2/09").end()
+
+    gc.collect()
+    gc.disable()
+    try:
+        before = sum(isinstance(one, Searcher) for one in gc.get_objects())
+        asyncio.run(run())
+        assert sum(isinstance(one, Searcher) for one in gc.get_objects()) == before
+    finally:
+        gc.enable()
+
+
+def test_a_find_that_was_rejected_before_it_was_made_bars_no_other():
+    every_digest = tuple("0123456789abcdef")
+
+    async def run():
+        news = asyncio.Event()
+        search = CellSearch(
+            SearchOrder(1, "crash:1/05", 1, 0, Advice()), Catalog().session(), Offload(), news.set
+        )
+        search.resume(Advice(rejected=every_digest, targets=((99, None),)), Policy())
+        running = asyncio.create_task(search.run())
+        while await news.wait() and not (work := search.take_work()).finds:
+            news.clear()
+        search.end()
+        await running
+        assert text_digest(work.finds[0].source).startswith(every_digest)
+        return search._searcher._referee.front.points
+
+    assert not asyncio.run(run())
