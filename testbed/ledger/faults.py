@@ -11,10 +11,11 @@ from rbfoundry.ledger.messages import Ack, Elect, Message, Standing, Vote
 from rbfoundry.ledger.timing import PATIENCE_TICKS
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Violation
-from testbed.ledger.world import Weather, World
+from testbed.ledger.world import CLIENTS, Weather, World
 
 STORM_TICKS = 200
 CALM_TICKS = 400
+SLOW_SYNCS = 40
 MAX_BAD_DISKS = REPLICAS - QUORUM
 EVERYONE = range(REPLICAS)
 
@@ -170,9 +171,9 @@ class Storm:
                 world.give(process, process.machine.attest, world.identity)
 
 
-def simulate(seed: int, *, slow_appliers: bool = False) -> Counter[str]:
+def simulate(seed: int, *, slow_appliers: bool = False, upgraded: bool = False) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
-    world = World(seed)
+    world = World(seed, upgraded=upgraded)
     storm = Storm(world, slow_appliers)
     world.run(STORM_TICKS)
     storm.end()
@@ -185,6 +186,28 @@ def simulate(seed: int, *, slow_appliers: bool = False) -> Counter[str]:
     world.promises.ends_with(world.processes[0].table)
     world.counts["views"] = len(world.promises.leaders)
     world.counts["saved entries"] = len(world.promises.saved)
+    return world.counts
+
+
+def simulate_slow_syncs(seed: int) -> Counter[str]:
+    """Syncs that outlast an election, and stay so, while the leader is lost or all five start again."""
+    world = World(seed)
+    chance = world.chance
+    world.run(30)
+    slowest = chance.choice([0.6, 1.3, 3, 10]) * PATIENCE_TICKS
+    for index in chance.sample(EVERYONE, chance.randint(1, REPLICAS)):
+        world.slow_syncs[index] = chance.choice([slowest, chance.uniform(0, slowest)])
+    leader = next(process.machine.index for process in world.processes if process.machine.leadership)
+    cold = chance.random() < 0.3
+    for index in EVERYONE if cold else {leader, chance.choice(EVERYONE)}:
+        world.crash(index)
+        if cold:
+            world.restart(index)
+    goal, deadline = len(world.promises.tickets) + 2 * CLIENTS, world.now + CALM_TICKS + SLOW_SYNCS * slowest
+    while len(world.promises.tickets) < goal:
+        if world.now > deadline:
+            raise Violation(f"the ledger had not recovered after {SLOW_SYNCS} of its slowest syncs")
+        world.run(10)
     return world.counts
 
 

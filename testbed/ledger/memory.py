@@ -102,9 +102,16 @@ class MemoryDisk:
         self.log = MemoryLog()
         self.checkpoint = MemoryTable()
         """The durable table. It is replaced and never changed."""
+        self._saves = 0
 
     def save(self, meta: Meta) -> None:
         self.meta = meta
+        self._saves += 1
+
+    @property
+    def blocking_syncs(self) -> int:
+        """How many syncs the replica's loop has waited for. A save takes two, and so does a truncation."""
+        return 2 * (self._saves + self.log.generation)
 
     def after_power_loss(self, chance: random.Random) -> "MemoryDisk":
         """A copy that holds what was synced, and perhaps some more."""

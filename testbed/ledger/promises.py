@@ -34,6 +34,7 @@ class Promises:
         self.highest_seen = 0
         """The highest ticket that any client has been told of."""
         self.leaders: dict[tuple[Identity | None, int], int] = {}
+        self.basis: bytes | None = None
 
     def leads(self, machine: Machine) -> None:
         """A view has one leader, in one life."""
@@ -62,6 +63,12 @@ class Promises:
         if command is not None and self.tickets.setdefault(command, ticket) != ticket:
             raise Violation(f"command {command!r} was applied twice")
         self.highest_seen = max(self.highest_seen, ticket)
+
+    def answers_from(self, basis: bytes) -> None:
+        """States with different bases may disagree, so every answer comes from the same one."""
+        if self.basis not in (None, basis):
+            raise Violation("clients were answered from states with different bases")
+        self.basis = basis
 
     def ends_with(self, table: Reader) -> None:
         """Every acknowledged command is there, once, in the place that its client was told."""

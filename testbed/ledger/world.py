@@ -15,7 +15,7 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
-from rbfoundry.ledger.state import Command, Outcome, State, applied_position
+from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
 from testbed.ledger.promises import Promises, Tickets
 
@@ -42,6 +42,7 @@ class Process:
         self.table = MemoryTable(disk.checkpoint.pairs)
         state = State(self.table, Tickets())
         self.machine = Machine(index, life, disk, state.applied.op)
+        self.machine.basis = basis(self.table)
         self.service = Service(self.machine, state)
         self.checked = state.applied.op
         self.alive = True
@@ -52,7 +53,8 @@ class Process:
 
 
 class World:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, *, upgraded: bool = False) -> None:
+        """If they were just `upgraded`, the disks' states have different bases."""
         self.chance = random.Random(seed)
         self.now = 0.0
         self.weather = Weather()
@@ -60,6 +62,10 @@ class World:
         self.counts: Counter[str] = Counter()
         self.identity = Identity("simulated")
         self.disks = [MemoryDisk(Meta(self.identity, blank=False)) for _ in range(REPLICAS)]
+        for disk in self.disks if upgraded else ():
+            note_upgrade(disk.checkpoint, self.chance.randrange(4))
+        self.slow_syncs = [0.0] * REPLICAS
+        """How long each sync takes at least, on each replica's machine."""
         self.bad: set[int] = set()
         """Replicas whose disk was wiped, rolled back or fenced, and that have not recovered since."""
         self.cut: dict[tuple[int, int], float] = {}
@@ -101,7 +107,7 @@ class World:
         if process.paused_until > self.now:
             self.after(process.paused_until - self.now + 1e-6, self.give, process, action, *arguments)
             return
-        machine = process.machine
+        machine, syncs = process.machine, process.disk.blocking_syncs
         try:
             action(*arguments)
         except DiskUnusable:
@@ -114,6 +120,10 @@ class World:
             return
         messages = machine.flush()
         self._observe(process)
+        slowness = self.slow_syncs[machine.index]
+        if blocked := slowness * (process.disk.blocking_syncs - syncs):
+            process.paused_until = self.now + blocked
+            self.counts["slow saves"] += 1
         if process.applies_from <= self.now or machine.leadership is not None:
             while process.service.advance():
                 pass
@@ -123,13 +133,14 @@ class World:
         if not process.syncing and machine.log.synced < machine.log.last.op:
             process.syncing = True
             job = process, machine.log.last.op, process.disk.log.generation
-            self.after(
-                self.chance.expovariate(1 / self.weather.sync_delay), self.give, process, _synced, *job
-            )
+            delay = blocked + slowness + self.chance.expovariate(1 / self.weather.sync_delay)
+            self.after(delay, self.give, process, _synced, *job)
         if not process.fetching and machine.snapshot_source is not None:
             self._fetch_snapshot(process, self.processes[machine.snapshot_source])
-        for receiver, message in messages:
-            self._send(receiver, message)
+        if blocked:
+            self.after(blocked, self._send_all, process, messages)
+        else:
+            self._send_all(process, messages)
 
     def _boot(self, index: int) -> Process:
         process = Process(index, next(self._serial), self.disks[index])
@@ -164,18 +175,23 @@ class World:
         def install() -> None:
             process.fetching = False
             applied = process.service.state.applied.op
-            if identity is not None and process.machine.accepts_snapshot(identity, position.op, applied):
+            if identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
+                self.counts["changed bases"] += basis(table) != process.machine.basis
                 self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
                 process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)
                 process.disk.log.fit(position)
                 process.service.state = State(process.table, Tickets())
-                process.machine.restored(position.op)
+                process.machine.restored(position.op, basis(table))
                 process.checked = max(process.checked, position.op)
 
         process.fetching = True
         self.after(self.chance.uniform(0, 10), self.give, process, install)
 
     # The network
+
+    def _send_all(self, process: Process, messages: list[tuple[int, Message]]) -> None:
+        for receiver, message in messages if process.alive else ():
+            self._send(receiver, message)
 
     def _send(self, receiver: int, message: Message) -> None:
         chance, weather = self.chance, self.weather
@@ -216,6 +232,7 @@ class World:
             self.counts["answers"] += 1
             payload = None if call.command is None else call.command.payload
             self.promises.answers(payload, int(outcome.unwrap()), call.seen)
+            self.promises.answers_from(basis(process.table))
             self.after(self.chance.expovariate(0.4), self._next_call, call.client)
 
         if call.command is None:

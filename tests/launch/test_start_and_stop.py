@@ -9,10 +9,12 @@ import sys
 import time
 from contextlib import suppress
 
+import msgspec
 import pytest
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch.local import watching
+from rbfoundry.launch.plan import Running
 
 DIES_WHILE_STARTING = """
 import os, signal
@@ -64,8 +66,10 @@ def test_a_cluster_cannot_be_joined_while_its_supervisor_exits(tmp_path):
 
 def test_a_stopped_cluster_is_reported_from_inside_code_that_swallows_errors(tmp_path):
     (tmp_path / "run").mkdir()
+    running = Running(os.getpid(), True, (), (), (), None)
+    (tmp_path / "run" / "cluster.json").write_bytes(msgspec.json.encode(running))
     with (tmp_path / "run" / "supervisor.lock").open("w") as supervisor:
         fcntl.flock(supervisor, fcntl.LOCK_EX)
-        with pytest.raises(InputError, match="has stopped"), watching(tmp_path), suppress(Exception):
+        with pytest.raises(InputError, match="has stopped"), watching(tmp_path, running), suppress(Exception):
             supervisor.close()
             time.sleep(60)

@@ -129,10 +129,11 @@ async def test_attesting_restarts_three_and_fences_the_others(rig, client):
     rig.start(3)
     health = await until(client, lambda health: health.replicas[2].running)
     assert not health.available
-    assert health.recovery_command.endswith("--current 3,4,5")
+    assert health.recovery_command.startswith("rbfoundry replica 1 ")
+    assert "Attesting" in health.summary
     assert (await command("attest", *rig.options, "--current", "2,3,4")).exit_code == 2
 
-    result = await command(*health.recovery_command.split()[2:])
+    result = await command("attest", *rig.options, "--current", "3,4,5")
     assert result.exit_code == 0, result.output
     saved |= await fill(client, "after")
     await start_settled(rig, client, 1, 2)

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from rbfoundry.ledger.disk import DiskUnusable
-from testbed.ledger.faults import simulate
+from testbed.ledger.faults import simulate, simulate_slow_syncs
 from testbed.ledger.promises import Violation
 from tests.ledger import plants
 
@@ -20,6 +20,16 @@ def test_seeds_pass_and_reach_every_kind_of_recovery(first):
 def test_seeds_pass_with_followers_that_apply_slowly():
     counts = sum((simulate(seed, slow_appliers=True) for seed in range(100)), Counter())
     assert counts["overtaken logs"] > 10
+
+
+def test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay():
+    assert sum(map(simulate_slow_syncs, range(60)), Counter())["slow saves"] > 100
+
+
+@pytest.mark.parametrize("slow_appliers", [False, True])
+def test_after_an_upgrade_every_answer_comes_from_one_basis(slow_appliers):
+    runs = (simulate(seed, slow_appliers=slow_appliers, upgraded=True) for seed in range(75))
+    assert sum(runs, Counter())["changed bases"] > 100
 
 
 def test_a_seed_repeats_exactly():

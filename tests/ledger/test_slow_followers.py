@@ -5,9 +5,12 @@ import os
 from functools import partial
 from pathlib import Path
 
+import pytest
+
 from rbfoundry.ledger.machine import Lag
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import life as replica_life
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import fill, rig, start_settled, trial, until
@@ -17,7 +20,7 @@ __all__ = ["rig"]
 
 def obey_stalls(data: Path) -> None:
     """While `data` holds a file stall-N, replica N applies nothing. The limits are small."""
-    replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.HOPELESS: 500_000}
+    replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
     advance = Service.advance
     Service.advance = lambda own: not (data / f"stall-{own.machine.index + 1}").exists() and advance(own)
 
@@ -30,6 +33,21 @@ async def stall(rig, client, count: int) -> tuple[int, list[int]]:
     for number in stalled:
         (rig.data / f"stall-{number}").touch()
     return leader, stalled
+
+
+@trial
+async def test_bulk_waits_while_three_followers_are_behind_and_other_commands_pass(rig, client):
+    _, stalled = await stall(rig, client, 3)
+    saved = await fill(client, "early", size=1000)
+    with pytest.raises(LedgerUnavailable):
+        for number in range(1000):
+            await write(client, {b"bulk %d" % number: b""}, timeout=2, bulk=True)
+    waiting = asyncio.create_task(write(client, {b"waiting": b""}, bulk=True))
+    saved |= await fill(client, "urgent")
+    assert not waiting.done()
+    (rig.data / f"stall-{stalled[0]}").unlink()
+    assert await waiting == 1
+    assert await read(client, saved) == saved
 
 
 @trial

@@ -27,6 +27,7 @@ def leading(save) -> SimpleNamespace:
         machine=SimpleNamespace(index=0, leadership=True),
         has_room=lambda needed: True,
         locate=AsyncMock(return_value=wire.Redirect(0)),
+        wait_for_followers=AsyncMock(),
         save=save,
     )
 

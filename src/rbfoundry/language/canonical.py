@@ -48,8 +48,12 @@ class Canonical:
         return _translate(trace, nodes, dict(zip(self.protocol.types, self.old_types, strict=True)))
 
 
+class KeyTooHard(InputError):
+    """The text may be sound, and a release with a looser limit may have given it a key."""
+
+
 def canonical(protocol: Protocol) -> Canonical:
-    """Raises InputError if that takes more than MAX_WORK."""
+    """Raises KeyTooHard if that takes more than MAX_WORK."""
     graph = _Graph(protocol.n, normal_rules(protocol))
     labels = canonical_labels(graph)
     order = sorted(range(len(labels)), key=labels.__getitem__)
@@ -97,7 +101,7 @@ class _Graph:
     def _count_a_pass(self) -> None:
         self.work += self.size + _STEPS_A_RULE * (len(self.parts) + len(self.kinds))
         if self.work > MAX_WORK:
-            raise InputError(
+            raise KeyTooHard(
                 f"finding this protocol's key takes more than the limit of {MAX_WORK:,} steps, because too "
                 "many of its roles or message types are almost interchangeable: use fewer of them"
             )

@@ -20,14 +20,17 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from rbfoundry.api import Engineer
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch.plan import Lasting, Running, using
 from rbfoundry.launch.supervisor import Locks, launch
-from rbfoundry.ledger.storage.folder import origin_of
+from rbfoundry.ledger.storage.folder import origin_of, require_data_folder
 from rbfoundry.net.telemetry import first_error
 from rbfoundry.net.tokens import Tokens
+
+WATCH_SECONDS = 0.05
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -37,6 +40,7 @@ class Access(msgspec.Struct, frozen=True):
     token: str
     ca_file: str | None
     shared: bool
+    running: Running
 
 
 class _Stopped(BaseException):
@@ -59,12 +63,13 @@ def local_cluster(data: Path | None, workers: int | None) -> Iterator[Access]:
         fcntl.flock(users, fcntl.LOCK_SH)
         running, shared = _join_or_start(data, workers, None)
         try:
-            with watching(data):
+            with watching(data, running):
                 yield _access(data, running, shared)
         finally:
             if not running.lasting:
                 if _try_lock(users):
-                    stop(data)
+                    with contextlib.suppress(InputError):  # One out of reach stops by itself, once unused.
+                        stop(data, running)
                 else:  # Others use it, or its supervisor has seen us leave, and is stopping it.
                     fcntl.flock(users, fcntl.LOCK_SH)
                 if not shared:
@@ -72,7 +77,7 @@ def local_cluster(data: Path | None, workers: int | None) -> Iterator[Access]:
 
 
 @contextlib.contextmanager
-def watching(data: Path) -> Iterator[None]:
+def watching(data: Path, running: Running) -> Iterator[None]:
     """Interrupt the main thread with the reason if the cluster stops, instead of letting a client retry."""
     if threading.current_thread() is not threading.main_thread():
         yield
@@ -80,8 +85,9 @@ def watching(data: Path) -> Iterator[None]:
     since, left, guard = time.time() - 1, threading.Event(), threading.Lock()
 
     def watch() -> None:
-        with contextlib.suppress(InputError), _opened(data, "supervisor") as supervisor:
-            fcntl.flock(supervisor, fcntl.LOCK_SH)
+        with contextlib.suppress(InputError):
+            while not left.wait(WATCH_SECONDS) and find(data) == running:
+                pass
         with guard:
             if not left.is_set():
                 signal.pthread_kill(main, signal.SIGUSR1)
@@ -122,40 +128,53 @@ def find(data: Path | None) -> Running | None:
     with _opened(data, "supervisor") as supervisor:
         if _try_lock(supervisor, fcntl.LOCK_SH):
             return None
-    return msgspec.json.decode((data / "run" / "cluster.json").read_bytes(), type=Running)
+    with contextlib.suppress(FileNotFoundError):  # Another is only just starting.
+        return msgspec.json.decode((data / "run" / "cluster.json").read_bytes(), type=Running)
+    return None
 
 
-def stop(data: Path | None) -> Running | None:
-    """Stop the cluster in `data`, and wait until every process is gone. Returns what was running."""
-    if running := find(data):
+def stop(data: Path | None, only: Running | None = None) -> Running | None:
+    """Stop the cluster in `data`, and wait until every process is gone. Returns what was running.
+
+    With `only`, any other cluster that has taken that one's place is left alone.
+    """
+    data = data_folder(data)
+    if (running := find(data)) is None or only not in (None, running):
+        return None
+    if _supervises(running.pid, data):
         with contextlib.suppress(ProcessLookupError):
             os.kill(running.pid, signal.SIGTERM)
             os.kill(running.pid, signal.SIGCONT)
-        with _opened(data_folder(data), "cluster") as cluster:
-            fcntl.flock(cluster, fcntl.LOCK_SH)
+    elif find(data) == running:
+        raise InputError(
+            f"the cluster in {data} runs in another container, on another machine or as another user: "
+            "stop it from there"
+        )
+    with _opened(data, "cluster") as cluster:
+        while not _try_lock(cluster, fcntl.LOCK_SH) and find(data) in (None, running):
+            time.sleep(WATCH_SECONDS / 10)
     return running
 
 
+def _supervises(pid: int, data: Path) -> bool:
+    """A lock is seen from other containers and machines, where its holder's pid names another process."""
+    locks = {os.path.realpath(data / "run" / f"{name}.lock") for name in ("supervisor", "cluster")}
+    with contextlib.suppress(psutil.Error):
+        return locks <= {file.path for file in psutil.Process(pid).open_files()}
+    return False
+
+
 def require_ledger(data: Path) -> None:
-    _refuse_replica(data)
+    require_data_folder(data)
     if not (find(data) or any(data.glob("replica-*"))):
         raise InputError(
             f"{data} holds no ledger: expected a folder that `search` or `up` has used as --data"
         )
 
 
-def _refuse_replica(data: Path) -> None:
-    """A new ledger inside a backup would make the backup look empty."""
-    if os.path.isfile(data / "meta") and not any(data.glob("replica-*")):
-        raise InputError(
-            f"{data} is a backup or one replica's folder: expected the folder that holds replica-1 to "
-            "replica-5, which `rbfoundry ledger restore` makes from a backup"
-        )
-
-
 def _prepared(data: Path | None) -> Path:
     data = data_folder(data)
-    _refuse_replica(data)
+    require_data_folder(data)
     if str(data) != str(data).encode(errors="replace").decode():
         raise InputError(f"the data folder is {str(data)!r}: expected a path that is valid UTF-8")
     with using(data):
@@ -198,7 +217,7 @@ def _join_or_start(data: Path, workers: int | None, lasting: Lasting | None) -> 
 def _access(data: Path, running: Running, shared: bool) -> Access:
     """Whoever can read the folder holds its credentials, so their token is an operator's."""
     token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True), origin_of(data))
-    return Access(running.addresses, token, running.ca_file, shared)
+    return Access(running.addresses, token, running.ca_file, shared, running)
 
 
 def _user_name() -> str:

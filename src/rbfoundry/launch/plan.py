@@ -73,7 +73,14 @@ def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contex
         for number, offset in enumerate(offsets, 1)
     }
     advertise, shards = settings.advertise or own_name(host), Address(host, port + SHARD_PORTS if port else 0)
-    scheme = "http" if is_loopback(Address.of(sockets["site-1"]).host) else "https"
+    scheme = "http" if is_loopback(bound := Address.of(sockets["site-1"]).host) else "https"
+    if scheme == "http" and not is_loopback(advertise):
+        if settings.advertise:
+            raise InputError(
+                f"--advertise is {advertise}, but the cluster would listen on {bound}, which no other "
+                "machine can reach: expected --listen with another address, such as 0.0.0.0"
+            )
+        advertise = bound
     sites, coordinators, replicas = (
         tuple(Address(advertise, Address.of(sock).port) for name, sock in sockets.items() if kind in name)
         for kind in _OFFSETS

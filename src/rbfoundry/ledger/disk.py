@@ -31,6 +31,8 @@ class Identity(NamedTuple):
 
     origin: str
     era: int = 0
+    draw: int = 0
+    """Each attestation draws one, since it may take the era of one that was cut short out of its sight."""
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -45,6 +47,17 @@ class Meta(msgspec.Struct, frozen=True):
     """A promise to take nothing more from the leaders of lower views."""
     blank: bool = True
     """The disk began empty, as a replacement, and has not caught up since."""
+    attested_at: Position | None = None
+    """Where the log ended when the disk was last attested."""
+    oldest_era: int = 0
+    """What `oldest_era_at` gave then."""
+
+    def oldest_era_at(self, last: Position) -> int:
+        """A disk whose log ends at `last` proves that the disks of eras before this one are out of date.
+
+        Until an era has logged something, it may be an attestation that was cut short, and proves nothing.
+        """
+        return self.identity.era if self.identity and last != self.attested_at else self.oldest_era
 
 
 class Log(Protocol):

@@ -25,6 +25,13 @@ def agreed_identity(reports: Iterable[Report]) -> Identity | None:
     return next((identity for identity, count in counts.items() if count >= QUORUM), None)
 
 
+def runs_without(own: Identity | None, reports: Iterable[Report]) -> bool:
+    """Whether three recovered replicas of one ledger go on under another identity than `own`."""
+    headers = (report.header for report in reports if report.header.standing is Standing.RECOVERED)
+    counts = Counter(header.identity for header in headers if header.identity != own)
+    return max(counts.values(), default=0) >= QUORUM
+
+
 def recovered_witnesses(own: Report, reports: Iterable[Report]) -> list[Report]:
     return [
         report
@@ -35,6 +42,12 @@ def recovered_witnesses(own: Report, reports: Iterable[Report]) -> list[Report]:
 
 def _rank(report: Report) -> tuple[Position, bool, int]:
     return report.last, not report.blank, -report.header.sender
+
+
+def _cold_rank(report: Report) -> tuple[Position, bool, bool, int]:
+    """After an upgrade all copy the winner's state, and the last answers came from the last leader's."""
+    last, has_data, index = _rank(report)
+    return last, has_data, leader_of(last.view) == report.header.sender, index
 
 
 def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool:
@@ -59,7 +72,7 @@ def should_start_cold(own: Report, reports: Collection[Report]) -> bool:
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
         and sum(not report.blank for report in everyone) >= QUORUM
-        and max(everyone, key=_rank) is own
+        and max(everyone, key=_cold_rank) is own
     )
 
 

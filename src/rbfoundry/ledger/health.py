@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
 from rbfoundry.ledger.space import Room
 
@@ -43,6 +44,16 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     restarts: int = 0
     """The most that any replica has seen of this one. `assess` fills it in."""
     problem: str | None = None
+    format: int = 4
+    """That of its release. Those up to format 4 did not say."""
+    follows: int | None = None
+    """The number of the leader that it hears from."""
+    serving: bool = True
+    """At the leader, whether a quorum has saved an entry of its view, and is still in touch."""
+    oldest_era: int = 0
+    """Its disk proves that those of earlier eras were fenced."""
+    views_seen: tuple[int, ...] = (0,) * REPLICAS
+    """The view that each of the five had promised when it was last heard from as a voter."""
 
     @property
     def last(self) -> Position:
@@ -82,83 +93,140 @@ class Health(msgspec.Struct, frozen=True):
 
 
 def main_identity(replicas: Iterable[ReplicaStatus]) -> Identity | None:
-    """The latest era of the ledger that most disks belong to."""
-    identities = [replica.identity for replica in replicas if replica.identity and not replica.blank]
-    if not identities:
+    """That of three recovered replicas, or else the latest era of the ledger that most disks belong to."""
+    disks = [(r.identity, r.recovered) for r in replicas if r.identity and not r.blank]
+    if not disks:
         return None
-    origin = Counter(identity.origin for identity in identities).most_common(1)[0][0]
-    return max(identity for identity in identities if identity.origin == origin)
+    if working := [identity for identity, _ in disks if disks.count((identity, True)) >= QUORUM]:
+        return working[0]
+    origin = Counter(identity.origin for identity, _ in disks).most_common(1)[0][0]
+    return max(identity for identity, _ in disks if identity.origin == origin)
+
+
+def fenced(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those whose disks were left out of an attestation, after which the ledger went on."""
+    kin = [r for r in replicas if not r.blank and _same_origin(r.identity, main_identity(replicas))]
+    return [r for r in kin if r.identity and any(r.identity.era < other.oldest_era for other in kin)]
+
+
+def gone_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those whose disks lack a promise that another replica has heard from them, and so are old copies."""
+    kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
+    restarted = (r for r in kin if r.state == "recovering" and not r.blank)
+    return [r for r in restarted if any(other.views_seen[r.number - 1] > r.view for other in kin)]
+
+
+def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those that are catching up from a leader, if they will make its quorum whole."""
+    for leader in (r for r in replicas if r.state == "leader"):
+        led = [r for r in replicas if r.identity == leader.identity and r.follows == leader.number]
+        others = [r for r in led if r.state in ("follower", "catching up")]
+        if 1 + len(others) >= QUORUM:
+            return [r for r in others if not r.recovered]
+    return []
+
+
+def mixed_releases(replicas: Sequence[ReplicaStatus]) -> str | None:
+    answering = [r for r in replicas if r.state != "unreachable"]
+    latest = max([FORMAT_VERSION, *(r.format for r in answering)])
+    if earlier := [r for r in answering if r.format < latest]:
+        return (
+            f"an earlier release runs at {named(earlier)}, and releases do not work together. "
+            f"Install the new release there, and start all {REPLICAS} replicas on their own folders"
+        )
+    return None
 
 
 def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
-    """`options` are the arguments by which `rbfoundry ledger` reaches these replicas."""
+    """`options` are the arguments by which `rbfoundry ledger` reaches these replicas.
+
+    The recovery command is one that is safe to run whatever the unreachable replicas hold. So it is never
+    `attest`, which rests on what only the operator can know.
+    """
     replicas = [replace(r, restarts=max(o.restarts_seen[r.number - 1] for o in replicas)) for r in replicas]
     identity = main_identity(replicas)
     holders = [r for r in replicas if r.running and not r.blank and r.identity == identity]
     voters = [r for r in holders if r.recovered]
-    down = [r for r in replicas if not r.running]
     leader = max((r for r in voters if r.state == "leader"), key=lambda r: r.view, default=None)
     warnings = [warning for replica in replicas for warning in _warnings(replica)]
     margin = max(len(voters) - QUORUM, 0)
+    mixed = mixed_releases(replicas)
 
-    def unavailable(summary: str, command: str | None = None, *, lost: bool = False) -> Health:
+    def unavailable(summary: str, command: str | None = None, lost: bool = False) -> Health:
         return Health(False, None, margin, summary, list(replicas), warnings, command, lost)
 
-    if len(voters) >= QUORUM:
-        if margin == 0:
-            warnings.insert(
-                0,
-                f"no margin left: do not restart {_named(voters)}. A restarted replica needs {QUORUM} others "
-                f"to recover from, so first bring back or replace {_named(set(replicas) - set(voters))}",
-            )
-        if leader is None:
-            return unavailable("writes wait: there is no leader. If this lasts, check the replicas' links")
-        full = _named([r for r in voters if r.room <= leader.quorum_room] or [leader])
-        if leader.quorum_room is Room.NONE:
-            summary = f"writes wait: the disk is full at {full}. Free some space there"
-            return Health(False, leader.number, margin, summary, replicas, warnings)
-        if leader.quorum_room < Room.BULK:
-            held = "verdicts" if leader.quorum_room is Room.COMMANDS else "verdicts, answers and large files"
-            warnings.insert(0, f"{held} wait: the disk is nearly full at {full}. Free some space there")
-        summary = f"{len(voters)} of {REPLICAS} replicas are current, and replica {leader.number} leads"
-        return Health(True, leader.number, margin, summary, list(replicas), warnings)
-
-    why = f"no quorum, so writes wait: {len(voters)} of {REPLICAS} replicas can vote and {QUORUM} must."
-    kin = [r for r in replicas if r.running and not r.blank and _same_origin(r.identity, identity)]
-    attest = f"rbfoundry ledger attest {options} --current {','.join(str(r.number) for r in kin)}"
-    if len(holders) < QUORUM <= len(kin):
-        return unavailable(
-            f"{why} Only {_named(holders)} took part in the last attestation. If it was cut short, run it "
-            "again. Otherwise start the other attested replicas.",
-            attest,
+    if mixed and (leader is None or sum(r.format == leader.format for r in voters) < QUORUM):
+        return unavailable(f"writes wait: {mixed}. Nothing is lost")
+    if len(voters) < QUORUM:
+        return unavailable(*_without_quorum(replicas, holders, options))
+    warnings += [mixed] if mixed else []
+    if margin == 0:
+        warnings.insert(
+            0,
+            f"no margin left: do not restart {named(voters)}. A restarted replica needs {QUORUM} others "
+            f"to recover from, so first bring back or replace {named(set(replicas) - set(voters))}",
         )
+    if leader is None or not leader.serving:
+        what = "there is no leader" if leader is None else f"no quorum follows replica {leader.number} yet"
+        return unavailable(f"writes wait: {what}. If this lasts, check the replicas' links and disks")
+    full = named([r for r in voters if r.room <= leader.quorum_room] or [leader])
+    if leader.quorum_room is Room.NONE:
+        summary = f"writes wait: the disk is full at {full}. Free some space there"
+        return Health(False, leader.number, margin, summary, replicas, warnings)
+    if leader.quorum_room < Room.BULK:
+        held = "verdicts" if leader.quorum_room is Room.COMMANDS else "verdicts, answers and large files"
+        warnings.insert(0, f"{held} wait: the disk is nearly full at {full}. Free some space there")
+    summary = f"{len(voters)} of {REPLICAS} replicas are current, and replica {leader.number} leads"
+    return Health(True, leader.number, margin, summary, list(replicas), warnings)
+
+
+def _without_quorum(
+    replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaStatus], options: str
+) -> tuple[str, str | None, bool]:
+    """Why writes wait, the command that helps, and whether too many disks are lost."""
+    voting = sum(r.recovered for r in holders)
+    why = f"no quorum, so writes wait: {voting} of {REPLICAS} replicas can vote and {QUORUM} must."
+    down = [r for r in replicas if not r.running]
+    silent = [r for r in down if r.state == "unreachable"]
+    start = f"rbfoundry replica {silent[0].number} --folder FOLDER {options}" if silent else None
+    if len(silent) == REPLICAS:
+        advice = "Start those that are stopped. If they run, restart none, and check this machine's links."
+        return f"{why} None answers from here. {advice}", start, False
+    if late := coming_back(replicas):
+        return f"{why} The leader is bringing {named(late)} up to date, and then they resume.", None, False
+    identity, left_out = main_identity(replicas), fenced(replicas)
+    kin = [r for r in replicas if r.running and not r.blank and _same_origin(r.identity, identity)]
+    if passed_over := [r for r in kin if r not in holders and r not in left_out]:
+        advice = (
+            f"The last attestation has not reached {named(passed_over)}. If it was cut short, run it again."
+        )
+        return f"{why} {advice}{f' Otherwise start {named(silent)}.' * bool(silent)}", start, False
     if len(holders) + len(down) < QUORUM:
         best = max(holders, key=lambda r: r.last, default=None)
-        return unavailable(
+        return (
             f"the ledger will not start: only {len(holders)} of {REPLICAS} disks hold its data and {QUORUM} "
-            f"must. The others are empty, corrupt or another ledger's, so saved records may be missing. "
-            "Put the lost folders back, or restore from a backup or a surviving replica's folder."
+            f"must. The others are empty, corrupt, fenced or another ledger's, so saved records may be "
+            "missing. Put the lost folders back, or restore from a backup or a surviving replica's folder."
             + (f" Replica {best.number} has the latest log." if best else ""),
             "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR",
-            lost=True,
+            True,
         )
+    if left_out:
+        why += f" An attestation fenced the disk at {named(left_out)}."
+    if old := gone_back(replicas):
+        why += f" The disk at {named(old)} is an old copy."
     if not down:
-        return unavailable(f"{why} All are running, and starting together. If this lasts, check their links.")
-    if faulty := [r for r in down if r.state == "disk fault"]:
-        if len(holders) < QUORUM:
-            return unavailable(f"{why} Free or mend the disk at {_named(faulty)}, and it rejoins by itself.")
-        why += f" Free or mend the disk at {_named(faulty)}."
-    advice = (
-        f"{why} A restarted replica cannot tell whether its disk is old, so it waits for {QUORUM} recovered "
-        f"others, or for all {REPLICAS}. Start {_named(down)}; an empty folder will do for a lost disk."
-    )
-    if len(holders) < QUORUM:
-        return unavailable(advice, f"rbfoundry replica {down[0].number} --folder FOLDER {options}")
-    return unavailable(
-        f"{advice} If that cannot be done, and you are sure that the disks of {_named(holders)} are not "
-        "old copies, attest them. That fences the other disks for good.",
-        attest,
-    )
+        return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
+    if faulty := [r for r in down if r not in silent]:
+        why += f" Free or mend the disk at {named(faulty)}, and it rejoins by itself."
+    if silent:
+        why += (
+            f" A restarted replica cannot tell whether its disk is old, so it waits for {QUORUM} recovered "
+            f"others, or for all {REPLICAS}. Start {named(silent)}; an empty folder will do for a lost disk."
+        )
+    if len([r for r in holders if r not in old]) >= QUORUM:
+        why += ' If that cannot be done, read "Attesting" in docs/recovery.md.'
+    return why, start, False
 
 
 def _warnings(replica: ReplicaStatus) -> Iterator[str]:
@@ -178,6 +246,6 @@ def _same_origin(one: Identity | None, other: Identity | None) -> bool:
     return one is not None and other is not None and one.origin == other.origin
 
 
-def _named(replicas: Iterable[ReplicaStatus]) -> str:
+def named(replicas: Iterable[ReplicaStatus]) -> str:
     numbers = sorted(replica.number for replica in replicas)
     return f"replica{'s' * (len(numbers) != 1)} {', '.join(map(str, numbers))}"

@@ -29,6 +29,7 @@ class Follower(msgspec.Struct):
     in_flight: deque[int] = msgspec.field(default_factory=deque)
     quiet_ticks: int = 0
     room: Room = Room.BULK
+    behind: bool = False
     due: bool = True
     """It gets an Append even if there are no entries for it."""
 
@@ -60,7 +61,7 @@ class Leadership:
         if ack.header.standing is Standing.DOUBTFUL:
             return
         follower.quiet_ticks = 0
-        follower.room = ack.room
+        follower.room, follower.behind = ack.room, ack.behind
         follower.synced = max(follower.synced, ack.synced)
         if ack.header.standing is Standing.RECOVERED:
             follower.beat = max(follower.beat, ack.beat)
@@ -105,6 +106,10 @@ class Leadership:
         voting = [f for f in self.followers.values() if f.standing is Standing.RECOVERED]
         rooms = [own, *(f.room for f in voting if f.quiet_ticks < patience)]
         return min(sorted(rooms)[-QUORUM:])
+
+    def outruns(self, patience: int) -> bool:
+        """Whether more followers are behind in applying than may fail. Too few would be fit to take over."""
+        return sum(f.behind and f.quiet_ticks < patience for f in self.followers.values()) > REPLICAS - QUORUM
 
     def oldest_needed(self, patience: int) -> int:
         """The log should keep the entries after this op, for followers that are in touch."""

@@ -28,6 +28,11 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
+A release may apply an old entry differently from the release that logged it, so states that were upgraded at
+different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
+the leader's, and copies the leader's state first. So a log that ends in a view goes with the basis of that
+view's leader, and once anything is committed, every later leader has that basis too.
+
 A leader opens its view with an empty entry, and commits nothing until that entry is committed. It answers a
 query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
 
@@ -50,6 +55,7 @@ from rbfoundry.ledger.timing import (
     GIVE_UP_TICKS,
     HEARTBEAT_TICKS,
     LEAST_PATIENCE_TICKS,
+    LEFT_TICKS,
     PATIENCE_TICKS,
     SILENCE_KEPT,
 )
@@ -61,6 +67,8 @@ class Lag(enum.IntEnum):
     LITTLE = enum.auto()
     SOME = enum.auto()
     """As a leader it could answer nobody for a while, so it does not stand."""
+    MUCH = enum.auto()
+    """It tells the leader, which holds bulk back if three say so."""
     HOPELESS = enum.auto()
     """Copying the leader's state would be quicker."""
 
@@ -84,8 +92,6 @@ class Machine:
         """What this disk has room for. The caller keeps it up to date."""
         self.basis = b""
         """The caller sets this to its state's basis. States with one basis agree at every op."""
-        self.diverged = False
-        """The last leader heard from has another basis, so this state must be replaced by a copy of its."""
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
 
@@ -98,10 +104,12 @@ class Machine:
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
+        self._left_at: int | None = None
         # These belong to the current view.
         self._voted_for: int | None = None
         """The life of the candidate that has this replica's vote."""
         self._heard_at: int | None = None
+        self._leaders_basis: bytes | None = None
         self._matched = applied
         """The log is known to equal the leader's up to this op."""
         self._target: int | None = None
@@ -119,6 +127,11 @@ class Machine:
     def held(self) -> int:
         """The last op that is synced here and known to be in the leader's log."""
         return min(self._matched, self.log.synced) if self.leadership is None else self.log.synced
+
+    @property
+    def diverged(self) -> bool:
+        """This view's leader has another basis, so this state must be replaced by a copy of its."""
+        return self._leaders_basis not in (None, self.basis)
 
     @property
     def quorum_room(self) -> Room:
@@ -141,13 +154,13 @@ class Machine:
         elif isinstance(message, Append):
             self._on_append(message)
         elif message.header.view > self.view:
-            self._enter(message.header.view)
-            self._search_at = self._now + DEFER_TICKS
+            self._yield_to_later_view()
         elif message.header.view == self.view:
             if isinstance(message, Vote):
                 self._on_vote(message)
             elif self.leadership is not None:
                 self.leadership.acknowledge(message)
+                self.commit = max(self.commit, min(message.commit, self.log.last.op))
 
     def tick(self) -> None:
         self._now += 1
@@ -162,7 +175,9 @@ class Machine:
             if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
                 self._note_silence(max(self._silence, HEARTBEAT_TICKS) + HEARTBEAT_TICKS)
                 self._reports.clear()  # They may be from before that leader.
-            self._campaign = self.leader = None
+            self.leader = None
+            if self._campaign is not None:  # A voter's disk may be slow, so a late vote still counts.
+                self._canvass(self._campaign)
             self._probe_all()
             self._consider_reports()
         elif self._campaign is not None:
@@ -183,21 +198,24 @@ class Machine:
         self.log.append([Entry(self.view, body)])
         return self.log.last.op
 
-    def accepts_snapshot(self, identity: Identity, op: int, applied: int) -> bool:
-        return self.leadership is None and identity == self.disk.meta.identity and op > applied
+    def accepts_snapshot(self, identity: Identity, op: int, applied: int, basis: bytes) -> bool:
+        useful = op > applied if basis == self.basis else op >= applied and basis == self._leaders_basis
+        return self.leadership is None and identity == self.disk.meta.identity and useful
 
-    def restored(self, op: int) -> None:
+    def restored(self, op: int, basis: bytes) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
         self.commit = max(self.commit, op)
         self._matched = max(self._matched, op)
-        self.snapshot_source, self.lag, self.diverged = None, Lag.LITTLE, False
+        self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis
 
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
-        current = self.disk.meta.identity
-        if self.disk.meta.blank or current is None or not _supersedes(identity, current):
-            raise ValueError(f"cannot attest a blank disk, or move a disk from {current} to {identity}")
-        self.disk.save(replace(self.disk.meta, identity=identity))
+        meta, last = self.disk.meta, self.log.last
+        if meta.blank or (current := meta.identity) is None or not _supersedes(identity, current):
+            raise ValueError(f"cannot attest a blank disk, or move a disk from {meta.identity} to {identity}")
+        self.disk.save(
+            replace(meta, identity=identity, attested_at=last, oldest_era=meta.oldest_era_at(last))
+        )
         self._enter(self.view)
         self.standing = Standing.RECOVERED
         self._give_up()
@@ -238,6 +256,7 @@ class Machine:
     def _consider_reports(self) -> None:
         reports = [report for at, report in self._reports.values() if self._now - at < PATIENCE_TICKS]
         self._follow_identity(election.agreed_identity(reports))
+        self._notice_being_left(reports)
         own = self._report(self.life)
         witnesses = election.recovered_witnesses(own, reports)
         if self.standing is Standing.DOUBTFUL and len(witnesses) >= QUORUM:
@@ -247,11 +266,31 @@ class Machine:
                 self._enter(highest)
             self.standing = Standing.CATCHING_UP
         elif own.leaderless:
+            if self._campaign is not None and self._awaits_votes(self._campaign, reports):
+                return
             defer = self._now - self._search_at < DEFER_TICKS
             if self.lag is Lag.LITTLE and election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
             elif election.should_start_cold(own, reports):
                 self._stand(reports, cold=True)
+
+    def _notice_being_left(self, reports: list[Report]) -> None:
+        """An attestation that reached too few disks leaves them in an era that nobody else will enter."""
+        meta = self.disk.meta
+        if meta.attested_at != self.log.last or not election.runs_without(meta.identity, reports):
+            self._left_at = None
+        elif self._left_at is None:
+            self._left_at = self._now
+        elif self._now - self._left_at > LEFT_TICKS:
+            raise DiskUnusable("its attestation was cut short, and the ledger went on without it")
+
+    def _awaits_votes(self, campaign: election.Campaign, reports: list[Report]) -> bool:
+        """A new campaign would cost every voter another save, so this one goes on while it could be won."""
+        voters = (r.header for r in reports if r.header.identity == self.disk.meta.identity)
+        return any(
+            voter.view < self.view and (campaign.cold or voter.standing is Standing.RECOVERED)
+            for voter in voters
+        )
 
     def _follow_identity(self, agreed: Identity | None) -> None:
         own = self.disk.meta.identity
@@ -261,7 +300,7 @@ class Machine:
             self.disk.save(replace(self.disk.meta, identity=agreed))
         elif agreed.origin != own.origin:
             raise DiskUnusable(f"it belongs to ledger {own.origin}, and three others to {agreed.origin}")
-        elif _supersedes(agreed, own):
+        elif agreed.era >= own.era:
             raise DiskUnusable(f"it was fenced when an operator attested the others (era {agreed.era})")
 
     # Electing a leader
@@ -323,13 +362,21 @@ class Machine:
         self._reports.clear()
         self._probe_all()
 
+    def _yield_to_later_view(self) -> None:
+        """It does not enter that view on hearsay, since it could then not vote for the view's candidate."""
+        if self.leadership is not None or self._campaign is not None:
+            self._give_up()
+            self._search_at = self._now + DEFER_TICKS
+
     def _enter(self, view: int) -> None:
         if view > self.view:
             self.disk.save(replace(self.disk.meta, view=view))
+            # The save may have taken long, and a report that still says "leaderless" would start a campaign.
+            self._outbox = [sent for sent in self._outbox if not isinstance(sent[1], Report)]
         if self.leadership is not None or self._campaign is not None:
             self._search_at = self._now
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
-        self._voted_for = self._target = self._heard_at = None
+        self._voted_for = self._target = self._heard_at = self._leaders_basis = None
         self._matched = self.commit
         self._beat = self._acknowledged = 0
 
@@ -342,8 +389,7 @@ class Machine:
             return
         if leader.view > self.view:
             self._enter(leader.view)
-        self.leader = leader.sender
-        self.diverged = append.basis != self.basis
+        self.leader, self._leaders_basis = leader.sender, append.basis
         self._renew_patience()
         if append.to_life == self.life and append.vouched:
             self.standing = max(self.standing, Standing.CATCHING_UP)
@@ -354,6 +400,10 @@ class Machine:
             # The leader had heard of this life, so its log held all that an earlier life acknowledged.
             self._target = append.head
         self._beat = max(self._beat, append.beat)
+        if self.diverged:
+            self.snapshot_source = leader.sender
+            self._acknowledge(append.beat)
+            return
 
         previous = append.previous
         if previous.op > self.commit and self.log.view_at(previous.op) != previous.view:
@@ -361,7 +411,7 @@ class Machine:
             missing = self.log.last.op + 1 if previous.op > self.log.last.op else self._matched + 1
             self._acknowledge(append.beat, resend_from=missing)
             return
-        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS or self.diverged else None
+        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
         grew = self._take(previous.op + 1, append.entries)
         self._matched = max(self._matched, previous.op + len(append.entries))
         self.commit = max(self.commit, min(append.commit, self._matched))
@@ -392,7 +442,8 @@ class Machine:
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         self._acknowledged = self.held
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, self.room)
+        condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
+        ack = Ack(self._header(), beat, self._acknowledged, resend_from, *condition)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages

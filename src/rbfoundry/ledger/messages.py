@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
 from rbfoundry.ledger.space import Room
 
@@ -29,7 +30,9 @@ class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     standing: Standing
 
 
-class _Message(msgspec.Struct, array_like=True, frozen=True, tag=True, gc=False):
+class _Message(msgspec.Struct, array_like=True, frozen=True, tag=f"{{}}-{FORMAT_VERSION}".format, gc=False):
+    """Its tag names the format, so the replicas of two releases take nothing from each other."""
+
     header: Header
 
 
@@ -86,6 +89,10 @@ class Ack(_Message, frozen=True):
     """The sender's disk holds the leader's log up to here."""
     resend_from: int | None
     room: Room = Room.BULK
+    behind: bool = False
+    """The sender has much saved log still to apply."""
+    commit: int = 0
+    """From one that must copy the leader's state. The leader's must get this far first."""
 
 
 Message = Probe | Report | Elect | Vote | Append | Ack

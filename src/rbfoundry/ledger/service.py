@@ -1,7 +1,8 @@
 """Serves clients' commands and queries from one replica's machine and state.
 
 Owns when a client may be answered: a command once it is applied, and a query once a quorum has confirmed,
-after the query arrived, that this replica still leads. Like the machine, it has no sockets and no clock.
+after the query arrived, that this replica still leads. Like the machine, it has no sockets, and no clock
+but the one that it is given to share out its turns.
 """
 
 from collections import deque
@@ -13,11 +14,12 @@ from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.state import Command, Outcome, State
+from rbfoundry.ledger.timing import READ_SECONDS
 
 APPLY_BYTES = 24 << 10
 """How much log one call of `advance` applies, so that heartbeats and queries are not held up."""
 READS_AT_ONCE = 32
-"""How many queries it answers. One command may wake thousands."""
+"""How many queries it answers at most. One command may wake thousands."""
 
 Respond = Callable[[Outcome | None], None]
 """Gets None when this replica does not lead, and the client must try again."""
@@ -33,7 +35,8 @@ class Read(msgspec.Struct, eq=False):
 
 
 class Service:
-    def __init__(self, machine: Machine, state: State) -> None:
+    def __init__(self, machine: Machine, state: State, clock: Callable[[], float] = lambda: 0.0) -> None:
+        self._clock = clock
         self.machine = machine
         self.state = state
         self._leadership: Leadership | None = None
@@ -78,8 +81,9 @@ class Service:
         # Whatever a client has been told, a leader had applied: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
+            until = self._clock() + READ_SECONDS
             while self._reads and self._reads[0].beat <= beat:
-                if len(self._reads) == last_turn:
+                if len(self._reads) == last_turn or self._clock() > until:
                     return True
                 self._run(self._reads[0])
                 self._reads.popleft()

@@ -37,7 +37,7 @@ _log = logging.getLogger(__name__)
 LAST_APPLIED = b""
 """The one query that the log answers itself, with an op in decimal."""
 
-MACHINE_FAILURES = (DiskUnusable, OSError, MemoryError)
+MACHINE_FAILURES = (DiskUnusable, OSError, MemoryError, ImportError)
 """These say nothing about the command, and other replicas will not meet them, so they stop the replica."""
 
 

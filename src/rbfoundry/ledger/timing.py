@@ -14,7 +14,9 @@ SILENCE_KEPT = 0.99
 PATIENCE_TICKS = 24
 """The longest that a follower waits for a silent leader."""
 GIVE_UP_TICKS = 2 * PATIENCE_TICKS
-"""How long a leader or a candidate goes on without a quorum."""
+"""How long a leader goes on without a quorum, and a candidate before it lets others stand."""
+LEFT_TICKS = 5 * PATIENCE_TICKS
+"""How long a disk that was just attested watches three others go on without it, before it is set aside."""
 DEFER_TICKS = 6
 """How long a replica leaves an election to one that is better placed."""
 IN_TOUCH_TICKS = 8
@@ -27,6 +29,8 @@ HOLD_SECONDS = 0.25
 """How long a replica holds a call for a leader, or for room, before it tells the client to try again."""
 LOCATE_SECONDS = 0.6
 """How long a client waits for a replica to name the leader."""
+DETOUR_SECONDS = 2.0
+"""How long it waits for a leader that is silent to it alone, before it has a follower pass its calls on."""
 INSPECT_SECONDS = 2.0
 """How long it waits for a replica's status."""
 SILENT_SECONDS = 4
@@ -35,6 +39,8 @@ VET_SECONDS = 10.0
 """How long the leader waits for one of its vetting processes before it does the work itself."""
 ATTEMPT_SECONDS = 20.0
 """How long a client waits for one replica to save a command or answer a query."""
+READ_SECONDS = 0.01
+"""How long the leader goes on answering queries before heartbeats and commands get a turn."""
 
 # Snapshots
 TRANSFER_SECONDS = 30.0
@@ -54,6 +60,9 @@ _RELATIONS = {
         2 * WATCH_SECONDS < _USUAL_PATIENCE_TICKS * TICK_SECONDS
     ),
     "a client outwaits a replica that holds its call": 2 * HOLD_SECONDS < LOCATE_SECONDS < ATTEMPT_SECONDS,
+    "a leader that is silent to all is replaced before a client makes a detour": (
+        PATIENCE_TICKS * TICK_SECONDS < DETOUR_SECONDS
+    ),
     "a leader is replaced before its connections are closed": GIVE_UP_TICKS * TICK_SECONDS < SILENT_SECONDS,
     "a client outwaits a vetting process that hangs": VET_SECONDS < ATTEMPT_SECONDS,
     "a snapshot outlasts its borrower's patience": TRANSFER_SECONDS < IDLE_LOAN_SECONDS,

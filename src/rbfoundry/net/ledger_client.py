@@ -1,7 +1,8 @@
 """The way to the ledger for every other process.
 
 Owns finding the leader, and retrying. A command carries its client's name and a number, so the ledger applies
-it once however often it is sent. Calls may overlap, and overlapping commands are saved in any order.
+it once however often it is sent. Calls may overlap, and overlapping commands are saved in any order. If
+the followers hear a leader that this process cannot reach, its calls make a detour through one of them.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from rbfoundry.ledger.health import Health, ReplicaStatus, assess
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.ledger.timing import (
     ATTEMPT_SECONDS,
+    DETOUR_SECONDS,
     INSPECT_SECONDS,
     LOCATE_SECONDS,
     SILENT_SECONDS,
@@ -62,6 +64,9 @@ class LedgerClient:
         self._calls = 0
         self._answers = 0
         self._watchdog: asyncio.Task[None] | None = None
+        self._cut_off: int | None = None
+        """The leader, while calls make a detour."""
+        self._detour: asyncio.Task[None] | None = None
 
     async def submit(self, command: bytes, timeout: float | None = None, *, bulk: bool = False) -> bytes:
         """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
@@ -96,6 +101,11 @@ class LedgerClient:
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
         statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
+        for follower in list(statuses):
+            if follower.follows is not None and statuses[follower.follows - 1].state == "unreachable":
+                hidden = statuses[follower.follows - 1]
+                statuses[hidden.number - 1] = await self._inspect_through(follower, hidden, timeout)
+                break
         return assess(statuses, self._options)
 
     async def ready(self, timeout: float | None = None) -> None:
@@ -134,7 +144,7 @@ class LedgerClient:
 
     def aim(self, index: int) -> None:
         """Move every open call to this replica. A wrong hint costs only time."""
-        if index != self._target:
+        if index not in (self._target, self._cut_off):
             self._target = index
             self._answers += 1
             while self._attempts:
@@ -143,6 +153,7 @@ class LedgerClient:
     def close(self) -> None:
         if self._watchdog is not None:
             self._watchdog.cancel()
+        self._end_detour()
         for channel in self.channels:
             channel.close()
 
@@ -169,11 +180,14 @@ class LedgerClient:
                 index = self._target
                 answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
-                    self._answers, self.leader = self._answers + 1, index
+                    self._answers += 1
+                    self.leader = index if self._cut_off is None else self._cut_off
                     return answer
                 if answer is not None and lost is not None and answer.leader == lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
                     answer = await _locate(self.channels[index], LOCATE_SECONDS, lost)
+                    if answer is not None and answer.leader == lost != index:
+                        self._begin_detour(lost)
                 lost = index if answer is None else None
                 await self._follow(index, answer, attempt)
                 attempt += 1
@@ -181,11 +195,12 @@ class LedgerClient:
             self._calls -= 1
 
     async def _attempt(self, index: int, request: _Call, timeout: float) -> wire.Answer | None:
+        sent = request if self._cut_off is None else wire.PassOn(request)
         try:
             async with asyncio.timeout(None) as interruption:
                 self._attempts.add(interruption)
                 try:
-                    return await self.channels[index].call(request, wire.Answer, timeout)
+                    return await self.channels[index].call(sent, wire.Answer, timeout)
                 finally:
                     self._attempts.discard(interruption)
         except (Unreachable, TimeoutError):
@@ -195,9 +210,35 @@ class LedgerClient:
         """Choose whom to ask next. Returns whether a leader was named."""
         leader = None if redirect is None else redirect.leader
         if self._target == asked:  # Otherwise another call has moved on already.
-            self.aim(((asked + 1) if leader is None else leader) % REPLICAS)
+            if leader is None:
+                self.aim(self._next_after(asked))
+            elif leader != self._cut_off:
+                self._end_detour()
+                self.aim(leader)
         await _pause(attempt)
         return leader is not None
+
+    def _next_after(self, index: int) -> int:
+        following = (index + 1) % REPLICAS
+        return (following + (following == self._cut_off)) % REPLICAS
+
+    def _begin_detour(self, leader: int) -> None:
+        async def until_it_answers() -> None:
+            while await _locate(self.channels[leader], DETOUR_SECONDS) is None:
+                await asyncio.sleep(LOCATE_SECONDS)
+            self._cut_off = self._detour = None
+            self.aim(leader)
+
+        if self._cut_off != leader:
+            self._end_detour()
+            self._cut_off, self._detour = leader, asyncio.create_task(until_it_answers())
+        if self._target == leader:
+            self.aim(self._next_after(leader))
+
+    def _end_detour(self) -> None:
+        if self._detour is not None:
+            self._detour.cancel()
+        self._cut_off = self._detour = None
 
     async def _watch(self) -> None:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
@@ -208,33 +249,58 @@ class LedgerClient:
                 await self._doubt(self._target, answers)
 
     async def _doubt(self, index: int, answers: int) -> None:
-        """Ask the leader only once, since it may be silent because it is busy."""
+        """Ask the replica that has the calls only once, since it may be silent because it is busy."""
         own = asyncio.create_task(_locate(self.channels[index], ATTEMPT_SECONDS))
+        clock = asyncio.get_running_loop().time
+        hopeless = clock() + DETOUR_SECONDS
         try:
             await asyncio.wait([own], timeout=WATCH_SECONDS)
             while self._calls and answers == self._answers:
-                if own.done() and (said := own.result()) is not None and said.leader == index:
+                leader = index if self._cut_off is None else self._cut_off
+                if (said := own.result() if own.done() else None) is not None and said.leader == leader:
                     return
-                if (leader := await self._other_leader(index)) is not None and answers == self._answers:
-                    self.aim(leader)
+                named = await self._leader_named(index, leader)
+                if answers != self._answers:
+                    return
+                if named is not None and named != leader:
+                    self._end_detour()
+                    self.aim(named)
+                elif named is not None and not own.done() and clock() > hopeless:
+                    self._begin_detour(leader)
+                    self.aim(self._next_after(index))
                 elif own.done():
                     return
         finally:
             own.cancel()
 
-    async def _other_leader(self, suspect: int) -> int | None:
-        """The first other leader that a replica names."""
-        others = [channel for index, channel in enumerate(self.channels) if index != suspect]
+    async def _leader_named(self, silent: int, suspect: int) -> int | None:
+        """The first other leader that the other replicas name, or else `suspect` if they name that one."""
+        others = [channel for index, channel in enumerate(self.channels) if index != silent]
         asking = [asyncio.create_task(_locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
+        named = None
         try:
             for answer in asyncio.as_completed(asking):
-                if (said := await answer) is not None and said.leader not in (None, suspect):
-                    return said.leader
+                if (said := await answer) and said.leader is not None and (named := said.leader) != suspect:
+                    return named
         finally:
             for task in asking:
                 task.cancel()
         await asyncio.sleep(WATCH_SECONDS / 4)
-        return None
+        return named
+
+    async def _inspect_through(
+        self, follower: ReplicaStatus, leader: ReplicaStatus, timeout: float
+    ) -> ReplicaStatus:
+        asked = wire.PassOn(wire.Inspect())
+        with contextlib.suppress(Unreachable, Refused):  # A Redirect is refused as the wrong reply.
+            status: ReplicaStatus = await self.channels[follower.number - 1].call(
+                asked, ReplicaStatus, timeout
+            )
+            if status.number == leader.number:
+                detour = f"it is reached from here only through replica {follower.number} ({leader.problem})"
+                problem = "; ".join(filter(None, (detour, status.problem)))
+                return msgspec.structs.replace(status, address=leader.address, problem=problem)
+        return leader
 
     async def _inspect(self, index: int, timeout: float) -> ReplicaStatus:
         channel = self.channels[index]

@@ -7,6 +7,7 @@ import msgspec
 from rbfoundry.ledger.disk import Identity, Position
 from rbfoundry.ledger.messages import Message
 from rbfoundry.ledger.state import Outcome
+from rbfoundry.net.credentials import Role
 
 MAX_WAIT_SECONDS = 3600.0
 Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -49,6 +50,19 @@ class Inspect(_Wire, frozen=True):
     """Answered with a ReplicaStatus."""
 
 
+class PassOn(_Wire, frozen=True):
+    """From a client that cannot reach the leader, to a follower that can. Answered as `call` is."""
+
+    call: Submit | Query | Inspect
+
+
+class Passed(_Wire, frozen=True):
+    """From that follower to the leader, with the role in the client's certificate."""
+
+    call: Submit | Query | Inspect
+    role: Role
+
+
 class Attest(_Wire, frozen=True):
     """From an operator. Answered with a ReplicaStatus."""
 
@@ -80,4 +94,4 @@ class Fetch(_Wire, frozen=True):
 
 
 Answer = Outcome | Redirect
-Request = Message | Submit | Query | Locate | Inspect | Attest | Borrow | Fetch
+Request = Message | Submit | Query | Locate | Inspect | PassOn | Passed | Attest | Borrow | Fetch

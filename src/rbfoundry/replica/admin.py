@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import secrets
 import time
 from collections.abc import Collection
 from pathlib import Path
@@ -12,7 +13,15 @@ from rbfoundry.catalog.records import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.ledger.health import ReplicaStatus, main_identity
+from rbfoundry.ledger.health import (
+    ReplicaStatus,
+    coming_back,
+    fenced,
+    gone_back,
+    main_identity,
+    mixed_releases,
+    named,
+)
 from rbfoundry.ledger.state import LAST_APPLIED, Command
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import restore as restoring
@@ -20,13 +29,11 @@ from rbfoundry.ledger.timing import TRANSFER_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.transport import Refused, Unreachable
+from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.snapshots import download
 from rbfoundry.system.durable import new_folder
 
 PATIENCE_SECONDS = 30.0
-BACKUP_ATTEMPTS = 3
-"""A leader that finds its disk damaged steps down, and at most two disks are."""
 
 
 async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
@@ -36,22 +43,12 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
     """
     if len(set(numbers)) < QUORUM or not all(1 <= number <= REPLICAS for number in numbers):
         raise InputError(f"replicas {sorted(numbers)}: expected {QUORUM} or more of 1 to {REPLICAS}")
-    health = await client.health()
-    if sum(replica.recovered for replica in health.replicas) >= QUORUM and health.leader is not None:
-        raise InputError(f"the ledger has a quorum, so there is nothing to attest: {health.summary}")
-    current = main_identity(health.replicas)
-    chosen = [health.replicas[number - 1] for number in sorted(set(numbers))]
-    for replica in chosen:
-        if not replica.running:
-            raise InputError(f"replica {replica.number} must be running to be attested: {replica.problem}")
-        if replica.blank or not (replica.identity and current and replica.identity.origin == current.origin):
-            raise InputError(
-                f"replica {replica.number} cannot be attested: its disk lacks this ledger's data"
-            )
-    if current is None:
-        raise InputError("no replica holds a ledger")
-    chosen = _safe_to_attest(chosen, health.replicas, current.origin)
-    identity = Identity(current.origin, current.era + 1)
+    replicas = (await client.health()).replicas
+    _require_no_way_back(replicas)
+    chosen = [replicas[number - 1] for number in sorted(set(numbers))]
+    current = _require_attestable(chosen, replicas)
+    chosen = _safe_to_attest(chosen, replicas, current.origin)
+    identity = Identity(current.origin, current.era + 1, secrets.randbits(32))
     try:
         for replica in chosen:
             request = wire.Attest(replica.life, identity)
@@ -60,6 +57,39 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
         raise LedgerUnavailable(f"the attestation was cut short, so run it again: {error}") from error
     await client.ready(PATIENCE_SECONDS)
     return sorted(replica.number for replica in chosen)
+
+
+def _require_no_way_back(replicas: list[ReplicaStatus]) -> None:
+    if mixed := mixed_releases(replicas):
+        raise InputError(f"there is nothing to attest: {mixed}")
+    voters = [r for r in replicas if r.recovered and r.identity == main_identity(replicas)]
+    if len(voters) >= QUORUM:
+        raise InputError(f"the ledger has a quorum in {named(voters)}, so there is nothing to attest")
+    if late := coming_back(replicas):
+        raise InputError(f"the leader is bringing {named(late)} up to date, so there is nothing to attest")
+
+
+def _require_attestable(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus]) -> Identity:
+    """Refuse a disk that any replica in reach shows to be unfit. Returns the ledger's latest identity."""
+    current = main_identity(replicas)
+    for replica in chosen:
+        refusal = f"replica {replica.number} cannot be attested"
+        if not replica.running:
+            raise InputError(f"replica {replica.number} must be running to be attested: {replica.problem}")
+        if replica.blank or not (replica.identity and current and replica.identity.origin == current.origin):
+            raise InputError(f"{refusal}: its disk lacks this ledger's data")
+        if replica in fenced(replicas):
+            raise InputError(
+                f"{refusal}: an earlier attestation fenced its disk, and the ledger has gone on since. "
+                "Start the replicas whose disks it went on with"
+            )
+        if replica in gone_back(replicas):
+            raise InputError(
+                f"{refusal}: its disk is an old copy, since the others have heard later news from it"
+            )
+    if current is None:
+        raise InputError("no replica holds a ledger")
+    return current
 
 
 def _safe_to_attest(
@@ -78,37 +108,50 @@ def _safe_to_attest(
             raise InputError(
                 f"those disks may not be current: their logs end at entry {latest.op} of view {latest.view}, "
                 f"and replica {replica.number} holds entry {replica.head} of view {replica.head_view}. "
-                "Include it in the attestation"
+                "Bring it back, or include it in the attestation"
             )
     ranked = sorted(chosen, key=lambda replica: replica.last, reverse=True)
     return ranked[: sum(replica.last == latest for replica in ranked) + QUORUM - 1]
 
 
 async def back_up(client: LedgerClient, destination: Path) -> int:
-    """Copy everything saved so far into a new folder, while the ledger runs. Returns its last op."""
+    """Copy everything saved so far into a new folder, while the ledger runs. Returns its last op.
+
+    It asks the leader first, and then the others, since a replica's disk may be full or damaged.
+    """
     if destination.exists():
         raise InputError(f"{destination} exists: expected the name of a new folder for the backup")
-    for _ in range(BACKUP_ATTEMPTS):
+    problems: dict[int, str] = {}
+    while True:
         await client.ready(PATIENCE_SECONDS)
+        # Only a linearizable read knows how much has been saved: a new leader may have yet to apply it.
+        saved = int(await client.query(LAST_APPLIED, timeout=PATIENCE_SECONDS))
+        health = await client.health()
+        if health.leader is not None and health.replicas[health.leader - 1].format < FORMAT_VERSION:
+            raise InputError(
+                "the ledger runs an earlier release, which could not restore a backup made by this one. "
+                "Use that release's `ledger backup`, or stop the replicas and copy their folders"
+            )
+        untried = [r for r in health.replicas if r.recovered and r.number not in problems]
+        lenders = [
+            r for r in untried if (r.identity, r.format) == (main_identity(health.replicas), FORMAT_VERSION)
+        ]
+        if not lenders:
+            raise LedgerUnavailable(
+                f"no backup was made: {'; '.join(problems.values()) or health.explanation}"
+            )
+        lender = max(lenders, key=lambda replica: replica.number == health.leader).number
         try:
             with new_folder(destination) as draft:
-                return await _copy(client, draft)
+                return await _copy(client.channels[lender - 1], saved, draft)
         except OSError as error:
             raise InputError(f"{destination}: cannot write the backup ({error})") from error
         except (Unreachable, Refused, DiskUnusable) as error:
-            problem = error
-    raise LedgerUnavailable(f"no backup was made: {problem}")
+            problems[lender] = str(error)
 
 
-async def _copy(client: LedgerClient, folder: Path) -> int:
-    # Only a linearizable read knows how much has been saved: a new leader may not have applied it all yet.
-    saved = int(await client.query(LAST_APPLIED, timeout=PATIENCE_SECONDS))
-    health = await client.health()
-    if health.leader is None:
-        raise LedgerUnavailable(health.explanation)
-    channel = client.channels[health.leader - 1]
-    borrow = wire.Borrow(saved, FORMAT_VERSION)
-    loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
+async def _copy(channel: Channel, saved: int, folder: Path) -> int:
+    loan: wire.Loan = await channel.call(wire.Borrow(saved, FORMAT_VERSION), wire.Loan, TRANSFER_SECONDS)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False))
     layout.state_folder(folder, label).mkdir()
     await download(channel, loan, layout.state_folder(folder, label))

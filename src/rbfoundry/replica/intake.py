@@ -53,6 +53,7 @@ class Intake:
             if not bulk:
                 return await self._save(life, request, role)
             async with self._bulk_turn:
+                await life.wait_for_followers()
                 if life.machine.leadership is None or not life.has_room(Room.BULK):
                     return await life.locate()
                 return await self._save(life, request, role)

@@ -24,10 +24,11 @@ from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume, require_at
+from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
 from rbfoundry.ledger.timing import (
     HOLD_SECONDS,
     IN_TOUCH_TICKS,
+    INSPECT_SECONDS,
     PATIENCE_TICKS,
     SILENT_SECONDS,
     TICK_SECONDS,
@@ -43,7 +44,7 @@ from rbfoundry.system.syncer import Syncer
 CHECKPOINT_TICKS = 40
 SCRUB_SECONDS = 24 * 3600
 MAX_BACKLOG = 20_000
-LAG_BYTES = {Lag.SOME: 1 << 20, Lag.HOPELESS: 256 << 20}
+LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
 
@@ -67,7 +68,7 @@ class Life:
         state = State(volume.table, application)
         self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
         self.machine.basis = basis(volume.table)
-        self._service = Service(self.machine, state)
+        self._service = Service(self.machine, state, time.monotonic)
         self.lender = Lender(volume)
         self._measure_space()
         self._ended = False
@@ -75,7 +76,8 @@ class Life:
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._syncing = self._fetching = self._downloading = False
         self._leader: int | None = None
-        self._leader_changed: asyncio.Future[None] = self._loop.create_future()
+        self.leader_changed: asyncio.Future[None] = self._loop.create_future()
+        self._short_of_room: str | None = None
         self._shown: tuple[str, int] | None = None
         self._syncer = Syncer()
         self._spawn(self._tick())
@@ -95,6 +97,10 @@ class Life:
 
     def has_room(self, needed: Room) -> bool:
         return self.machine.quorum_room >= needed and self._service.backlog < MAX_BACKLOG
+
+    async def wait_for_followers(self) -> None:
+        while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
+            await asyncio.sleep(TICK_SECONDS / 2)
 
     async def save(self, command: Command) -> wire.Answer:
         return await self._serve(partial(self._service.submit, command))
@@ -116,12 +122,12 @@ class Life:
     async def locate(self, suspect: int | None = None) -> wire.Redirect:
         until = time.monotonic() + HOLD_SECONDS
         while self._leader in (None, suspect) and (left := until - time.monotonic()) > 0:
-            await asyncio.wait([self._leader_changed], timeout=left)
+            await asyncio.wait([self.leader_changed], timeout=left)
         return self._redirect()
 
     def attest(self, attest: wire.Attest) -> None:
         if attest.life != self.machine.life or self._ended:
-            raise Refused("the replica restarted while it was being attested; run the command again")
+            raise Refused("the replica restarted while it was being attested")
         with self._step():
             try:
                 self.machine.attest(attest.identity)
@@ -134,7 +140,13 @@ class Life:
     async def lend(self, borrow: wire.Borrow) -> wire.Loan:
         if borrow.format < FORMAT_VERSION:
             raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
+        until = time.monotonic() + INSPECT_SECONDS
+        while self._service.state.applied.op < borrow.through and time.monotonic() < until:
+            await asyncio.sleep(TICK_SECONDS / 5)
         try:
+            # A flush that failed would end this life, which can still serve queries.
+            if not self._ended and not self._volume.has_room_to_copy():
+                raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
             await self._flush()
         except (OSError, DiskUnusable) as error:
             self._fail(error)
@@ -145,7 +157,7 @@ class Life:
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
 
     def status(self) -> ReplicaStatus:
-        machine, meta = self.machine, self._volume.meta
+        machine, meta, leading = self.machine, self._volume.meta, self.machine.leadership
         return ReplicaStatus(
             machine.index + 1,
             self._state_name(),
@@ -161,19 +173,27 @@ class Life:
             free_bytes=self._free_bytes,
             bulk_reserve=self._bulk_reserve,
             quorum_room=machine.quorum_room,
+            problem=self._short_of_room if machine.snapshot_source is not None else None,
+            format=FORMAT_VERSION,
+            follows=None if machine.leader is None else machine.leader + 1,
+            serving=leading is not None
+            and machine.commit >= leading.opening
+            and leading.has_support(PATIENCE_TICKS),
+            oldest_era=meta.oldest_era_at(machine.log.last),
         )
 
     async def close(self) -> None:
         self._ended = True
         self._syncer.stop()
         self._service.dismiss()
+        self.leader_changed.set_result(None)
+        self.leader_changed = self._loop.create_future()
         for channel in self._channels:
             channel.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         self.lender.close()
-        self._volume.close()
 
     # Effects
 
@@ -224,8 +244,8 @@ class Life:
         in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
         if (leader := machine.leader if in_touch else None) != self._leader:
             self._leader = leader
-            self._leader_changed.set_result(None)
-            self._leader_changed = self._loop.create_future()
+            self.leader_changed.set_result(None)
+            self.leader_changed = self._loop.create_future()
         if (shown := (self._state_name(), machine.view)) != self._shown:
             self._shown = shown
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
@@ -300,10 +320,11 @@ class Life:
     def _lag(self) -> Lag:
         log = self._volume.log
         backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
-        if backlog < LAG_BYTES[Lag.HOPELESS]:
+        if backlog < LAG_BYTES[Lag.MUCH]:
             return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
         size = self._volume.table.size_bytes
-        return Lag.HOPELESS if backlog > size // 4 and self._free_bytes > 2 * (size + backlog) else Lag.SOME
+        has_room = self._free_bytes > 2 * (size + backlog)
+        return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
 
     def _measure_space(self) -> None:
         disk = shutil.disk_usage(self._volume.folder)
@@ -323,22 +344,23 @@ class Life:
         # A connection of its own keeps heartbeats from queueing behind the files.
         channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA)
         try:
-            borrow = wire.Borrow(self._service.state.applied.op + 1, FORMAT_VERSION)
+            borrow = wire.Borrow(self._service.state.applied.op + (not self.machine.diverged), FORMAT_VERSION)
             loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
             folder = self._volume.incoming_folder()
+            await self._wait_for_room(sum(loan.files.values()))
             self._downloading = True
             try:
                 await download(channel, loan, folder)
             finally:
                 self._downloading = False
             table = RocksTable(folder)
-            with contextlib.ExitStack() as unused:
+            with contextlib.ExitStack() as unused:  # `install` takes it over, even if it fails.
                 unused.callback(table.close)
                 require_at(table, loan.position)
                 table.verify(b"", VERIFIED_AT_OPEN)
                 applied = self._service.state.applied.op
                 if not self._ended and self.machine.accepts_snapshot(
-                    loan.identity, loan.position.op, applied
+                    loan.identity, loan.position.op, applied, basis(table)
                 ):
                     unused.pop_all()
                     self._install(table)
@@ -349,12 +371,24 @@ class Life:
             channel.close()
             self._fetching = False
 
+    async def _wait_for_room(self, size: int) -> None:
+        """A copy that filled the disk would end this life, and the next would only begin it again."""
+        self._measure_space()
+        while self._free_bytes < size + COPY_BYTES and self.machine.snapshot_source is not None:
+            self._short_of_room = (
+                f"it needs {(size + COPY_BYTES >> 20) + 1} MiB of free disk to copy the leader's state. "
+                "Free some space, for example by moving a set-aside folder to another disk"
+            )
+            await asyncio.sleep(HOLD_SECONDS)
+        waited, self._short_of_room = self._short_of_room, None
+        if waited or self._free_bytes < size:
+            raise Refused("the disk had no room for it")
+
     def _install(self, table: RocksTable) -> None:
         with self._step():
             position = self._volume.install(table)
             self._service.state = State(table, self._application)
-            self.machine.basis = basis(table)
-            self.machine.restored(position.op)
+            self.machine.restored(position.op, basis(table))
             _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
@@ -371,6 +405,6 @@ class Life:
         return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
-        if self.machine.standing is Standing.RECOVERED:
+        if self.machine.standing is Standing.RECOVERED and not self.machine.diverged:
             return "follower" if self.machine.leadership is None else "leader"
         return "recovering" if self.machine.standing is Standing.DOUBTFUL else "catching up"

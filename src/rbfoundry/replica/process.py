@@ -6,6 +6,7 @@ and rebuilt from the others, and a full or failing one is tried again until it w
 
 import asyncio
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -22,23 +23,26 @@ import uvloop
 from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Application
+from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus
+from rbfoundry.ledger.messages import Standing
 from rbfoundry.ledger.space import LAST_RESERVE_BYTES
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
-from rbfoundry.net.layout import Address, listen
+from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life
+from rbfoundry.replica.relay import Relay
 from rbfoundry.system.processes import allow_many_files
 
 RETRY_SECONDS = 1.0
 MAX_LIVES_COUNTED = 1000
+_PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
 _log = logging.getLogger(__name__)
 
@@ -73,12 +77,16 @@ class _Replica:
         self._number = number
         self._folder = folder
         self.intake = Intake(application)
+        self.relay = Relay(addresses, credentials)
         self._surroundings = addresses, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
         self._senders: dict[Peer, int] = {}
         self._restarts = [_Restarts() for _ in range(REPLICAS)]
+        self._views_seen = [0] * REPLICAS
+        self._before_fault: ReplicaStatus | None = None
+        """What the disk held when the last life ended. An attestation must not overlook it."""
 
     async def live(self) -> None:
         """Run one life after another."""
@@ -87,8 +95,11 @@ class _Replica:
             try:
                 if damage is not None:
                     aside = set_aside(self._folder, str(damage))
-                    _log.error("replica %d: its disk was set aside in %s: %s", self._number, aside, damage)
-                    damage = None
+                    done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
+                    _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
+                    damage = self._before_fault = None
+                    self._views_seen = [0] * REPLICAS
+                    await asyncio.sleep(0 if aside else RETRY_SECONDS)
                 await self._one_life()
             except DiskUnusable as error:
                 if damage is not None or last_set_aside(self._folder) is not None:
@@ -101,16 +112,26 @@ class _Replica:
                     await asyncio.sleep(RETRY_SECONDS)
 
     async def _one_life(self) -> None:
-        descriptor = lock(self._folder)
-        try:
-            life = self._life = Life(self._number - 1, Volume(self._folder), *self._surroundings)
+        with contextlib.ExitStack() as held:
+            held.callback(os.close, self._lock())
+            volume = held.enter_context(closing(Volume(self._folder)))
+            life = self._life = Life(self._number - 1, volume, *self._surroundings)
             try:
                 raise await asyncio.shield(life.failure)
             finally:
-                self._life = None
+                self._life, self._before_fault = None, life.status()
                 await life.close()
-        finally:
-            os.close(descriptor)
+
+    def _lock(self) -> int:
+        """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
+        try:
+            return lock(self._folder)
+        except InputError as error:
+            if isinstance(cause := error.__cause__, OSError) and (
+                self._before_fault or cause.errno in _PASSING
+            ):
+                raise cause from None
+            raise
 
     def _nearly_full(self) -> bool:
         with contextlib.suppress(OSError):
@@ -130,9 +151,17 @@ class _Replica:
             problems.append(f"its disk failed {age:.0f} s ago ({self._problem})")
         if aside := last_set_aside(self._folder):
             problems.append(f"{aside}. Check the disk, and delete that folder once all five are current")
-        status = self._life.status() if self._life else ReplicaStatus(self._number, "disk fault")
-        seen = tuple(restarts.recent for restarts in self._restarts)
-        return replace(status, problem="; ".join(problems) or None, restarts_seen=seen)
+        if self._life is not None:
+            status = self._life.status()
+        else:
+            before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
+            status = replace(before, state="disk fault", problem=None, follows=None, serving=False)
+        return replace(
+            status,
+            problem="; ".join(filter(None, (status.problem, *problems))) or None,
+            restarts_seen=tuple(restarts.recent for restarts in self._restarts),
+            views_seen=tuple(self._views_seen),
+        )
 
     def samples(self) -> list[Sample]:
         status = self._status()
@@ -167,6 +196,16 @@ class _Replica:
                 return life.locate(request.suspect) if life else wire.Redirect(None)
             case wire.Inspect():
                 return self._status()
+            case wire.PassOn():
+                return (
+                    self.relay.pass_on(life, wire.Passed(request.call, peer.role))
+                    if life
+                    else wire.Redirect(None)
+                )
+            case wire.Passed() if peer.role is Role.REPLICA:
+                return self.handle(request.call, Peer(request.role))
+            case wire.Passed():
+                raise Refused(f"a {peer.role} may not speak for another role")
             case wire.Attest():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
@@ -179,6 +218,9 @@ class _Replica:
         self._senders[peer] = request.header.sender
         self._restarts[request.header.sender].heard(request.header.life)
         if life is not None:
+            header = request.header
+            if header.standing is Standing.RECOVERED and header.identity == life.machine.disk.meta.identity:
+                self._views_seen[header.sender] = header.view
             life.receive(request)
         return None
 
@@ -214,11 +256,16 @@ def run_replica(
     server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
 
     async def main() -> None:
-        await server.start(listener or listen(addresses[number - 1]))
+        await server.start(listener or listen_as(addresses[number - 1]))
         living = asyncio.create_task(replica.live())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
-        with closing(replica.intake), closing(server), contextlib.suppress(asyncio.CancelledError):
+        with (
+            closing(replica.intake),
+            closing(replica.relay),
+            closing(server),
+            contextlib.suppress(asyncio.CancelledError),
+        ):
             await living
 
     allow_many_files()

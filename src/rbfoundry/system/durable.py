@@ -5,12 +5,15 @@ error, so a second sync succeeds without writing them. Each function here writes
 draft on any error. An `OSError` means that nothing may count as saved, and that the caller must write anew.
 """
 
+import fcntl
 import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+_DRAFT = ".rbfoundry-draft"
 
 
 def sync_path(path: Path) -> None:
@@ -67,10 +70,31 @@ def move(source: Path, destination: Path) -> None:
 def new_folder(folder: Path) -> Iterator[Path]:
     """Yield a draft to fill, which then becomes `folder` as a whole. It is for its user alone.
 
-    Raises `OSError` if `folder` exists and is not empty.
+    Raises `OSError` if `folder` exists and is not empty. Drafts that killed processes left beside it are
+    removed. A live one's is locked, from before it has any content.
     """
     make_folder(folder.parent)
-    draft = Path(tempfile.mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
+    for left in folder.parent.glob(f".*{_DRAFT}"):
+        with suppress(OSError):
+            if any(left.iterdir()):
+                with _locked(left):
+                    shutil.rmtree(left)
+    draft = Path(tempfile.mkdtemp(_DRAFT, f".{folder.name[:100]}-", folder.parent))
+    with _locked(draft):
+        yield from _filled(draft, folder)
+
+
+@contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _filled(draft: Path, folder: Path) -> Iterator[Path]:
     try:
         yield draft
         sync_tree(draft)

@@ -6,12 +6,13 @@ are kept for the texts that may reach an engineer. Audits apply them to the rest
 
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 
 from rbfoundry.api import MAX_MODELS
 from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import KeyTooHard, canonical
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 
@@ -34,12 +35,16 @@ def problem_with(record: VerdictRecord) -> str | None:
     return None
 
 
-def problem_in_depth(record: VerdictRecord) -> str | None:
-    """Also replay a failure's trace, and work the key out again from the text."""
+def problem_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
+    """Also replay a failure's trace, and work the key out again from the text.
+
+    A `saved` key may be older than today's limit on that work, which says nothing against it.
+    """
     try:
         verdict, protocol = _verdict_in(record), parse(record.source, record.model)
-        if canonical(protocol).key(record.model) != record.key:
-            return "the key is not that of the text"
+        with suppress(*[KeyTooHard] if saved else ()):
+            if canonical(protocol).key(record.model) != record.key:
+                return "the key is not that of the text"
         return verdict.flaw(protocol)
     except InputError as error:
         return str(error)
@@ -55,7 +60,7 @@ def _verdict_in(record: VerdictRecord) -> Verdict:
 
 def require_sound(evidence: Evidence) -> None:
     """The test of a verdict that may reach an engineer, even if the ledger has its key already."""
-    if problem := problem_with(evidence.verdict) or problem_in_depth(evidence.verdict):
+    if problem := problem_with(evidence.verdict) or problem_in_depth(evidence.verdict, saved=False):
         raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {problem}")
 
 

@@ -7,6 +7,7 @@ import click
 from rbfoundry.cli.roles import layout_options, listen_at, read_layout
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch.roles import run_coordinator
+from rbfoundry.net.layout import listen_as
 from rbfoundry.net.telemetry import start_logging
 
 
@@ -33,6 +34,7 @@ def command(
         raise InputError(
             f"NUMBER is {number}: expected 1 to {len(layout.coordinators)}, a place in --coordinators"
         )
-    listener, site = listen_at(listen or str(layout.coordinators[number - 1])), listen_at(web)
+    listener = listen_at(listen) if listen else listen_as(layout.coordinators[number - 1])
+    site = listen_at(web)
     start_logging(f"coordinator-{number}")
     run_coordinator(number, layout, listener, site)

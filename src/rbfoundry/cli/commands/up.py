@@ -54,15 +54,16 @@ def command(
         remember(access.addresses, access.token, access.ca_file)
     except OSError as error:
         click.echo(f"warning: the token could not be remembered ({error}); set RBFOUNDRY_TOKEN", err=True)
-    with Client(access.addresses, access.token, access.ca_file) as client:
-        try:
-            with local.watching(folder):
-                status = _wait_until_ready(client, 0 if access.shared else workers)
-        except BaseException:
-            if not access.shared:
-                local.stop(folder)
-                forget(access.addresses)
-            raise
+    try:
+        with (
+            Client(access.addresses, access.token, access.ca_file) as client,
+            local.watching(folder, access.running),
+        ):
+            status = _wait_until_ready(client, 0 if access.shared else workers)
+    except BaseException:
+        if not access.shared and (local.stop(folder, access.running) or not local.find(folder)):
+            forget(access.addresses)
+        raise
     address = access.addresses[0].removeprefix("http://")
     if as_json:
         print_json(

@@ -5,6 +5,7 @@ Owns the meta and floor files, formatting and setting a disk aside.
 
 import contextlib
 import fcntl
+import fnmatch
 import os
 import shutil
 import tempfile
@@ -18,13 +19,15 @@ import msgspec
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.system.durable import make_folder, sync_path, write_file
+from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 ASIDE_PREFIX = "set-aside-"
 _REASON_FILE = "reason.txt"
 _FORMATTING = ".formatting"
+_DRAFT = ".formatting-draft"
+_RESTORING = "restore-unfinished"
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -112,18 +115,33 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
     patterns = (META_FILE, FLOOR_FILE, "log-[0-9]*", "state-[0-9]*")
-    return [path for pattern in patterns for path in sorted(folder.glob(pattern))]
+    names = sorted(os.listdir(folder))  # A glob would take a folder that cannot be read for an empty one.
+    return [folder / name for pattern in patterns for name in fnmatch.filter(names, pattern)]
 
 
-def set_aside(folder: Path, reason: str) -> Path:
-    """Move a disk's content into a subfolder, where it stays until an operator deletes it."""
+def set_aside(folder: Path, reason: str) -> Path | None:
+    """Move a disk's content into a subfolder, where it stays until an operator deletes it.
+
+    After the first, a disk that fails again before it is filled holds nothing to keep, and is only emptied.
+    """
+    with contextlib.suppress(DiskUnusable):
+        if last_set_aside(folder) and (label := read_label(folder)) and label.meta.blank:
+            for path in own_files(folder):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            return None
     stamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    aside = Path(tempfile.mkdtemp(prefix=f"{ASIDE_PREFIX}{stamp}-", dir=folder))
+    unfinished = (path for path in folder.glob(f"{ASIDE_PREFIX}*/") if _is_unfinished(path, folder))
+    aside = next(unfinished, None) or Path(tempfile.mkdtemp(prefix=f"{ASIDE_PREFIX}{stamp}-", dir=folder))
     for path in own_files(folder):  # The meta file goes first: without it, the rest is never used.
         path.rename(aside / path.name)
         sync_path(folder)
     (aside / _REASON_FILE).write_text(reason + "\n")
     return aside
+
+
+def _is_unfinished(aside: Path, folder: Path) -> bool:
+    """Whether an error or a kill interrupted the move, so that the rest of that disk is still in `folder`."""
+    return not any((aside / name).exists() for name in (_REASON_FILE, *(p.name for p in own_files(folder))))
 
 
 def last_set_aside(folder: Path) -> str | None:
@@ -153,18 +171,49 @@ def origin_of(data: Path) -> str:
     return max(origins, key=origins.count, default="")
 
 
+def require_data_folder(data: Path, *, restoring: bool = False) -> None:
+    """A new ledger inside a backup, or in place of one that was being restored, would pass for that one."""
+    if any(map(os.path.lexists, (*replica_folders(data), data / _FORMATTING))):
+        return
+    if os.path.isfile(data / META_FILE):
+        raise InputError(
+            f"{data} is a backup or one replica's folder: expected the folder that holds replica-1 to "
+            "replica-5, which `rbfoundry ledger restore` makes from a backup"
+        )
+    # Up to format 4, only its draft showed that a restore had begun.
+    if not restoring and (os.path.lexists(data / _RESTORING) or any(data.glob(f"{_DRAFT}/*/state-*"))):
+        raise InputError(
+            f"a restore into {data} has not finished. If it was interrupted, run `rbfoundry ledger restore` "
+            "again. For an empty ledger, use another folder"
+        )
+
+
 def format_ledger(
     data: Path, fill: Callable[[Path], Label] | None = None, origin: str | None = None
 ) -> list[Path]:
     """Make the five folders of a new ledger, all or none. `fill` puts restored content in each."""
-    folders = replica_folders(data)
-    _finish_formatting(data)
-    if existing := [folder for folder in folders if os.path.lexists(folder)]:
-        raise InputError(f"{existing[0]} exists: expected a folder that holds no replica's folder")
-    identity = Identity(origin or new_origin())
-    draft = data / f"{_FORMATTING}-draft"
+    require_data_folder(data, restoring=fill is not None)
     try:
         make_folder(data)
+        descriptor = lock(data)
+        try:
+            _finish_formatting(data)
+            if existing := [folder for folder in replica_folders(data) if os.path.lexists(folder)]:
+                raise InputError(f"{existing[0]} exists: expected a folder that holds no replica's folder")
+            _make_folders(data, fill, Identity(origin or new_origin()))
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        raise InputError(f"{data}: cannot make a ledger here ({error})") from error
+    return replica_folders(data)
+
+
+def _make_folders(data: Path, fill: Callable[[Path], Label] | None, identity: Identity) -> None:
+    draft, mark = data / _DRAFT, data / _RESTORING
+    first_try = not mark.exists()
+    if fill is not None:
+        write_file(mark, b"A restore into this folder has not finished. Run it again.\n")
+    try:
         shutil.rmtree(draft, ignore_errors=True)
         for folder in replica_folders(draft):
             folder.mkdir(mode=0o700, parents=True)
@@ -174,13 +223,14 @@ def format_ledger(
             meta = Meta(identity, label.meta.view, blank=False)
             write_label(folder, Label(meta=meta, state=label.state))
         sync_path(draft)
-        draft.rename(data / _FORMATTING)
+        move(draft, data / _FORMATTING)
         _finish_formatting(data)
-    except OSError as error:
-        raise InputError(f"{data}: cannot make a ledger here ({error})") from error
+    except (DiskUnusable, InputError):  # The source is refused, so no restore is under way.
+        if first_try:
+            mark.unlink(missing_ok=True)
+        raise
     finally:
         shutil.rmtree(draft, ignore_errors=True)
-    return folders
 
 
 def prepare_ledger(data: Path) -> list[Path]:
@@ -200,5 +250,6 @@ def _finish_formatting(data: Path) -> None:
     if finished.is_dir():
         for folder in finished.iterdir():
             folder.rename(data / folder.name)
+        (data / _RESTORING).unlink(missing_ok=True)
         finished.rmdir()
         sync_path(data)

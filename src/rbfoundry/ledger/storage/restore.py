@@ -33,6 +33,16 @@ def verify(folder: Path, last_entry: bytes | None = None) -> int:
         return last.op
 
 
+def _copy_content(source: Path, copy: Path) -> None:
+    """Without the modes, since a backup may be write-protected."""
+    if source.is_dir():
+        copy.mkdir()
+        for path in source.iterdir():
+            _copy_content(path, copy / path.name)
+    else:
+        shutil.copyfile(source, copy)
+
+
 def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = None) -> int:
     """Make `data`/replica-1 to 5 from `source`, which is left as it is. Returns how many entries it had.
 
@@ -40,6 +50,10 @@ def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = No
     """
     if not (source / layout.META_FILE).is_file():
         raise InputError(f"{source}: expected a backup or a replica's folder, with a {layout.META_FILE} file")
+    if data.resolve().is_relative_to(source.resolve()):
+        raise InputError(
+            f"{data} is inside {source}, which a restore leaves as it is: expected another folder"
+        )
     entries = 0
 
     def fill(folder: Path) -> layout.Label:
@@ -48,7 +62,7 @@ def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = No
         if label is None or label.meta.blank:
             raise DiskUnusable("it is a replacement that never caught up")
         for path in layout.own_files(source):
-            (shutil.copytree if path.is_dir() else shutil.copyfile)(path, folder / path.name)
+            _copy_content(path, folder / path.name)
         entries = verify(folder, last_entry)
         sync_tree(folder)
         return label

@@ -8,8 +8,10 @@ new manifest, which names only files whose syncs succeeded.
 
 import contextlib
 import errno
+import os
 import re
-from collections.abc import Iterator, Mapping
+import weakref
+from collections.abc import Generator, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -29,15 +31,22 @@ _STEP_BYTES = 400
 _DAMAGE = re.compile(
     r"^(Corruption|NotFound|Invalid argument|Not implemented)|No such file or directory|(Is|Not) a directory"
 )
+_PASSING = (errno.EACCES, errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EDQUOT)
+_NO_DAMAGE = re.compile("|".join(map(os.strerror, (*_PASSING, errno.EROFS, errno.EIO, errno.ESTALE))))
+"""RocksDB calls some failures to read a file corruption, and names the real cause after that."""
+
+# The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
+_OPTIONS, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
+"""Read once, since an installation may be moved or removed while its replicas run."""
 
 
 def _options() -> rocksdict.Options:
+    """Each table takes a copy as it opens, and has a cache of its own."""
     blocks = rocksdict.BlockBasedOptions()
     blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
     blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
     blocks.set_block_size(16 << 10)
-    # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
-    options, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
+    options = _OPTIONS
     options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
     options.set_compression_type(rocksdict.DBCompressionType.lz4())
@@ -57,7 +66,7 @@ def _translated(error: Exception) -> Exception:
         return error
     text = str(error)
     # Only what is known to be damage counts as such: a disk that is merely full must keep its data.
-    if _DAMAGE.search(text):
+    if _DAMAGE.search(text) and not _NO_DAMAGE.search(text):
         return DiskUnusable(f"its state is damaged: {text}")
     return OSError(errno.EIO, text)
 
@@ -77,9 +86,12 @@ class RocksTable:
         self._flush: Future[None] | None = None
         self._writing = rocksdict.WriteOptions()
         self._writing.disable_wal = True  # type: ignore[method-assign,assignment]
+        self._scans: weakref.WeakSet[Generator[tuple[bytes, bytes], None, None]] = weakref.WeakSet()
+        with contextlib.suppress(FileNotFoundError):
+            os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
+        options = _options()
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
-            options = _options()
             access = rocksdict.AccessType.read_only() if read_only else rocksdict.AccessType.read_write()
             self._db: Any = rocksdict.Rdict(str(folder), options, {"default": options}, access)
 
@@ -92,18 +104,28 @@ class RocksTable:
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
+        self._scans.add(pairs := self._scan(prefix, start, reverse))
+        return pairs
+
+    def _scan(
+        self, prefix: bytes, start: bytes | None, reverse: bool
+    ) -> Generator[tuple[bytes, bytes], None, None]:
+        """A cursor keeps the database open and locked, and a traceback would keep the cursor."""
         last = prefix + _BEYOND
-        with _translating():
+        try:
             cursor = self._db.iter()
             if reverse:
                 cursor.seek_for_prev(last if start is None else min(start, last))
             else:
                 cursor.seek(max(prefix, start or b""))
-            step = cursor.prev if reverse else cursor.next
             while cursor.valid() and (key := cursor.key()).startswith(prefix):
                 yield key, cursor.value()
-                step()
+                cursor.prev() if reverse else cursor.next()
             cursor.status()
+        except Exception as error:
+            raise _translated(error) from None
+        finally:
+            cursor = None
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
         batch = rocksdict.WriteBatch(raw_mode=True)
@@ -119,7 +141,7 @@ class RocksTable:
         """Read about `size` bytes from `start`, which tests their checksums. Returns the next key, if any."""
         reading: Any = rocksdict.ReadOptions()
         reading.fill_cache(False)
-        with _translating():
+        try:
             cursor = self._db.iter(reading)
             cursor.seek(start)
             while size > 0 and cursor.valid():
@@ -127,6 +149,10 @@ class RocksTable:
                 cursor.next()
             cursor.status()
             return bytes(cursor.key()) if cursor.valid() else None
+        except Exception as error:
+            raise _translated(error) from None
+        finally:
+            cursor = None
 
     def flush(self, *, wait: bool) -> None:
         """Make what is written so far durable. Without `wait`, that is so once `flushing` is false."""
@@ -155,5 +181,7 @@ class RocksTable:
 
     def close(self) -> None:
         self._flusher.shutdown()
+        for pairs in list(self._scans):
+            pairs.close()
         with contextlib.suppress(Exception):  # A table that failed cannot flush, and is closed all the same.
             self._db.close()

@@ -23,6 +23,8 @@ VERIFIED_AT_OPEN = 96 << 20
 SCRUB_BYTES = 128 << 10
 """About half a millisecond of work, since queries wait behind it."""
 MAX_UNFLUSHED_BYTES = 48 << 20
+COPY_BYTES = 2 << 20
+"""What opening or copying a table writes, apart from its rows."""
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
@@ -64,6 +66,7 @@ class Volume:
             layout.write_floor(folder, self._floor)
             self._relabel(replace(label, format=FORMAT_VERSION))
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
+        undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
         for leftover in (*folder.glob("state-[0-9]*"), *folder.glob("lent-*")):
             if leftover != self.table.folder:
@@ -104,6 +107,11 @@ class Volume:
         self.log.trim(min(self._durable, needed_after), keep)
         self.log.trim(self._durable, MAX_PINNED_LOG_BYTES)
 
+    def has_room_to_copy(self) -> bool:
+        """A copy starts with a flush. Its files are links, and take no more room."""
+        unflushed = self.log.bytes_after(max(self._durable, self.log.base.op))
+        return shutil.disk_usage(self.folder).free >= COPY_BYTES + 2 * unflushed
+
     def begin_scrub(self) -> None:
         """Open a copy of the table as a restart or a borrower would, and let `scrub` read that.
 
@@ -133,9 +141,13 @@ class Volume:
 
     def install(self, table: RocksTable) -> Position:
         """Switch to a table opened in `incoming_folder`. The old one stays good until the label is synced."""
-        sync_path(table.folder)
-        applied = applied_position(table)
-        self._relabel(replace(self._label, state=self._label.state + 1))
+        try:
+            sync_path(table.folder)
+            applied = applied_position(table)
+            self._relabel(replace(self._label, state=self._label.state + 1))
+        except BaseException:
+            table.close()
+            raise
         old, self.table = self.table, table
         old.close()
         self._drop_scrubbed_copy()

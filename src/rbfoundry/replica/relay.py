@@ -1,0 +1,42 @@
+"""Passing a call on to the leader, for a client that cannot reach it."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+from rbfoundry.ledger.health import ReplicaStatus
+from rbfoundry.ledger.timing import ATTEMPT_SECONDS, SILENT_SECONDS
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Address
+from rbfoundry.net.transport import Channel, Unreachable
+from rbfoundry.replica.life import Life
+
+
+class Relay:
+    def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
+        # Connections of its own keep acknowledgements from queueing behind the calls.
+        self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
+
+    async def pass_on(self, life: Life, passed: wire.Passed) -> wire.Answer | ReplicaStatus:
+        """A call whose leader is replaced meanwhile is given up, and its client tries again."""
+        redirect = await life.locate()
+        reply = ReplicaStatus if isinstance(passed.call, wire.Inspect) else wire.Answer
+        if redirect.leader is None or redirect.leader == life.machine.index:
+            return redirect
+        seconds = ATTEMPT_SECONDS + (passed.call.wait if isinstance(passed.call, wire.Query) else 0)
+        calling: asyncio.Task[wire.Answer | ReplicaStatus] = asyncio.create_task(
+            self._channels[redirect.leader].call(passed, reply, seconds)
+        )
+        try:
+            either: list[asyncio.Future[Any]] = [calling, life.leader_changed]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            return calling.result() if calling.done() else await life.locate()
+        except Unreachable:
+            return wire.Redirect(None)
+        finally:
+            calling.cancel()
+
+    def close(self) -> None:
+        for channel in self._channels:
+            channel.close()
