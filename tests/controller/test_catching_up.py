@@ -1,0 +1,380 @@
+"""A member that returns gets what its peers hold, in order, and says truly what it missed and where it stands."""
+
+import pytest
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Delivery, Missed
+from rbfoundry.controller.machine import catchup, log
+from rbfoundry.controller.machine.wire import (
+    Ask,
+    Chunk,
+    Past,
+    Report,
+    Summary,
+    Vouch,
+    Witness,
+    digest,
+    encode,
+    read_frame,
+)
+from rbfoundry.core.errors import InputError
+from testbed.controller.world import World
+from testbed.known import source
+from tests.controller.test_scenarios import TWO_MBIT, payloads, stream
+
+SMALL, LARGE = 20_000, 1 << 30
+
+
+def group(protocol, fault, names, history=LARGE, **histories):
+    world = World(0, source(protocol), fault, names, Limits(history_bytes=history))
+    for name, size in histories.items():
+        world[name].limits = Limits(history_bytes=size)
+    assert world.start().settle()
+    return world
+
+
+def send(world, name, numbers, size=0, urgent=lambda number: False):
+    for number in numbers:
+        assert world[name].broadcast((b"%d" % number).ljust(size), urgent=urgent(number))
+        if number % 100 == 99:
+            world.run(0.15)
+    world.run(1)
+
+
+def numbers(node):
+    return [int(payload) for payload in payloads(node)]
+
+
+def misses(node):
+    return [event.count for event in node.events if isinstance(event, Missed)]
+
+
+def has(node, number):
+    return lambda: number in numbers(node)[-20:]
+
+
+def tamper(world, change):
+    """`change(sender, receiver, section)` returns the sections that travel instead."""
+
+    def send(sender, receiver, frame):
+        for section in read_frame(frame):
+            for each in change(sender, receiver, section):
+                World.send(world, sender, receiver, encode([each]))
+
+    world.send = send
+
+
+def repeat(world, seconds, action):
+    action()
+    world.at(world.now + seconds, repeat, world, seconds, action)
+
+
+def own_state(node):
+    return node.machine.health().members[node.name]
+
+
+# Skips.
+
+
+@pytest.mark.parametrize("first_claim", [1, 101])
+def test_a_liars_rising_reports_do_not_put_off_a_skip(first_claim):
+    world = group("bracha", "byzantine:1", "abcd", SMALL)
+    send(world, "a", range(100))
+    world["c"].stop()
+    send(world, "a", range(100, 1700))
+    tamper(world, lambda sender, receiver, section: [] if sender == "d" else [section])
+    world["c"].start()
+    claims = iter(range(first_claim, 1000))
+    repeat(
+        world, 0.5, lambda: World.send(world, "d", "c", encode([Report([(stream("a"), 0, next(claims))])]))
+    )
+    send(world, "a", [1700])
+    assert world.until(has(world["c"], 1700), 15)
+    assert len(misses(world["c"])) == 1
+
+
+@pytest.mark.parametrize("claims_to_hold", [False, True])
+def test_a_liar_that_witnesses_every_second_slot_does_not_make_a_skip_crawl(claims_to_hold):
+    world = group("bracha", "byzantine:1", "abcd", SMALL, d=LARGE)
+    world["c"].stop()
+    send(world, "a", range(500))
+
+    def lie(sender, receiver, section):
+        if sender == "d" and isinstance(section, Witness):
+            items = list(enumerate(section.items, section.start))[:8]
+            return [Witness(section.stream, slot, [raw]) for slot, raw in items if slot % 2]
+        if sender == "d" and isinstance(section, Report) and not claims_to_hold:
+            return [Report([(stream("a"), 0, 1)])]
+        return [] if sender == "d" and isinstance(section, Past) else [section]
+
+    tamper(world, lie)
+    world["c"].start()
+    assert world.until(has(world["c"], 499), 15)
+    assert len(misses(world["c"])) <= 2
+
+
+def test_a_liar_that_alone_holds_old_values_cannot_trickle_them():
+    world = group("bracha", "byzantine:1", "abcd", SMALL, d=LARGE)
+    world["c"].stop()
+    send(world, "a", range(500))
+
+    def trickle(sender, receiver, section):
+        is_answer = sender == "d" and isinstance(section, Witness)
+        return [Witness(section.stream, section.start, section.items[:1]) if is_answer else section]
+
+    tamper(world, trickle)
+    world["c"].start()
+    assert world.until(has(world["c"], 499), 15)
+
+
+@pytest.mark.parametrize(
+    ("protocol", "fault", "pruners", "seconds"),
+    [("ring", "crash:1", "a", 4), ("ring", "crash:1", "a", 60), ("bracha", "byzantine:1", "ab", 60)],
+)
+def test_silent_links_make_a_member_skip_nothing_that_a_peer_holds(protocol, fault, pruners, seconds):
+    world = group(protocol, fault, "abcd", **dict.fromkeys(pruners, SMALL))
+    world["c"].stop()
+    send(world, "d", range(800), 400)
+    world.uplinks = dict.fromkeys("abd", TWO_MBIT)
+    world["c"].start()
+    assert world.until(lambda: world["c"].events, step=0.01)
+    until = world.now + seconds
+    world.delay = lambda sender, receiver, frame: max(until - world.now, 0.001) if receiver == "c" else 0.001
+    assert world.until(has(world["c"], 799))
+    assert numbers(world["c"]) == list(range(800))
+
+
+def test_the_only_holder_may_restart_while_a_member_fetches_from_it():
+    world = group("ring", "crash:1", "abcd", a=SMALL, b=SMALL)
+    world["c"].stop()
+    send(world, "a", range(800), 400)
+    world.uplinks = {"d": TWO_MBIT}
+    world["c"].start()
+    assert world.until(lambda: world["c"].events, step=0.01)
+    world["d"].stop()
+    world.run(6)
+    world["d"].start()
+    assert world.until(has(world["c"], 799))
+    assert numbers(world["c"]) == list(range(800))
+
+
+def test_payloads_that_were_pruned_after_they_were_witnessed_are_skipped_in_one_jump():
+    world = group("ring", "crash:2", "abcde", 200_000)
+    world["c"].stop()
+    for number in range(60):
+        world["a"].broadcast((b"%d" % number).ljust(4000 * (number % 2)))
+    world.run(1)
+    tamper(
+        world,
+        lambda sender, receiver, section: [] if receiver == "c" and isinstance(section, Chunk) else [section],
+    )
+    world["c"].start()
+    world.run(0.5)
+    world["e"].crash()
+    send(world, "a", range(60, 700))
+    del world.send
+    assert world.until(has(world["c"], 699), 15)
+    assert len(misses(world["c"])) <= 2
+
+
+def test_a_distant_member_does_not_chase_the_oldest_values_of_a_busy_origin():
+    world = group("bracha", "byzantine:1", "abcd", 400_000)
+    world["d"].stop()
+    counter = iter(range(1 << 20))
+    repeat(world, 0.025, lambda: world["a"].broadcast((b"%d" % next(counter)).ljust(2000)))
+    world.run(10)
+    world.delay = lambda sender, receiver, frame: 0.02 if "d" in (sender, receiver) else 0.001
+    world["d"].start()
+    assert world.until(lambda: payloads(world["d"]), step=0.005)
+    until = world.now + 10  # it is paused
+    world.delay = lambda sender, receiver, frame: max(until - world.now, 0.02) if receiver == "d" else 0.001
+    world.run(20)
+    assert numbers(world["d"])[-1] > numbers(world["b"])[-1] - 20
+    assert len(misses(world["d"])) <= 6
+
+
+# Values that few hold.
+
+
+def test_one_holder_and_one_pruner_prove_values_whose_digests_are_gone():
+    world = group("bracha", "byzantine:1", "abcd", b=SMALL)
+    send(world, "a", range(50))
+    world["c"].stop()
+    send(world, "a", range(50, 2000))
+    world["d"].crash()
+    world["c"].start()
+    send(world, "a", [2000])
+    assert world.until(has(world["c"], 2000), 15)
+    assert numbers(world["c"]) == list(range(2001))
+
+
+def test_a_summary_proves_no_list_but_the_true_one():
+    """The liar is the only holder, and swaps two values. Its own summary of them would make two witnesses."""
+    world = group("bracha", "byzantine:1", "abcd", SMALL, d=LARGE)
+    world["c"].stop()
+    send(world, "a", range(1600))
+    summaries = []
+
+    def swap(sender, receiver, section):
+        summaries.extend([section] * isinstance(section, Summary))
+        if sender == "d" and isinstance(section, Witness | Vouch) and section.start == 0:
+            section.items[:2] = section.items[1::-1]
+            listed = [digest(raw) for raw in section.items] if isinstance(section, Witness) else section.items
+            return [section, Summary(section.stream, 0, len(listed), digest(encode(listed)))]
+        return [section]
+
+    tamper(world, swap)
+    world["c"].start()
+    assert world.until(has(world["c"], 1599), 30)
+    assert summaries
+    assert numbers(world["c"]) == list(range(sum(misses(world["c"])), 1600))
+    assert misses(world["c"])
+
+
+def test_a_holder_that_has_skipped_into_a_block_leaves_nobody_stuck_there():
+    world = group("bracha", "byzantine:1", "abcd", SMALL, a=LARGE)
+    world["a"].stop()
+    send(world, "b", range(100))
+    world["a"].start()
+    assert world.until(has(world["a"], 99))
+    world["c"].stop()
+    send(world, "b", range(100, 1700))
+    world["d"].crash()
+    world["c"].limits = Limits()
+    world["c"].put_disk_back()
+    world["c"].events.clear()
+    world["c"].start()
+    assert world.until(has(world["c"], 1699), 40)
+    assert numbers(world["c"])[-1444:] == list(range(256, 1700))
+
+
+def test_members_prune_two_lanes_alike_in_whatever_order_they_got_them():
+    world = group("bracha", "byzantine:1", "abcd", 600_000)
+    world["c"].stop()
+    send(world, "a", range(1000), urgent=lambda number: number % 5 == 0)
+    world["c"].start()
+    assert world.settle()
+    send(world, "a", range(1000, 1600))
+    kept = [
+        {event.payload for event in node.machine.read(0)[0] if isinstance(event, Delivery)}
+        for node in world.nodes
+    ]
+    oldest_alarms = [min(int(payload) for payload in each if int(payload) % 5 == 0) for each in kept]
+    assert max(oldest_alarms) - min(oldest_alarms) < 200
+
+
+@pytest.mark.parametrize("restarts", [1, 6])
+def test_a_skip_keeps_an_origins_streams_in_order(restarts):
+    world = group("ring", "crash:2", "abcxy", 300_000)
+    send(world, "a", [0])
+    world["x"].stop()
+    send(world, "a", range(1, 400))
+    world["y"].stop()
+    for life in range(restarts):
+        world["a"].stop()
+        world["a"].start()
+        send(world, "a", range(400 + life * 100, 500 + life * 100))
+    send(world, "a", range(400 + restarts * 100, 1700))
+    world["y"].limits, world.uplinks = Limits(), {"y": 10_000}
+    for name in "yx":
+        world[name].start()
+    assert world.until(lambda: {399, 1699} <= set(numbers(world["x"])))
+    assert numbers(world["x"]) == sorted(numbers(world["x"]))
+    assert numbers(world["x"])[:400] == list(range(400))
+    assert all(isinstance(event, Delivery | Missed) for event in world["x"].events)
+
+
+def test_a_peer_whose_list_of_streams_was_cut_is_asked_for_it_again(monkeypatch):
+    monkeypatch.setattr(catchup, "UNKNOWN_STREAMS", 4)
+    world = group("bracha", "byzantine:1", "abcd")
+    for number in range(4):
+        for name in "abc":
+            send(world, name, [2 * number, 2 * number + 1], urgent=lambda number: number % 2)
+        world.add_epoch(source("bracha"), "byzantine:1", "abcd")
+        for node in world.nodes:
+            node.move()
+        world.run(3)
+    world["c"].crash()
+    world["d"].crash()
+    world["d"].put_disk_back()
+    world["d"].events.clear()
+    world.partition(["bd"])
+    world["d"].start()
+    world.run(1)
+    world.partition([])
+    assert world.until(lambda: len(payloads(world["d"])) == 24, 20)
+
+
+# Counts and ids.
+
+
+@pytest.mark.parametrize("kept", [64, 1])
+def test_a_count_of_missed_broadcasts_outlasts_the_history(monkeypatch, kept):
+    monkeypatch.setattr(log, "_KEPT_MISSES", kept, raising=False)
+    world = group("ring", "crash:1", "abc", SMALL)
+    for start in 0, 300, 600:
+        world["c"].stop()
+        send(world, "a", range(start, start + 200))
+        world["c"].start()
+        world.run(1)
+        send(world, "a", range(start + 200, start + 300))
+    world["c"].stop()
+    world["c"].position, world["c"].events = 0, []
+    world["c"].start()
+    assert world.settle()
+    assert sum(misses(world["c"])) + len(payloads(world["c"])) == 900
+
+
+def test_only_what_this_disk_accepted_counts_as_confirmed_once_it_is_pruned():
+    world = group("ring", "crash:1", "abc", SMALL)
+    node = world["a"]
+    kept = node.broadcast(b"kept")
+    world.run(1)
+    copy = node.copy_disk()
+    world.isolate("a")
+    lost = node.broadcast(b"lost")
+    world.run(1)
+    node.crash()
+    node.put_disk_back(copy)
+    node.start()
+    world.partition([])
+    foreign = world["b"].broadcast(b"another's")
+    send(world, "a", range(200))
+    node.stop()
+    node.start()
+    assert node.machine.is_confirmed(kept)
+    for unknown in lost, foreign, "00":
+        with pytest.raises(InputError):
+            node.machine.is_confirmed(unknown)
+
+
+# Health.
+
+
+def test_a_member_that_cannot_fetch_says_so_although_nothing_is_stable_without_it():
+    world = group("bracha", "byzantine:1", "abcd")
+    world["c"].stop()
+    send(world, "a", range(10))
+    world["d"].crash()
+    tamper(world, lambda sender, receiver, section: [] if isinstance(section, Ask) else [section])
+    world["c"].start()
+    assert not world.until(lambda: own_state(world["c"]) == "up", 20)
+    assert any("lacks broadcasts" in text for text in world["c"].alarms)
+    del world.send
+    world.run(3)
+    assert own_state(world["c"]) == "up"
+    assert not world["c"].machine.health().warnings
+
+
+@pytest.mark.parametrize("phase", [0, 1, 2])
+def test_a_new_member_is_up_nowhere_until_it_has_the_history(phase):
+    world = group("ring", "crash:1", "abc")
+    send(world, "a", range(200), 4000)
+    world.run(7 + phase)
+    world.uplinks = dict.fromkeys("abc", TWO_MBIT // 4)
+    world.add_epoch(source("ring"), "crash:1", "abcd")
+    world["d"].start(first_start=True)
+    for name in "abc":
+        world[name].move()
+    assert world.until(lambda: any(node.machine.health().members.get("d") == "up" for node in world.nodes))
+    assert len(payloads(world["d"])) == 200
