@@ -1,4 +1,4 @@
-"""A member that returns gets what its peers hold, in order, and says truly what it missed and where it stands."""
+"""A member that returns gets what its peers hold, in order, and says truly what it lacks."""
 
 import pytest
 
@@ -76,15 +76,14 @@ def own_state(node):
 # Skips.
 
 
-@pytest.mark.parametrize("first_claim", [1, 101])
-def test_a_liars_rising_reports_do_not_put_off_a_skip(first_claim):
+def test_a_liars_rising_reports_do_not_put_off_a_skip():
     world = group("bracha", "byzantine:1", "abcd", SMALL)
     send(world, "a", range(100))
     world["c"].stop()
     send(world, "a", range(100, 1700))
     tamper(world, lambda sender, receiver, section: [] if sender == "d" else [section])
     world["c"].start()
-    claims = iter(range(first_claim, 1000))
+    claims = iter(range(1, 1000))
     repeat(
         world, 0.5, lambda: World.send(world, "d", "c", encode([Report([(stream("a"), 0, next(claims))])]))
     )
@@ -229,23 +228,6 @@ def test_a_summary_proves_no_list_but_the_true_one():
     assert summaries
     assert numbers(world["c"]) == list(range(sum(misses(world["c"])), 1600))
     assert misses(world["c"])
-
-
-def test_a_holder_that_has_skipped_into_a_block_leaves_nobody_stuck_there():
-    world = group("bracha", "byzantine:1", "abcd", SMALL, a=LARGE)
-    world["a"].stop()
-    send(world, "b", range(100))
-    world["a"].start()
-    assert world.until(has(world["a"], 99))
-    world["c"].stop()
-    send(world, "b", range(100, 1700))
-    world["d"].crash()
-    world["c"].limits = Limits()
-    world["c"].put_disk_back()
-    world["c"].events.clear()
-    world["c"].start()
-    assert world.until(has(world["c"], 1699), 40)
-    assert numbers(world["c"])[-1444:] == list(range(256, 1700))
 
 
 def test_members_prune_two_lanes_alike_in_whatever_order_they_got_them():

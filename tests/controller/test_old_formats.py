@@ -2,7 +2,8 @@
 
 Format 1 is of version 0.1.0. Format 2 is of 0.2.0 and 0.3.0; its copies were taken from running members, so
 they have entries in the redo file. In both, d stopped before b's broadcast, and a's last one was accepted
-with nobody left to confirm it.
+with nobody left to confirm it. Format 3 is that folder after 0.4.0 has run on it in the same way, with a
+payload at c that belongs to nothing.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ import pytest
 from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.machine.store import PART
 from tests.controller.rig import Rig, numbered, until
 
 
@@ -49,8 +51,30 @@ async def test_nothing_is_lost_or_doubled(tmp_path, number):
         assert named[0] == named[1] == named[2]
 
 
-async def test_positions_and_ids_stay_as_the_program_has_saved_them(tmp_path):
-    async with unpacked(tmp_path, 2) as rig:
+async def test_nothing_of_format_3_is_lost_but_a_payload_that_belongs_to_nothing(tmp_path):
+    async with unpacked(tmp_path, 3) as rig:
+        await asyncio.gather(*map(rig.start, rig.names))
+        await until(lambda: all(len(rig.payloads(name, "a")) == 5 for name in rig.names))
+        await rig.settle()
+        for name in rig.names:
+            assert rig.payloads(name, "a") == [*numbered(3), b"unconfirmed", b"pending " * 1000]
+            assert rig.payloads(name, "b")[1:] == [b"of 0.4.0", b"large " * 4000, b"d was down again"]
+            assert rig.payloads(name, "c") == [b"file " * 8000, b"second " * 3000]
+        assert b"leaked" not in dict(rig.nodes["c"]._store.scan(PART)).values()
+
+
+@pytest.mark.parametrize("number", [2, 3])
+async def test_a_converted_history_takes_no_more_room_than_it_did(tmp_path, number):
+    """Version 0.3.0 counted 128 bytes for each entry, besides its payload."""
+    async with unpacked(tmp_path, number) as rig:
+        await rig.start("b", read=False)
+        old = [each for each in rig.machine("b").streams if each.name.origin == "a" and not each.name.epoch]
+        assert sum(each.size for each in old) == sum(each.base for each in old) * (128 + len(b"alarm 0")) > 0
+
+
+@pytest.mark.parametrize("number", [2, 3])
+async def test_positions_and_ids_stay_as_the_program_has_saved_them(tmp_path, number):
+    async with unpacked(tmp_path, number) as rig:
         for name, before in json.loads((tmp_path / "events.json").read_text()).items():
             await rig.start(name, read=False)
             await rig.stop(name)  # the converted folder must open again
