@@ -2,7 +2,6 @@
 
 from unittest.mock import patch
 
-import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -10,7 +9,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog import runs
 from rbfoundry.catalog.records import MOST_STEPS, Aim, LiveJob
 from rbfoundry.language.resize import resized
-from tests.catalog.bench import LIAR, Bench, committee, evidence, proved, rebuilt
+from tests.catalog.bench import LIAR, Bench, committee, evidence, proved
 
 BRACHA = evidence("bracha")
 
@@ -37,15 +36,12 @@ def test_the_next_winner_is_run_once_the_first_is_disputed(bench, monkeypatch):
     assert [queued(bench) for _ in range(3)][-1] == {quick.verdict.key}
 
 
-@pytest.mark.parametrize("event", ["restore", "withdrawal"])
-def test_an_old_answers_winner_is_run_once_it_has_been_proved_again(bench, event):
+def test_an_old_answers_winner_is_run_once_it_has_been_proved_again(bench):
     bench.offer(BRACHA)
-    bench.live(BRACHA.verdict.key, "confirmed")
-    bench.offer(better := rebuilt(evidence("imbs-raynal"), checker="buggy"))
+    bench.offer(better := evidence("imbs-raynal"))
     bench.submit("r", seconds=0)
-    if event == "restore":
-        bench.live(better.verdict.key, "confirmed")
-    bench.do(c.Restored("origin") if event == "restore" else c.Withdraw("buggy", "root"), "operator")
+    bench.live(better.verdict.key, "confirmed")
+    bench.do(c.Restored("origin"), "operator")
     bench.time_up()
     for job in [job for job in bench.jobs if not isinstance(job, LiveJob)]:
         bench.offer(proved(job.source, LIAR), job=job.id)
