@@ -50,6 +50,7 @@ def test_other_columns_that_are_read(tmp_path, titles, cells, fault, steps):
         ("Max failures,Max crashes,Max liars", "3,2,1"),
         ("Kind,Max liars,Count", "crash or byzantine,2,1"),
         ("Kind,Max failures", "2 crashes,10"),
+        ("Kind,Faults (forged)", "3 crashes,3"),
     ],
 )
 def test_a_count_beside_other_numbers_is_not_ignored(tmp_path, titles, cells):
@@ -74,6 +75,11 @@ def test_a_count_beside_other_numbers_is_not_ignored(tmp_path, titles, cells):
         ("Budget 2027", "40"),
         ("Controllers 2027", "12"),
         ("Max hops", "2"),
+        ("Deadline (rounds)", "2"),
+        ("Max sabotaged", "1"),
+        ("Threat", "insider attack"),
+        ("Delivery", "uniform"),
+        ("Notes", "at most 2 steps"),
         ("Latency limit (rounds)", "2"),
     ],
 )

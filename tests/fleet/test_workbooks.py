@@ -1,11 +1,13 @@
 """A workbook is read as a person sees it, whichever program wrote it."""
 
 import zipfile
+from contextlib import nullcontext
 
 import openpyxl
 import pytest
 import xlsxwriter
 
+from rbfoundry.core.errors import InputError
 from tests.fleet.inventories import read, sizes, workbook
 
 BY_GROUP = ["Group", "Controllers", "Failure kind", "Budget"]
@@ -150,3 +152,31 @@ def test_joined_sheets_in_any_order_and_with_a_column_of_only_one(tmp_path):
     options = {"sheets": tuple(sheets), "columns": {"budget": "Allowance"}, "rosters": True}
     (group,) = read(tmp_path, tmp_path / "fleet.xlsx", **options).groups
     assert (group.problem, group.budget, len(group.roster)) == (None, 100, 5)
+
+
+@pytest.mark.parametrize(
+    ("name", "rows", "is_refused"),
+    [
+        ("Security", [["Group", "Max liars"], ["North", 1]], True),
+        ("Sheet2", [["Group", "Controller"], ["North", "C9"]], True),
+        ("Addresses", [["Group", "Controller", "IP"], ["North", "C1", "10.0.0.1"]], False),
+        ("Retired", [["Group", "Controller"], ["North", "C9"]], False),
+        ("Figures", [["Group", "Outages"], ["North", 4]], False),
+    ],
+)
+def test_another_sheet_that_adds_to_a_group_is_not_passed_over(tmp_path, name, rows, is_refused):
+    def decorate(book, _):
+        sheet = book.add_worksheet(name)
+        for number, row in enumerate(rows):
+            sheet.write_row(number, 0, row)
+
+    path = workbook(tmp_path, seven(), decorate)
+    with pytest.raises(InputError, match="several sheets") if is_refused else nullcontext():
+        assert sizes(read(tmp_path, path)) == {"North": 7}
+    assert sizes(read(tmp_path, path, sheets=("Sheet1",))) == {"North": 7}
+
+
+def test_a_forms_unused_rows(tmp_path):
+    rows = [[*row, "=1+1", False] for row in [*seven(), *[[None] * 5] * 3]]
+    rows[0][5:] = "Load", "Visited"
+    assert sizes(read(tmp_path, workbook(tmp_path, rows))) == {"North": 7}

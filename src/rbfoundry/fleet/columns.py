@@ -137,10 +137,11 @@ def _layout(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: boo
     if not layout or not below or not _continues(layout, below):
         return layout
     titles, top = [], ""
-    for own, lower in zip_longest(row.cells, below.cells, fillvalue=""):
+    for column, (own, lower) in enumerate(zip_longest(row.cells, below.cells, fillvalue="")):
         top = own or top * bool(lower)  # A title may span several of the lower row's.
         lower = lower.strip("()[]")
-        stands_alone = not top or (not own and ranks(lower)) or (ranks(lower) and not ranks(top))
+        spans = below.cell(column + 1) and not row.cell(column + 1)
+        stands_alone = not top or (not own and ranks(lower)) or (spans and ranks(lower) and not ranks(top))
         titles.append(lower if stands_alone else f"{top} ({lower})" if lower and lower != top else top)
     # The engineer names a column by its upper title.
     letters = {role: letter(layout.candidates[role][0]) for role in layout.overrides if role in layout.chosen}
@@ -183,10 +184,18 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
             and not _numbers_the_rows(layout, index)
         }
         if fits and role not in met:
-            found[role] = [index for index, rank in fits.items() if rank == min(fits.values())]
+            best = [index for index, rank in fits.items() if rank == min(fits.values())]
+            is_tied = role in NUMBERS and len(best) > 1  # "Units" may hold no number at all
+            counting = [one for one in best if is_tied and re.search(r"\d", "".join(_sample(layout, one)))]
+            found[role] = counting or best
         if "group" not in found:
             return None
     return layout if len(found) > 1 else None
+
+
+def _sample(layout: Layout, column: int) -> list[str]:
+    start = layout.header.number
+    return [row.cell(column) for row in layout.sheet.rows[start : start + _ROWS_SAMPLED]]
 
 
 def _numbers_the_rows(layout: Layout, column: int) -> bool:
@@ -194,8 +203,7 @@ def _numbers_the_rows(layout: Layout, column: int) -> bool:
     name = plain_name(layout.header.cell(column))
     if name not in ("n", "number"):
         return False
-    rows = layout.sheet.rows[layout.header.number : layout.header.number + _ROWS_SAMPLED]
-    numbers = [int(cell) for row in rows if re.fullmatch(r"\d{1,9}", cell := row.cell(column).rstrip("."))]
+    numbers = [int(cell.rstrip(".")) for cell in _sample(layout, column) if re.fullmatch(r"\d{1,9}\.?", cell)]
     rises = [later - earlier == 1 for earlier, later in pairwise(numbers)]
     counts_up = len(rises) > 1 and 3 * sum(rises) > 2 * len(rises)
     leads = column < (layout.column("group") or 0)

@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 from rbfoundry.fleet.columns import Layout
 from rbfoundry.fleet.sheets import Row
@@ -62,6 +62,7 @@ class Listing:
         return [entry for entry in self.entries if entry.has_column("controller") and not entry.is_heading]
 
 
+@lru_cache(maxsize=4096)
 def shape(text: str) -> str:
     """What names of one kind have in common: "RTU-12" and "IED-3" are both "a-9"."""
     return re.sub(r"\d+", "9", re.sub(r"[^\W\d_]+", "a", text))

@@ -15,7 +15,7 @@ from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, UNIT, plain_name
-from rbfoundry.fleet.workbook import HIDDEN, RULED
+from rbfoundry.fleet.workbook import HIDDEN
 
 Inactive = Literal["skip", "count"]
 
@@ -56,7 +56,8 @@ _IN_SERVICE = re.compile(
 _NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
 _NOT_IN_SERVICE = ("no", "n", "false", "0")
 _GREY = ("grey", "shaded")
-_LEGEND = re.compile(rf"\b{_GONE}")
+_RULED = "formatted"  # the mark of conditional formatting
+_MENTIONS_GONE = re.compile(rf"\b(?:{_GONE}|replaced by|superseded)")
 
 
 class _Doubt(NamedTuple):
@@ -97,10 +98,12 @@ def _leave_out(listing: Listing, gone: set[int]) -> None:
     """What only a retired controller's row says of its group still holds."""
     live = [entry for entry in listing.entries if id(entry) not in gone]
     if live and any(id(entry) not in gone for entry in listing.members):
-        lacking = [role for role in (*GROUP_ROLES, "port") if not any(entry[role] for entry in live)]
-        for entry in listing.members:
+        lacking = [role for role in GROUP_ROLES if not any(entry[role] for entry in live)]
+        for index, entry in enumerate(listing.members):
             if id(entry) in gone:
-                entry.update({role: "" for role in entry if role not in lacking and role != "group"})
+                has_the_port = index == 0 and not any(one["port"] for one in live)
+                kept = ("group", *lacking, *["port"] * has_the_port)
+                entry.update({role: "" for role in entry if role not in kept})
                 entry.is_heading = True
         live = [entry for entry in listing.entries if id(entry) not in gone or entry.is_heading]
     listing.entries = live
@@ -170,7 +173,11 @@ class _Judge:
         is_yes_or_no = column in entry.layout.unread and _WORKING_TITLE.fullmatch(
             plain_name(entry.layout.header.cell(column))
         )
-        return None if is_yes_or_no and not _wording(text) else _Doubt(_has(entry, column), cell)
+        return (
+            None
+            if is_yes_or_no and re.search(r"\d", text) and not _wording(text)
+            else _Doubt(_has(entry, column), cell)
+        )
 
     def _by_words(self, entry: Entry, column: int, is_working: bool) -> _Doubt | None:
         """For a cell outside the status columns, which may speak of something else than the controller."""
@@ -189,7 +196,9 @@ class _Judge:
             return _Doubt(
                 _has(entry, column), cell, f"if that is a status, pass --column status={letter(column)}"
             )
-        wording = "gone" if _is_gone_title(title) and not _NO.fullmatch(text) else _wording(text)
+        wording = _wording(text)
+        if _is_gone_title(title) and not _NO.fullmatch(text):  # a tick or a date, or else a doubt
+            wording = wording or ("gone" if re.search(r"^(yes|y|true|1|x)$|\d.*\d", text) else "unclear")
         if not wording:
             return None
         name = plain_name(title)
@@ -208,7 +217,7 @@ class _Judge:
     def by_colour(self, listing: Listing) -> dict[int, _Doubt]:
         """A colour is only a style if all of a group's controllers have it, or if every other row does."""
         entries = [entry for entry in listing.members if entry["controller"]]
-        if not entries or not (sheet := entries[0].layout.sheet).marks:
+        if not entries or not ((sheet := entries[0].layout.sheet).marks or sheet.rules):
             return {}
         marks = [_mark(entry) for entry in entries]
         doubts: dict[int, _Doubt] = {}
@@ -216,11 +225,11 @@ class _Judge:
             plain = [(entry, its) for entry, its in zip(entries, marks, strict=True) if its in (None, mark)]
             bands = {(entry.row.number + (its == mark)) % 2 for entry, its in plain}
             is_style = all(its == mark for _, its in plain) or (
-                len(bands) == 1 and mark not in ("grey", RULED)
+                len(bands) == 1 and mark not in ("grey", _RULED)
             )
-            if is_style or not (mark in (*_GREY, "red", RULED) or self._has_legend(sheet)):
+            if is_style or not (mark in (*_GREY, "red", _RULED) or self._has_legend(sheet)):
                 continue
-            text = "has conditional formatting that may mark it" if mark == RULED else f"is coloured {mark}"
+            text = "has conditional formatting that may mark it" if mark == _RULED else f"is coloured {mark}"
             if why := _Doubt("is greyed out") if mark in _GREY else self._by_mark(mark, text):
                 doubts |= {id(entry): why for entry, its in plain if its == mark}
         return doubts
@@ -236,7 +245,7 @@ class _Judge:
             data = {entry.row.number for layout in layouts for entry in self._rows[layout]}
             data.update(layout.header.number for layout in layouts)
             self._legends[sheet.name] = any(
-                _LEGEND.search(fold(cell))
+                _MENTIONS_GONE.search(fold(cell))
                 for row in sheet.rows
                 if row.number not in data
                 for cell in row.cells
@@ -245,8 +254,13 @@ class _Judge:
 
 
 def _mark(entry: Entry) -> str | None:
-    marks = entry.layout.sheet.marks.get(entry.row.number, {})
-    return marks.get(entry.layout.candidates["controller"][0])
+    sheet, row, column = entry.layout.sheet, entry.row, entry.layout.candidates["controller"][0]
+    mark = sheet.marks.get(row.number, {}).get(column)
+    is_ruled = any(
+        row.number in rule.rows and column in rule.columns and rule.may_hold(row.cells, column)
+        for rule in sheet.rules
+    )
+    return _RULED if is_ruled and mark not in ("struck", "grey") else mark
 
 
 def _has(entry: Entry, column: int) -> str:
@@ -266,6 +280,6 @@ def _is_gone_title(title: str) -> bool:
 @lru_cache(maxsize=4096)
 def _wording(text: str) -> Literal["gone", "unclear"] | None:
     """ "Removed in May" says that the controller is gone. "Old modem removed" may not."""
-    if _OF_ANOTHER.match(text):
+    if not _MENTIONS_GONE.search(text) or _OF_ANOTHER.match(text):
         return None
     return "gone" if _SAYS_GONE.search(text) else "unclear" if _MAY_SAY_GONE.search(text) else None

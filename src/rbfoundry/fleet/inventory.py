@@ -24,9 +24,13 @@ from rbfoundry.fleet.listings import sort_rows
 from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
 from rbfoundry.fleet.sheets import fold, read_sheets, tidy
-from rbfoundry.fleet.titles import ROLES
+from rbfoundry.fleet.titles import ROLES, concern
 
 T = TypeVar("T")
+
+_ABOUT_OTHER_TIMES = re.compile(
+    r"\b(old|archiv|histor|log|change|previous|retired|decom|removed|spare|stock|planned|example|incident)"
+)
 
 
 @dataclass(frozen=True)
@@ -116,7 +120,7 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
     if not wanted:
         layouts.sort(key=lambda layout: (layout.coverage, len(layout.candidates)), reverse=True)
         best, rivals = layouts[0], [layout for layout in layouts[1:] if layout.sheet.name]
-        if rivals and (best.coverage < 4 or rivals[0].coverage == 4):
+        if rivals and (best.coverage < 4 or any(_adds_to(rival, best) for rival in rivals)):
             choices = " ".join(f'--sheet "{layout.sheet.name}"' for layout in layouts)
             raise InputError(f"{path}: several sheets list groups; pass one or more of {choices}")
         notes += [f'sheet "{layout.sheet.name}" is not read; add it with --sheet' for layout in rivals]
@@ -126,6 +130,29 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
             raise InputError(f"{path}: {layout.sheet.damage}")
         layout.require_unambiguous()
     return layouts
+
+
+def _adds_to(other: Layout, best: Layout) -> bool:
+    """Whether another sheet has groups of its own, or more requirements or controllers for the best one's."""
+    if other.coverage == 4:
+        return True
+    if _ABOUT_OTHER_TIMES.search(fold(other.sheet.name or "")):
+        return False
+    lacking = (other.candidates.keys() - best.candidates.keys()) & {"liars", "crashes", "uniform", "steps"}
+    if any(concern(other.chosen[role]) for role in lacking):
+        return True
+    if "controller" not in other.candidates.keys() & best.candidates.keys():
+        return False
+    more, known = (
+        {
+            (fold(row.cell(layout.column("group"))), name)
+            for row in layout.sheet.rows[layout.header.number :]
+            if (name := fold(row.cell(layout.column("controller"))))
+        }
+        for layout in (other, best)
+    )
+    groups, names = {group for group, _ in known}, {name for _, name in known}
+    return any(group and group in groups and name not in names for group, name in more)
 
 
 class _GroupReader:

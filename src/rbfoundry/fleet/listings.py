@@ -34,10 +34,17 @@ def _entries(best: Layout, prefix: str, notes: list[str]) -> list[Entry]:
     titles: list[Entry] = []
     layout = None if best.header.number else best
     for row in best.sheet.rows:
-        if not any(row.cells) or (layout and row.number <= layout.header.number):
+        if layout and row.number <= layout.header.number:
             continue
-        again = best if row.number == best.header.number else (layout or best).restarted_at(row)
-        if again := again or (layout is not best and best.restarted_at(row)) or None:
+        if row.number == best.header.number:
+            again: Layout | None = best
+        elif not any(row.cells):
+            continue
+        else:
+            again = best.restarted_at(row) or (
+                layout.restarted_at(row) if layout and layout is not best else None
+            )
+        if again:
             if entries:
                 notes.append(f"{prefix}row {row.number} is a header again, for the rows below it")
             layout = again
@@ -144,26 +151,31 @@ def _may_be_a_header(entry: Entry) -> bool:
 
 
 def _find_headings(table: Table, blocks: list[tuple[Listing, list[Entry]]], fills_down: bool) -> None:
-    """A row with no controller is a heading if every group has one, or if it holds only the group's name."""
+    """A row with no controller opens or closes its group only if that is the file's custom."""
     firsts = {id(listing): block[0] for listing, block in reversed(blocks)}.values()
-    is_custom = not any(first["controller"] for first in firsts) and (fills_down or len(firsts) > 1)
-    for index, (_, block) in enumerate(blocks):
-        for entry in [block[0], *block[1:][-1:]]:
-            if entry["controller"]:
-                continue
-            is_first = entry is block[0]
+    all_have_one = not any(first["controller"] for first in firsts) and (fills_down or len(firsts) > 1)
+    for edge in (0, -1):
+        rows = [(block[edge], block) for _, block in blocks if not block[edge]["controller"]]
+        for entry, block in rows:
             is_bare = not any(entry[role] for role in (*GROUP_ROLES, "size", "status"))
-            is_device = table.describes_a_device(entry, by_identity=is_first) or entry["address"]
-            entry.is_heading = (is_bare and not is_device) or (
-                is_first
-                and is_custom
-                and (len(firsts) > 1 or not is_device)
-                and (len(block) > 1 or fills_down)
-            )
-            if is_first and is_bare and fills_down and not is_custom and index and len(block) > 1:
-                doubt = f'{entry.place}: "{entry["group"][:60]}" may be a new group or a remark'
-                blocks[index - 1][0].doubts.append(doubt)
-                blocks[index][0].doubts.append(doubt)
+            is_device = entry["address"] or table.describes_a_device(entry, by_identity=entry is block[0])
+            if is_bare and not is_device:
+                entry.is_heading |= 2 * len(rows) >= len(firsts) or len(block) == 1
+            if edge == 0 and all_have_one and (len(firsts) > 1 or not is_device):
+                entry.is_heading |= len(block) > 1 or fills_down
+    for (above, before), (listing, block) in pairwise(blocks if fills_down else ()):
+        # A remark in the groups' column would take the rows below it from their group.
+        name, others = block[0]["group"], (before[0]["group"], blocks[0][1][0]["group"])
+        is_odd = name[:1].islower() and not any(other[:1].islower() for other in others)
+        asks_nothing = _asks(before) and not _asks(block)
+        if len(block[0].filled) == 1 < len(block) and (is_odd or asks_nothing or not all_have_one):
+            doubt = f'{block[0].place}: "{name[:60]}" may be a new group or a remark'
+            above.doubts.append(doubt)
+            listing.doubts.append(doubt)
+
+
+def _asks(block: list[Entry]) -> bool:
+    return any(entry[role] for entry in block for role in GROUP_ROLES)
 
 
 def _doubt_blanks(blocks: list[tuple[Listing, list[Entry]]]) -> None:

@@ -14,6 +14,7 @@ _RANGE = re.compile(
     r"\.\.|\d (to|through|thru) |^(?P<stem>.*\D)\d+ ?[-\u2013] ?(?P=stem)\d+$|\(x ?\d+\)|\(\d+ ?x\)|\xd7"
 )
 _TIMES = re.compile(r" x ?\d$|^\d ?x ")
+_ONE_WORD = re.compile(r"[\w.-]+")
 _JOINT = re.compile(r" ?([,;/&+|]| and ) ?")
 _ABBREVIATION = re.compile(r"(?<![\w-])([a-z])[/&]([a-z])(?= \w)")  # "I/O unit", "P&C 2"
 _WHERE = re.compile(
@@ -83,7 +84,10 @@ def _may_be_a_total(entry: Entry, entries: list[Entry], above: int) -> bool:
         return False
     others = [other for other in entries if other is not entry]
     is_alike = any(one["controller"].isdigit() and len(one["controller"]) <= len(cell) + 1 for one in others)
-    return not is_alike or len(entry.filled) < min(len(other.filled) for other in others)
+    return not is_alike or any(
+        not entry.row.cell(column) and all(other.row.cell(column) for other in others)
+        for column in entry.layout.valued
+    )
 
 
 def _is_another(entry: Entry, other: Entry, name: str, repeats: int) -> bool:
@@ -137,6 +141,8 @@ def _differences(entry: Entry, other: Entry, repeats: int) -> list[int]:
 def _names(entry: Entry, texts: set[str], shapes: Counter[str]) -> list[str]:
     """Both "C1/C2" and "east, west" are two controllers, and "Relay 1, bay 2" is one."""
     text = fold(entry["controller"])
+    if _ONE_WORD.fullmatch(text):
+        return [text]
     lines = [fold(line) for line in entry.row.lines(entry.layout.candidates["controller"][0])]
     pieces = _JOINT.split(_ABBREVIATION.sub(r"\1\2", text))
     parts, joints = [part.strip() for part in pieces[::2] if part.strip()], set(pieces[1::2])

@@ -11,31 +11,33 @@ from itertools import pairwise
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.entries import FAULT_ROLES, NO_NAME, Entry, shape
-from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.sheets import UNCALCULATED, fold
 from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, UNIT, plain_name
 
 TALLY = re.compile(rf"1 {UNIT}|\d+ {UNIT}s")
 _TOTAL_WORD = r"(?:(?:grand|sub|group|fleet)[ -]?)?totals?|sum|summe|gesamt"
 _ONLY_TOTAL = re.compile(rf"(?:{_TOTAL_WORD}):?")
+_FIGURE = re.compile(rf"(?:(?:number|no\.?) of \w+|groups|rows|records|{UNIT}s):? \d+")
 # A spreadsheet program's own subtotals are called "North Count" and "Grand Count".
 _MENTIONS_TOTAL = re.compile(rf"\b(?:{_TOTAL_WORD})\b|\scount$|^count\b")
 _TOTAL_OF = re.compile(
     rf"{_MENTIONS_TOTAL.pattern}|\b(of|for|all|the|grand|fleet|groups?|{UNIT}s|{REGION}|\d+)\b"
 )
 _MARKED = re.compile(r"[*(\[=_~<>\u2020\u2021\u2022!\u2013\u2014-]|#(?!\d)|//|\d\) |.*:$")
+_NUMBERED = r"notes?|remarks?|page|rev|revision|version|date|draft|sheet"
 _LABELLED = re.compile(
-    r"(notes?|n\.?b|remarks?|comments?|legend|key|sources?|page|rev|revision|version|date|draft|author|owner"
-    rf"|contact|sheet|file|report|summary|classification|groups|rows|records|{UNIT}s)"
-    r"( ?[:.]| [-\d]| history|$)|number of "
+    rf"({_NUMBERED}|comments?|legend|key|sources?|author|owner|contact|file|report|summary|classification"
+    rf"|groups|rows|records|{UNIT}s)( ?[:.]| -| history|$)|({_NUMBERED}) \d|number of |n\.?b\b[.: ]"
 )
 _REMARKS = re.compile(
     r"\b(exported|generated|printed|prepared|approved|checked|reviewed|updated|created|issued|extracted|added"
-    r"|confidential|internal|restricted|proprietary|copyright|continued|end of|as of"
+    r"|confidential|internal|restricted|proprietary|copyright|continued|moved|end of|as of"
     r"|rows? (selected|affected)"
-    r"|is|are|was|were|be|will|must|has|have|see|please|do not)\b|\xa9"
+    r"|is|are|was|were|be|will|must|has|have|see|please|do not)\b|\xa9|^(to|for|from|if|not) "
 )
 _SECTION = re.compile(rf"\b({REGION}|section|groups|sites|substations|stations|additions)\b")
 _DEVICE = re.compile(rf"\b({UNIT}|gateway|ctrl)\b")
+_PREFILLED = ("", "0", "False", "FALSE", UNCALCULATED)  # what formulas leave in a form's unused rows
 _SHORT = 4  # words in a name
 
 
@@ -100,16 +102,20 @@ class Table:
         """Whether a row has a cell like the controllers' own, or `by_identity`, one like a serial number."""
         for column, (values, shapes) in self._details.items():
             cell = entry.row.cell(column)
-            if not cell or re.fullmatch(r"\d{1,5}([.,]\d+)?", cell):  # a row's number, or a sum
+            if cell in _PREFILLED:
                 continue
             is_new = cell not in values and "9" in shape(cell) and shape(cell) in shapes
+            if re.fullmatch(r"\d{1,5}([.,]\d+)?", cell):  # A sum tells nothing, and a row's number little.
+                is_new = is_new and column == 0 and len(entry.filled) > 1 and not by_identity
             if is_new or (cell in values and not by_identity):
                 return True
         return False
 
     def _is_total(self, entry: Entry) -> bool:
         group, controller = fold(entry["group"]), fold(entry["controller"])
-        if _ONLY_TOTAL.fullmatch(controller):
+        if _ONLY_TOTAL.fullmatch(controller) or _ONLY_TOTAL.fullmatch(fold(entry["kind"])):
+            return True
+        if len(filled := entry.filled) == 2 and _FIGURE.fullmatch(fold(" ".join(filled))):
             return True
         if _ONLY_TOTAL.fullmatch(group):
             return not (entry["kind"] and self._is_named_alike(controller))
@@ -118,7 +124,8 @@ class Table:
         if TALLY.fullmatch(controller) and not self.describes_a_device(entry):
             return True
         label = next(filter(_MENTIONS_TOTAL.search, (group, controller, fold(entry.filled[0]))), None)
-        if not label or (re.search(r"[^\W\d]", controller) and not _MENTIONS_TOTAL.search(controller)):
+        is_named = re.search(r"[^\W\d]", controller) and not _MENTIONS_TOTAL.search(controller)
+        if not label or is_named or _DEVICE.fullmatch(controller.rpartition(" ")[2]):
             return False
         # "Total Refinery" is a name, unless other rows speak of a refinery.
         subject = " ".join(re.findall(r"\w+", _TOTAL_OF.sub("", label)))
@@ -129,10 +136,20 @@ class Table:
         is_unnamed = all(entry[role][:1] in ("", "(", "[", "-") for role in ("group", "controller"))
         return is_unnamed and not re.search(r"\d", "".join(entry.row.cells))
 
+    def _opening(self, entry: Entry) -> str:
+        """What the row starts with. A controller's own remark may stand before its name."""
+        titles = self._layout.header
+        own = [
+            cell
+            for column, cell in enumerate(entry.row.cells)
+            if cell and not (titles.cell(column) and REMARKS.fullmatch(plain_name(titles.cell(column))))
+        ]
+        return fold((own or entry.filled)[0])
+
     def _is_footer(self, entry: Entry, has_begun: bool) -> bool:
         """For a row under the table, after a blank row or a remark."""
-        group, controller, text = fold(entry["group"]), fold(entry["controller"]), fold(entry.filled[0])
-        if _stem(controller) in self._stems:
+        group, controller, text = fold(entry["group"]), fold(entry["controller"]), self._opening(entry)
+        if _stem(controller) in self._stems or (not has_begun and self._continues_the_table(entry)):
             return False
         if _is_worded_as_a_remark(text) or not (group or controller):
             return not (entry["address"] and self.describes_a_device(entry))
@@ -147,9 +164,13 @@ class Table:
         is_group = "9" in _stem(group) and _stem(group) in self._group_stems and not self._rows_of[group]
         return not (is_group or self.describes_a_device(entry) or (group and has_value and not has_begun))
 
+    def _continues_the_table(self, entry: Entry) -> bool:
+        is_a_tag = re.fullmatch(r"(?=.*\d)(?=.*[^\W\d])[\w-]+", entry["controller"])
+        return bool(is_a_tag) or self._asks_as_others_do(entry)
+
     def _is_remark(self, entry: Entry, index: int, is_last: bool) -> bool:
         """For a row within the table, or right under it."""
-        group, controller, text = fold(entry["group"]), fold(entry["controller"]), fold(entry.filled[0])
+        group, controller, text = fold(entry["group"]), fold(entry["controller"]), self._opening(entry)
         if len(entry.filled) > 1 or not (group or controller):
             if entry["kind"] and (cells.reads(cells.failure_kind, entry["kind"]) or not is_last):
                 return False
@@ -157,7 +178,9 @@ class Table:
                 return False
             if not (group or controller):
                 asks = not is_last and any(cells.reads(cells.fault_count, entry[one]) for one in FAULT_ROLES)
-                return not (asks or self.describes_a_device(entry))
+                return not (
+                    asks or self.describes_a_device(entry, by_identity=is_last and not self._fills_down)
+                )
             is_known = self._rows_of[group] > bool(controller) or (
                 controller and not is_last and self._fills_down
             )
@@ -194,11 +217,9 @@ class Table:
             return False
         if not self._fills_down and not re.search(r"\d", text):
             return True
-        if (
-            (self._is_first_column and (" " in text or text.isalpha()))
-            or not _is_short(text)
-            or text.isdigit()
-        ):
+        is_in_words = (" " in text or text.isalpha()) and not (self._has_free_names and text.count(" ") < 2)
+        is_a_sum = re.fullmatch(r"\d{1,6}", text) and int(text) <= len(self._entries)
+        if (self._is_first_column and is_in_words) or not _is_short(text) or is_a_sum:
             entry.doubt = _either(entry)
         return False
 
@@ -211,7 +232,9 @@ class Table:
         return shape(controller) in self._shapes
 
     def _asks_as_others_do(self, entry: Entry) -> bool:
-        return any((role, entry[role]) in self._requirements for role in FAULT_ROLES)
+        return any(
+            (role, entry[role]) in self._requirements for role in FAULT_ROLES if entry[role] not in _PREFILLED
+        )
 
     @cached_property
     def _rows_of(self) -> Counter[str]:
@@ -222,16 +245,18 @@ class Table:
 
     @cached_property
     def _names(self) -> list[str]:
-        """Of the rows that are surely controllers, and of any others that come three or more alike."""
-        named = [entry for entry in self._entries if entry["controller"]]
-        texts = [fold(entry["controller"]) for entry in named]
-        stems = Counter(_stem(text) for text in texts if not _LABELLED.match(text))
-        return [
-            name
-            for entry in named
-            if (stems[_stem(name := fold(entry["controller"]))] > 2 and not name.isdigit())
-            or self._is_sure(entry)
-        ]
+        """Of the rows that are surely controllers, and of others that come three or more alike."""
+        named = [(fold(entry["controller"]), entry) for entry in self._entries if entry["controller"]]
+        texts = [text for text, _ in named if not _is_worded_as_a_remark(text)]
+        stems, shapes = Counter(map(_stem, texts)), Counter(map(shape, texts))
+        usual = {text for text in texts if 2 * shapes[shape(text)] > len(texts) > 2}
+        usual.update(text for text in texts if stems[_stem(text)] > 2 and not text.isdigit())
+        return [text for text, entry in named if text in usual or self._is_sure(entry)]
+
+    @cached_property
+    def _has_free_names(self) -> bool:
+        """Whether controllers are called "Gateway" or "Main relay", and not numbered."""
+        return 2 * sum("9" in _stem(name) for name in self._names) <= len(self._names)
 
     @cached_property
     def _stems(self) -> set[str]:
@@ -258,9 +283,7 @@ class Table:
 
     @cached_property
     def _requirements(self) -> set[tuple[str, str]]:
-        rows = [
-            one for one in self._entries if one["group"] and not _MENTIONS_TOTAL.search(fold(one["group"]))
-        ]
+        rows = [one for one in self._entries if not _MENTIONS_TOTAL.search(fold(one["group"]))]
         return {
             (role, entry[role])
             for entry in filter(self._is_sure, rows)
@@ -273,7 +296,7 @@ class Table:
         """The values and their shapes, for each column in which controllers' rows say more about them."""
         layout = self._layout
         columns = [
-            *(column for role in ("address", "status") for column in layout.candidates.get(role, ())),
+            *(column for role in ("address", "port", "status") for column in layout.candidates.get(role, ())),
             *(one for one in layout.unread if not REMARKS.fullmatch(plain_name(layout.header.cell(one)))),
         ]
         rows = [

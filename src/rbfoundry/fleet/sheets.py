@@ -23,7 +23,7 @@ from python_calamine import (
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.formats import number_text
-from rbfoundry.fleet.workbook import RULED, Looks, Marks, Workbook
+from rbfoundry.fleet.workbook import Looks, Marks, Rule, Workbook
 
 MAX_FILE_BYTES = 32 << 20
 MAX_UNPACKED_BYTES = 128 << 20
@@ -71,6 +71,7 @@ class Sheet:
     hidden: bool = False
     damage: str | None = None
     marks: Marks = field(default_factory=dict)
+    rules: list[Rule] = field(default_factory=list)
     separator: str | None = None
 
 
@@ -85,6 +86,8 @@ def tidy(text: str) -> str:
 @lru_cache(maxsize=4096)
 def fold(text: str) -> str:
     """A form that is equal for spellings that differ only in case, width or a full stop at the end."""
+    if text.isascii():
+        return text.lower().rstrip(". ")
     parts = FOOTNOTE.split(text)  # A raised digit must not become part of a number.
     parts[::2] = [unicodedata.normalize("NFKC", part) for part in parts[::2]]
     return "".join(parts).casefold().rstrip(". ")
@@ -211,12 +214,7 @@ def _worksheet(sheet: CalamineSheet, hidden: bool, looks: Looks) -> Sheet:
         for cells in grid[top : bottom + 1] if text else ():
             cells[left:end] = [text] * (end - left)
     rows = [_row(number, cells) for number, cells in enumerate(grid, 1)]
-    for rule in looks.rules:
-        for row in rows[max(rule.rows.start - 1, 0) : rule.rows.stop - 1]:
-            for column in rule.columns[: len(row.cells)]:
-                if row.cell(column) and rule.may_hold(row.cells, column):
-                    looks.marks.setdefault(row.number, {}).setdefault(column, RULED)
-    return Sheet(sheet.name, rows, hidden, damage, looks.marks)
+    return Sheet(sheet.name, rows, hidden, damage, looks.marks, looks.rules)
 
 
 def _cell_text(value: object) -> str:

@@ -29,7 +29,7 @@ _SUFFIX = rf"( ({_FAULT}s?|{UNIT}s))*( (count|number|tolerance|tolerated|allowed
 _MESSAGE = r"(message|msg)s?"
 _EACH_BROADCAST = r"(per|each|for one) (broadcast|bcast|alarm|command|event|trip|alert|delivery|run)"
 _TOLERATE = r"toler\w+|surviv\w+|withstands?"
-_LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|allow\w+|permitted|required|must|f|{_TOLERATE}"
+_LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|quota|allow\w+|permitted|required|must|f|{_TOLERATE}"
 _COUNTING = r"number|no|nr|num|n|count|total|of|to|at|up|upper|the|be|in"
 _FAILING = rf"{_FAULT}s?|{UNIT}s?|simultaneous(ly)?|concurrent|once|uniform|(per|in) group"
 
@@ -105,11 +105,11 @@ _NOT_A_COUNT = re.compile(
 )
 _PLAIN_WORD = re.compile(
     rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{CRASH_WORDS}|{LIAR_WORDS}|{_MESSAGE}|steps?|rounds?|\d+|[a-df-jnx]"
-    r"|or|and|all|any|if|see|notes?|hard|soft|approved|agreed|optional|mandatory|integer|int|whole|qty|value"
+    r"|or|and|all|any|if|see|notes?|hard|soft|approved|agreed|optional|mandatory|integer|int|numeric|whole|qty|value"
     r"|new|current|final|draft|revised|target|design|from|planning|spec|worst|case|size|group|sent|pcs|ea"
 )
 _MEASURE = re.compile(
-    r"\b(per|each|every|second|minute|hour|day|month|year|rate|ratio|current|level|size|length|time|duration|date|voltage|tap|queue|log|dump|code|cost"
+    r"\b(per|each|every|second|minute|hour|day|month|year|rate|ratio|current|level|size|length|time|duration|date|voltage|tap|bank|queue|log|dump|code|cost"
     r"|id|hourly|daily|weekly|monthly|yearly|annual|ms|sec|seconds|minutes|hours|days|[kmg]?b(ps|it|ytes)"
     r"|eur|euros?|usd|dollars|gbp|pounds)\b"
 )
@@ -123,15 +123,21 @@ _TELLING = {
     r"|dishonest|untrusted|corrupt(ed)?|intruders?|insiders?|subverted|misbehaving|equivocat\w+",
     "crashes": _CRASH,
 }
+# For each role, the words that suggest it by themselves, and those that do beside a word such as "max".
 _SUGGESTIVE = {
-    "steps": r"steps?|rounds?|hops|delays",
-    "budget": rf"{_MESSAGE}|budget|packets|frames|transmissions",
-    "liars": rf"{LIAR_WORDS}|attacks?|bad|breach\w*|intrusions?|infected|hostile",
-    "crashes": CRASH_WORDS,
-    "size": rf"{UNIT}s|size",
-    "count": rf"{_FAULT}s?|fail|lost|loss(es)?|unavailable|contingenc\w+|{UNIT}s|{_TOLERATE}",
+    "steps": ("steps|rounds|hops", "step|round|delays|depth"),
+    "budget": (f"{_MESSAGE}|budget", "traffic|packets|frames|transmissions"),
+    "liars": ("cyber", rf"{LIAR_WORDS}|attacks?|bad|breach\w*|intrusions?|hostile"),
+    "crashes": ("power loss", CRASH_WORDS),
+    "size": (f"{UNIT}s|size|headcount", ""),
+    "count": ("n k|resilience|redundancy", rf"{_FAULT}s?|fail|lost|loss(es)?|unavailable|contingenc\w+"),
 }
-_VERSION = r"\d+|new|revised|proposed|planned|future|next|target|updated|final"
+_VERSION = (
+    r"\d+|new|revised|proposed|planned|future|target|updated|final|override|extra|additional|latency|deadline"
+    r"|delay|threats?"
+)
+# "Max sabotaged" or "Units to withstand": a kind that is not known may be the worst.
+_UNKNOWN_KIND = rf"\b({_TOLERATE})\b|^(max|maximum) \w{{4,}}[^e]ed( {UNIT}s)?$|\b{UNIT}s\b"
 
 
 @lru_cache(maxsize=4096)
@@ -159,7 +165,7 @@ def ranks(title: str) -> Mapping[str, int]:
         name = another["kind"]
     found = _ranks(name)
     if remark and not found.keys().isdisjoint(("kind", "count")):  # such as "Max faulty (byzantine)"
-        whole = _ranks(f"{name} {remark}")
+        whole = _ranks(f"max {name} {remark}")
         found = {role: whole[role] for role in ("crashes", "liars") if role in whole} or found
     return found if _is_plain(remark) else {role: found[role] for role in found if role not in NUMBERS}
 
@@ -189,6 +195,7 @@ def is_limit(title: str) -> bool:
     return bool(re.search(rf"\b({_LIMIT})\b", " ".join(_parts(title))))
 
 
+@lru_cache(maxsize=256)
 def is_past(title: str) -> bool:
     return bool(_PAST.search(" ".join(_parts(title))))
 
@@ -211,10 +218,10 @@ def concern(title: str) -> str | None:
     for role, words in _TELLING.items():
         if re.search(rf"\b({words})\b", text):
             return role
-    for role, words in _SUGGESTIVE.items():
-        is_bare = role in ("steps", "budget", "size") and re.fullmatch(_made_of(words, _VERSION), text)
-        is_bound = role != "size" and is_limit(title) and re.search(rf"\b({words})\b", text)
-        is_counted = role == "steps" or (not is_measure and _is_plain(remark))
-        if (is_bare or is_bound) and is_counted and not re.search(r"\btap\b", text):
+    is_plain = not is_measure and _is_plain(remark)
+    for role, (alone, bounded) in _SUGGESTIVE.items():
+        is_bound = bounded and is_limit(title) and re.search(rf"\b({alone}|{bounded})\b", text)
+        is_counted = is_plain or (role == "steps" and not re.search(r"\btap\b", text))
+        if is_counted and (is_bound or re.fullmatch(_made_of(alone, _VERSION), text)):
             return role
-    return None
+    return "liars" if is_plain and is_limit(title) and re.search(_UNKNOWN_KIND, text) else None

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
@@ -12,10 +13,15 @@ from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import is_limit, is_past, is_telling
 
 _SAYS_NOTHING = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|[-\u2013\u2014]")
+_HOW_MANY = r"(?:\d{1,2}|an?|one|two|three|four)"
 _DEMAND = re.compile(
     r"(?<!not )\b(?:tolerates?|survives?|withstands?) (?:up to |at most )?"
-    rf"((?:\d+|an?|one|two|three|four) (?:{cells.CRASH_WORDS}|{cells.LIAR_WORDS}))\b"
+    rf"({_HOW_MANY} (?:{cells.CRASH_WORDS}|{cells.LIAR_WORDS}))\b|\b({_HOW_MANY} (?:liars?|byzantine))\b"
 )
+_UNIFORM = re.compile(
+    r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
+)
+_STEPS = re.compile(r"\b(?:max|maximum|at most|within|up to)\.? (\d{1,3}) (?:steps?|rounds?)\b")
 _FAULTS = ("kind", "count", "crashes", "liars", "uniform")
 
 
@@ -69,28 +75,35 @@ def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, st
             if not cell or (layout, column, cell) in seen:
                 continue
             seen.add((layout, column, cell))
-            title, role = layout.header.cell(column), concern or "kind"
-            if concern:
-                objects = _objects(concern, title, cell, reading)
-            else:
-                kind = None if "kind" in layout.overrides else _demanded(cell)
-                objects = bool(kind and not is_past(title) and reading.faults and not reading.covers(kind))
-            if objects:
+            title = layout.header.cell(column)
+            role = concern if concern and _objects(concern, title, cell, reading) else None
+            role = role or (None if is_past(title) else _asks_for_more(cell, reading))
+            if role and role not in layout.overrides:
                 other = letter(layout.candidates[role][0]) if role in layout.candidates else "none"
                 yield (
                     "faults" if role in _FAULTS else role,
                     f'{entry.place} has "{cell[:40]}" under "{title[:40]}", which is not read; pass '
-                    f"--column {role}={letter(column)} to read it, "
+                    f"--column {role}={letter(column)} to read it instead, "
                     f"or --column {role}={other} to leave it out",
                 )
 
 
+def _asks_for_more(cell: str, reading: Reading) -> str | None:
+    """The role on which a cell, under any title, states a requirement that the reading does not meet."""
+    if reading.faults and (kind := _demanded(cell)) and not reading.covers(kind):
+        return "kind"
+    if reading.faults and _UNIFORM.search(fold(cell)) and not reading.is_uniform:
+        return "uniform"
+    steps = _STEPS.search(fold(cell))
+    return "steps" if steps and (reading.steps is None or int(steps[1]) < reading.steps) else None
+
+
 @lru_cache(maxsize=4096)
 def _demanded(cell: str) -> cells.Kind | None:
-    """A requirement in a column of any title: "2 liars", or "must also survive 2 liars"."""
+    """Such as "2 liars", or "must also survive 2 liars"."""
     text = fold(cell)
     if demand := _DEMAND.search(text):
-        text = re.sub(r"^an? ", "1 ", demand[1])
+        text = re.sub(r"^an? ", "1 ", demand[1] or demand[2])
     elif not re.search(rf"byzantine|\bbft|\d.*(crash|{cells.LIAR_WORDS})|crash:", text):
         return None
     return cells.failure_kind(text) if cells.reads(cells.failure_kind, text) else None
@@ -104,14 +117,18 @@ def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
         return not reading.covers(cells.failure_kind(cell))
     is_yes = is_telling(title) and cells.reads(cells.yes_or_no, cell)
     if role == "uniform":
-        return (is_yes or text.startswith("uniform")) and not reading.is_uniform
+        return is_yes and not reading.is_uniform
+    if role == "kind" and (is_telling(cell) or "attack" in text):
+        return not reading.most("byzantine")
     if not is_yes and not cells.reads(cells.fault_count, cell):
         # A word that is not understood matters only where the title leaves no doubt.
         return is_limit(title) and (is_telling(title) or role == "kind" or bool(NO_NAME.fullmatch(text)))
     number = 1 if is_yes else cells.fault_count(cell)
+    if role in _FAULTS and not is_telling(title) and number > MAX_NODES:
+        return False  # It counts something else than controllers.
     if role in ("liars", "crashes"):
         return number > reading.most("byzantine" if role == "liars" else "crash")
     if role in ("count", "kind"):
-        return number > reading.most() and number != reading.size
+        return number > reading.most() and number != reading.size and (role == "count" or is_limit(title))
     value = {"size": reading.size, "budget": reading.budget, "steps": reading.steps}[role]
     return number != value and (role == "steps" or value is not None) and (role, number) != ("size", 1)

@@ -13,11 +13,10 @@ from rbfoundry.fleet.formats import BUILT_IN, NumberFormat, colour_name, number_
 
 HIDDEN = -1
 Marks = dict[int, dict[int, str]]
-"""By row number and column: "struck", "grey" text, "shaded" in grey, the name of another colour, or RULED.
+"""By row number and column: "struck", "grey" text, "shaded" in grey, or the name of another colour.
 
 A row that is hidden has that mark in the column HIDDEN.
 """
-RULED = "formatted"
 
 # Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
 _MAY_MATTER = re.compile(rb"""hidden|strike|cfRule|[<:]f[\s>/]|\sht\s*=\s*["'][^1-9]|\x00""")
