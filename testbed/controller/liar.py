@@ -94,6 +94,14 @@ class Liar(Node):
         self.coalition, self.moods = coalition, {}  # by peer; the default is honest
         coalition.liars.append(self)
 
+    def seal(self, stream, slot, value):
+        """Encodes a value, with its origin's signature if the liars have that key."""
+        name, epochs = StreamName.read(stream), self.world.epochs
+        has_key = 0 < name.epoch <= len(epochs) and name.origin in epochs[name.epoch - 1][1].signers
+        if has_key and isinstance(self.world[name.origin], Liar):
+            return self.world.signed(stream, slot, value)
+        return encode(value)
+
     def tell(self, peer, *sections):
         for section in sections:
             self.world.send(self.name, peer, encode([section]))

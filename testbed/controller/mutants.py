@@ -14,6 +14,7 @@ from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine import outbox, streams, wire
 from rbfoundry.controller.machine.catchup import CatchUp
 from rbfoundry.controller.machine.doubt import Doubt
+from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.member import Machine
@@ -114,14 +115,15 @@ def forked_setting(patch):
 
 @breaks("same sets", steps=("lie", "begin_epoch", "roll", "ambush"), tricks=("tip", "fall_silent"))
 def epoch_split(patch):
-    """A member leaves the old epoch as soon as it has the new one."""
+    """A member leaves the old epoch as soon as it has the new one, and carries nothing over."""
 
     @_wrap(patch, Machine, "reconfigure")
     def _(original, machine, config):
         original(machine, config)
-        for epoch in machine.epochs.running[:-1]:
-            machine.epochs.drop(epoch)
-        machine._on_epochs_changed()
+        machine.epochs.seal(config.group.epoch)
+        machine._on_epochs_changed(0)
+
+    patch.setattr(Handover, "_carry", lambda *_: None)
 
 
 @breaks("a share of the history", limits=replace(ROOMY, history_bytes=40_000))
@@ -198,6 +200,7 @@ def trusted_disk(patch):
 @breaks("no forgery", steps=("talk", "lie", "restart", "partition"), tricks=("change_mood",))
 def one_witness(patch):
     patch.setattr(CatchUp, "_is_proven", lambda *arguments: bool(arguments[-1].witnesses))
+    patch.setattr(Order, "_is_authentic", lambda *_: True)
 
 
 @breaks(

@@ -60,7 +60,10 @@ class Tricks:
                     )
                 ]
                 liar.tell(
-                    victim, wire.Votes(stream, [(slot, kind, encode(value), b"") for kind, value in chosen])
+                    victim,
+                    wire.Votes(
+                        stream, [(slot, kind, liar.seal(stream, slot, value), b"") for kind, value in chosen]
+                    ),
                 )
         self.coalition.unfinished += [(stream, slot, value) for value in values]
 
@@ -284,10 +287,9 @@ class Tricks:
 
     def _vote(self, victims, stream, values, kinds=wire.PAGE):
         """Every liar sends the first `kinds` types of message for each (slot, value)."""
+        raws = [(slot, self.liar.seal(stream, slot, value)) for slot, value in values]
         for kind in range(min(kinds, self._types(stream))):
-            self._all_tell(
-                victims, wire.Votes(stream, [(slot, kind, encode(value), b"") for slot, value in values])
-            )
+            self._all_tell(victims, wire.Votes(stream, [(slot, kind, raw, b"") for slot, raw in raws]))
 
     def _all_tell(self, victims, *sections):
         frame = encode(sections)

@@ -12,7 +12,9 @@ from functools import cache
 from rbfoundry.controller.config import Config, Limits
 from rbfoundry.controller.group import Group, Keys, Member
 from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.signatures import sign
 from rbfoundry.controller.machine.store import Surroundings
+from rbfoundry.controller.machine.wire import StreamName, read_value
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -24,6 +26,11 @@ PACKET_BYTES, PACKET_OVERHEAD = 1400, 70  # on a slow uplink, connections take t
 @cache
 def _protocol(source, n, fault):
     return parse(source, Model.parse(n, fault))
+
+
+def _keys(name, key_set, names, secrets):
+    """The world authenticates connections itself, so only each member's own key matters."""
+    return Keys(member=name, key_set=key_set, pairs=dict.fromkeys(names, secrets[name]))
 
 
 class Party:
@@ -233,6 +240,8 @@ class _Connection:
 
 
 class World:
+    signs = True  # whether the next epoch has signers, as none had in release 0.4.0
+
     def __init__(self, seed, source, fault, names, limits=None, parties=None):
         """`parties` maps a name to what makes its party from (world, name); the default is Node."""
         self.random, self.now, self.limits = random.Random(seed), 1000.0, limits or Limits()
@@ -275,20 +284,34 @@ class World:
         """Make the files of the next epoch. New names get a party, which is not started."""
         number, names = len(self.epochs) + 1, list(names)
         members = tuple(Member(name, f"{name}:1") for name in names)
-        group = Group(
-            name="world", epoch=number, faults=(fault,), members=members, key_set=str(number), issued=0
-        )
         secrets = {name: self.random.randbytes(32) for name in names}
+        group = Group(
+            name="world",
+            epoch=number,
+            faults=(fault,),
+            members=members,
+            key_set=str(number),
+            issued=0,
+            signers={name: _keys(name, str(number), names, secrets).signer for name in names if self.signs},
+            earlier=tuple(group.roster for _, group, _ in self.epochs),
+        )
         self.epochs.append((_protocol(source, len(names), fault), group, secrets))
         for name in names:
             if name not in self.parties:
                 self.parties[name] = self._makers.get(name, Node)(self, name)
 
     def config(self, name, epoch, limits=None):
-        """The world authenticates connections itself, so only each member's own key matters."""
         protocol, group, secrets = self.epochs[epoch - 1]
-        keys = Keys(member=name, key_set=group.key_set, pairs=dict.fromkeys(group.names, secrets[name]))
-        return Config(protocol, group, keys, limits or self.limits)
+        return Config(
+            protocol, group, _keys(name, group.key_set, group.names, secrets), limits or self.limits
+        )
+
+    def signed(self, stream, slot, value):
+        """`value`, which may be encoded, as the stream's origin would put it in that slot."""
+        name, value = StreamName.read(stream), read_value(value) if isinstance(value, bytes) else value
+        _, group, secrets = self.epochs[name.epoch - 1]
+        key = _keys(name.origin, group.key_set, group.names, secrets).signing_key
+        return sign(key, stream, slot, value)
 
     def start(self):
         for node in self.nodes:

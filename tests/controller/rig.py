@@ -12,7 +12,8 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.group import Member, make_group
-from rbfoundry.controller.machine.wire import ORDINARY, TAG, StreamName, Value, Votes, encode
+from rbfoundry.controller.machine.signatures import sign
+from rbfoundry.controller.machine.wire import ORDINARY, TAG, StreamName, Value, Votes, encode, read_value
 from testbed.known import source
 
 PATIENCE_SECONDS = 120
@@ -43,7 +44,7 @@ class Rig:
         self.folder, self.fault, self.limits = folder, fault, Limits(**limits)
         self.sockets, self.nodes, self.readers = {}, {}, {}
         self.events, self.alarms = defaultdict(list), defaultdict(list)
-        self.epoch = 0
+        self.epoch, self.group, self._signing_keys = 0, None, {}
         self.new_epoch(protocol, names)
 
     def new_epoch(self, protocol, names):
@@ -53,7 +54,8 @@ class Rig:
         members = [Member(name, f"127.0.0.1:{self.sockets[name].getsockname()[1]}") for name in names]
         self.epoch += 1
         self.names, self.bundle = names, bundle_of(protocol, len(names), self.fault)
-        self.group, keys = make_group("test", members, [self.fault], epoch=self.epoch)
+        self.group, keys = make_group("test", members, [self.fault], after=self.group)
+        self._signing_keys |= {(self.epoch, own.member): own.signing_key for own in keys}
         self.keys = dict(zip(names, keys, strict=True))
 
     def files(self, name):
@@ -169,7 +171,9 @@ class Rig:
         self.nodes[liar].wake()
 
     def lie(self, liar, receivers, stream, slot, kinds, data):
-        """Send messages of the named types, whatever the protocol says."""
+        """Send messages of the named types, whatever the protocol says. It signs values of its own."""
+        if (name := StreamName.read(stream)).origin == liar:
+            data = sign(self._signing_keys[name.epoch, liar], stream, slot, read_value(data))
         types = self.machine(liar).epochs.newest.config.protocol.types
         self.say(liar, receivers, Votes(stream, [(slot, types.index(kind), data, b"") for kind in kinds]))
 

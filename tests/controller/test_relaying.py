@@ -47,8 +47,9 @@ def relayed_each_second(decidable):
             values = [
                 (slot, wire.Value.of(wire.TAG.pack(1, b"", slot), 1, body)) for slot in range(offered, stop)
             ]
+            raws = [(slot, world.signed(stream, slot, value)) for slot, value in values]
             for kind in TYPES:
-                votes = [(slot, kind, wire.encode(value), b"") for slot, value in values]
+                votes = [(slot, kind, raw, b"") for slot, raw in raws]
                 world["a"].tell(victim, wire.Votes(stream, votes))
         offered = stop
         alarms.append(world["c"].broadcast(b"alarm %d" % step))

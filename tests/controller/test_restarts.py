@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from rbfoundry.controller.events import Delivery, Replayed
+from rbfoundry.controller.machine.wire import read_value
 from rbfoundry.core.errors import InputError
 from tests.controller.rig import MODELS, Rig, bundle_of, numbered, until, value
 
@@ -131,7 +132,7 @@ async def test_a_restarted_node_never_contradicts_its_lock(tmp_path, disk):
         rig.lie("a", "b", stream, 0, ["INIT"], value(1, b"close"))
         rig.lie("a", "b", stream, 1, ["INIT"], value(2, b"new"))
         await rig.settle()
-        assert list(dict.fromkeys(echoes)) == [value(1, b"open"), value(2, b"new")]
+        assert [read_value(raw).body for raw in dict.fromkeys(echoes)] == [b"open", b"new"]
 
 
 async def test_a_long_partition_costs_no_memory_and_loses_nothing(tmp_path):
@@ -209,7 +210,7 @@ async def test_changing_the_protocol_under_traffic_stops_nothing(tmp_path):
                 await rig.nodes[name].reconfigure(*rig.files(name))
                 count = len(traffic.sent) + 3
                 await until(lambda count=count: all(len(rig.events[name]) > count for name in rig.names))
-        await until(lambda: all(len(rig.machine(name).epochs.running) == 1 for name in rig.names))
+        await until(lambda: all(len(rig.machine(name).epochs.open) == 1 for name in rig.names))
         await rig.settle()
         assert all(rig.payloads(name) == traffic.sent for name in rig.names)
         assert {node.health().epoch for node in rig.nodes.values()} == {2}

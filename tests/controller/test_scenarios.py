@@ -68,6 +68,9 @@ class Liar(Party):
             self.world.send(self.name, peer, encode(sections))
 
     def vote(self, peers, stream, slot, kind, raw):
+        """It has the signing keys of all liars."""
+        if isinstance(self.world[StreamName.read(stream).origin], Liar):
+            raw = self.world.signed(stream, slot, raw)
         self.say(peers, Votes(stream, [(slot, kind, raw, b"")]))
 
 
@@ -173,7 +176,8 @@ def test_two_liars_cannot_split_a_rolling_change_of_epoch(moved_first):
         node.move()
         assert delay(world, "g", b"no outage") < 0.1
     assert world.settle()
-    assert all(payloads(node, "a") == [b"breaker7=OPEN"] for node in world.nodes)
+    was_sealed = len(moved_first) == 5  # before the liars spoke
+    assert all(payloads(node, "a") == ([] if was_sealed else [b"breaker7=OPEN"]) for node in world.nodes)
 
 
 def test_a_liars_broadcasts_push_only_its_own_out_of_the_history():

@@ -262,7 +262,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.machine.epochs import Epochs\nEpochs.seal_if_due = lambda *_: False\n",
+            "from rbfoundry.controller.machine.sealing import Sealing\nSealing.step = lambda *_: False\n",
             120,
             "still had work to do",
         ),

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.machine.wire import Name, encode
 
-VERSION = 3  # of all that goes over a connection
+VERSION = 4  # of all that goes over a connection
 _LENGTH_BYTES, _TAG_BYTES = 4, 16
 _MAX_GREETING_BYTES = 512  # until the other side has shown that it holds the key
 _SLICE_SECONDS = 0.001  # how long one connection may keep the others waiting

@@ -19,7 +19,7 @@ def check_payload(payload: bytes) -> None:
 
 @dataclass(frozen=True, slots=True)
 class Timing:
-    """Durations in seconds. None of them bears on what is delivered, only on when."""
+    """Durations in seconds. None of them bears on what is delivered, only on when, and as which event."""
 
     tick: float = 0.02  # how often a busy member looks at its clock
     idle_tick: float = 0.25
@@ -32,7 +32,8 @@ class Timing:
     recovery: float = 2.0  # how long a restarted member waits for the rest, once n - f have answered
     stall: float = 3.0  # after this long without progress, a member stops waiting for one source
     overdue: float = 10.0  # health warns of a broadcast that is unconfirmed for this long
-    drain: float = 10.0  # how long a removed member stays connected after its epoch is sealed
+    drain: float = 10.0  # how long a removed member may go on, once n - f members have the epoch without it
+    stale: float = 60.0  # this long after the seal, a removed member's broadcasts come as replayed
 
     def __post_init__(self) -> None:
         if not (self.tick <= self.report < self.lag <= self.ask_again < self.stall < self.overdue):

@@ -171,7 +171,7 @@ def check_change(before: Group, names: Sequence[str], faults: Sequence[str]) -> 
     leaving = sorted(set(old.names) - set(names))
     if len(leaving) == len(old.names):
         raise InputError(
-            "no member would stay, so nobody could hand over the history. "
+            f"{', '.join(leaving)} would leave at once, and no member would stay to hand over the history. "
             "Add the new members in one epoch, and remove the old ones in later ones"
         )
     # The n - f members that have a confirmed broadcast must include one that stays and does not fail.

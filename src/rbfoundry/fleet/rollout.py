@@ -17,7 +17,7 @@ from rbfoundry.api import Found
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
 from rbfoundry.controller.files import write_json
 from rbfoundry.controller.group import Group as Roster
-from rbfoundry.controller.group import make_group
+from rbfoundry.controller.group import bound_to, check_change, make_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import live_result
@@ -43,14 +43,13 @@ class Change(NamedTuple):
 
 
 def _require_continuity(before: Roster, group: Group, folder: Path) -> None:
-    """A member that leaves counts as a fault of the old epoch, which must still finish its broadcasts."""
-    gone = set(before.names) - {member.name for member in group.roster}
-    if len(gone) > (most := max(1, *(model.f for model in before.models))):
+    try:
+        check_change(before, [member.name for member in group.roster], group.faults)
+    except InputError as error:
         raise InputError(
-            f"{', '.join(sorted(gone))} would leave at once, and a running group can lose only {most}. "
-            f"If they were only renamed, restore the names. Otherwise remove them in steps, or move {folder} "
-            "away to start a new group on empty data folders"
-        )
+            f"{error}. If controllers were only renamed, restore the names. "
+            f"Or move {folder} away to start a new group on empty data folders"
+        ) from None
 
 
 class Rollout:
@@ -136,10 +135,10 @@ class Rollout:
     def _write_epoch(self, group: Group, winner: Found, before: Roster | None) -> Path:
         name, old = file_name(group.name), before.names if before else []
         members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
-        epoch = before.epoch + 1 if before else 1
-        roster, keys = make_group(name, members, group.faults, epoch=epoch, foundry=self._foundry)
+        roster, keys = make_group(name, members, group.faults, foundry=self._foundry, after=before)
         bundle = self._prove(winner, roster.models)
-        folder = self._folder / name / f"epoch-{epoch}"
+        roster = bound_to(bundle.protocol_for(roster.models), roster)
+        folder = self._folder / name / f"epoch-{roster.epoch}"
         with new_folder(folder) as draft:  # It syncs all at the end, which is quicker than file by file.
             save_bundle(draft / BUNDLE, bundle, self._key)
             write_json(draft / GROUP_FILE, roster)

@@ -159,7 +159,7 @@ class Actor(Controller):
             case orders.Do("EndDrills"):
                 self._lines.append(orders.Drilled(*map(pack, machine.end_drills())))
             case orders.Listen():
-                machine.liar = Liar(machine, [self._names[node] for node in order.liars], self._setup.seed)
+                machine.liar = Liar(machine, order.keys, self._setup.seed)
             case orders.Pose():
                 await self._pose(order)
             case orders.Do("Attack") if machine.liar:

@@ -11,8 +11,10 @@ from random import Random
 from msgspec.structs import replace
 
 from rbfoundry.controller.config import MAX_PAYLOAD, Config
+from rbfoundry.controller.group import Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.signatures import sign
 from rbfoundry.controller.machine.wire import (
     LANES,
     ORDINARY,
@@ -36,10 +38,12 @@ DIVIDED, HOLED, SPAMMED, JUNK = (3, 4), 5, 6, 7
 
 
 class Liar:
-    """Speaks through `machine`, whose owner hands it every section that arrives."""
+    """Speaks through `machine`, whose owner hands it every section that arrives. It has all liars' `keys`."""
 
-    def __init__(self, machine: Machine, liars: Sequence[str], seed: int) -> None:
-        self._machine, self._liars, self._seed = machine, liars, seed
+    def __init__(self, machine: Machine, keys: Sequence[Keys], seed: int) -> None:
+        self._machine, self._seed = machine, seed
+        self._liars = list(dict.fromkeys(own.member for own in keys))
+        self._keys = {(own.key_set, own.member): own.signing_key for own in keys}
         self._rng = Random(f"{seed} {self._config.name}")
         self._used: Counter[bytes] = Counter()  # slots, by stream
         self._open: dict[tuple[bytes, int], Value] = {}  # what it wants decided, by stream and slot
@@ -77,12 +81,12 @@ class Liar:
         for origin, generation in zip(cycle(self._liars), DIVIDED):
             stream, slot, plan = self._next_slot(generation, origin=origin)
             zero, one = (self._value(plan, b"valve%d=%b" % (slot, state)) for state in (b"OPEN", b"CLOSED"))
-            camp = self._some(plan)
+            camp, raws = self._some(plan), [self._encode(stream, slot, value) for value in (zero, one)]
             for kind in range(len(protocol.types)):
                 helped = camp if kind in first_types else plan.choice((camp, self._some(plan), self._victims))
                 others = [name for name in self._victims if name not in helped and plan.random() < 0.8]
-                self._say(helped, Votes(stream, [(slot, kind, encode(zero), b"")]))
-                self._say(others, Votes(stream, [(slot, kind, encode(one), b"")]))
+                self._say(helped, Votes(stream, [(slot, kind, raws[0], b"")]))
+                self._say(others, Votes(stream, [(slot, kind, raws[1], b"")]))
 
     def fork(self) -> None:
         """Give two settings one tag and one time, and have each half of the group hear another first.
@@ -172,8 +176,18 @@ class Liar:
 
     def _vote_for(self, stream: bytes, slot: int, value: Value, names: Iterable[str]) -> None:
         """With every type, which is all that a correct origin would send, and more."""
-        raw, kinds = encode(value), range(len(self._config.protocol.types))
+        raw, kinds = self._encode(stream, slot, value), range(len(self._config.protocol.types))
         self._say(names, Votes(stream, [(slot, kind, raw, b"") for kind in kinds]))
+
+    def _encode(self, stream: bytes, slot: int, value: Value) -> bytes:
+        """With the origin's signature, if that is a liar."""
+        name, epochs = StreamName.read(stream), self._machine.epochs
+        for keys in (epoch.config.keys for epoch in epochs.open):
+            if (keys.key_set, keys.member) not in self._keys:
+                self._keys[keys.key_set, keys.member] = keys.signing_key
+        roster = epochs.rosters.get(name.epoch)
+        key = self._keys.get((roster.key_set, name.origin)) if roster else None
+        return sign(key, stream, slot, value) if key else encode(value)
 
     def _say(self, names: Iterable[str], *sections: Section) -> None:
         for name in names:

@@ -93,7 +93,7 @@ class Phase(Struct, tag=True):
 class Listen(Struct, tag=True):
     """A liar gathers values to replay, and still behaves."""
 
-    liars: list[int]
+    keys: list[Keys]  # of every liar, in each epoch
 
 
 class Pose(Struct, tag=True):

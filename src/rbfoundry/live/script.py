@@ -131,7 +131,7 @@ class Script:
         drills = orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
         given: _Orders = {node: [drills, orders.Park("origin")] for node in stage.nodes}
         for node in stage.liars:
-            given[node].append(orders.Listen(stage.liars))
+            given[node].append(orders.Listen(stage.liars_keys))
         await self._tell(given)
         await stage.settle()
         self._note("all are connected")

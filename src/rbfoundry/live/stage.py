@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.group import Keys, Member, make_group
 from rbfoundry.controller.machine.wire import encode
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol, mask, ranks
@@ -84,9 +84,13 @@ class Stage:
             Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
         ]
         self.group, self.keys = make_group("live", members, [self.model.fault])
-        self._next = make_group("live", members, [self.model.fault], epoch=self.group.epoch + 1)
+        self._next = make_group("live", members, [self.model.fault], after=self.group)
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
         await together(self.start(node, steered=steered) for node in slowest_first)
+
+    @property
+    def liars_keys(self) -> list[Keys]:
+        return [keys[node] for keys in (self.keys, self._next[1]) for node in self.liars]
 
     def change_epoch(self) -> None:
         """A node that is not there yet moves when it is told to, or when it starts again."""

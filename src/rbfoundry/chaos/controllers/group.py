@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program
 from rbfoundry.chaos.history import DiskState, Recorder
 from rbfoundry.chaos.processes import Processes
+from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
 
@@ -35,6 +36,7 @@ class Group(Processes):
         }
         self.next_disks: dict[str, DiskState] = dict.fromkeys(self.names, "new")
         self.epoch, self.history_mib = 0, history_mib
+        self._last: Files | None = None
         self.lying_options: list[str] = []
         self._protocol, self._model = protocol, model
         self._addresses = {name: self._reserve() for name in self.names}
@@ -53,7 +55,8 @@ class Group(Processes):
     def make_epoch(self) -> None:
         """Write each member's files. A running one reads them when it is told to `reload`."""
         self.epoch += 1
-        group, keys = make_group("chaos", self._rosters[self.names[0]], [self._model.fault], epoch=self.epoch)
+        group, keys = make_group("chaos", self._rosters[self.names[0]], [self._model.fault], after=self._last)
+        self._last = group
         for own in keys:
             roster = replace(group, members=self._rosters[own.member])
             for path, content in zip(self._files(own.member), (roster, own), strict=True):

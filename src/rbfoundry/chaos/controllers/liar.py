@@ -50,7 +50,7 @@ class _Attacker(Liar):
     """The liar of a live run, with the attacks that need time or large payloads."""
 
     def __init__(self, controller: LyingController, seed: int) -> None:
-        super().__init__(controller.machine, [controller.machine.name], seed)
+        super().__init__(controller.machine, [controller.machine.epochs.newest.config.keys], seed)
         self._links = controller.links
         self._hole: tuple[bytes, int] | None = None
         self._payloads: dict[bytes, bytes] = {}  # the large ones that it will serve, by digest
@@ -130,7 +130,7 @@ class _Attacker(Liar):
         """Say again what a reset connection may have lost, until all have it or its epoch is over."""
         epochs = self._machine.epochs
         for (stream, slot), value in list(self._open.items()):
-            is_over = epochs.find(StreamName.read(stream).epoch) not in epochs.open
+            is_over = epochs.find(StreamName.read(stream).epoch) is None
             if is_over or slot < min(self._reported(stream), default=0):
                 del self._open[stream, slot]
             else:

@@ -80,7 +80,7 @@ class CatchUp:
 
     @property
     def busy(self) -> bool:
-        return any(
+        return self._order.delivering and any(
             stream.taken < stream.witnessed and (not lag.hopeless or self._skipping.is_waiting(stream))
             for stream, lag in self._lags.items()
         )
@@ -103,9 +103,23 @@ class CatchUp:
                     self.reported[stream] = None
                 else:
                     self.weigh_if_stable(stream)
-            elif self._vouched(name.epoch, partial(Peer.taken, stream=stream_id)):
-                self.reported[stream := self._streams.open(stream_id)] = None
-                self._note_pruned(stream)
+            else:
+                self._open_if_vouched(name)
+
+    def _open_if_vouched(self, name: StreamName) -> None:
+        if self._epochs.may_exist(name) and self._vouched(name.epoch, partial(Peer.taken, stream=name.id)):
+            self.reported[stream := self._streams.open(name.id)] = None
+            self._note_pruned(stream)
+
+    def reconsider(self) -> None:
+        """Other peers or thresholds count now, so what has been reported may mean something else."""
+        for stream in self._streams:
+            self.reported[stream] = None
+            self._note_pruned(stream)
+        peers = (peer for epoch in self._epochs.open for peer in epoch.peers)
+        for stream_id in dict.fromkeys(each for peer in peers for each in peer.reports):
+            if stream_id not in self._streams.by_id:
+                self._open_if_vouched(StreamName.read(stream_id))
 
     def weigh_if_stable(self, stream: Stream) -> None:
         """Most reports change nothing, and it is cheap to see that."""
@@ -123,25 +137,19 @@ class CatchUp:
 
     def _vouched(self, epoch_number: int, claim: Callable[[Peer], int]) -> int:
         """The highest claim that some correct peer has made."""
-        highest = 0
-        for epoch in self._epochs.judges(epoch_number):
-            said = sorted(map(claim, epoch.members()))
-            if len(said) > epoch.config.liars:
-                highest = max(highest, said[-1 - epoch.config.liars])
-        return highest
+        return max(jury.vouched(claim) for jury in self._epochs.judges(epoch_number))
 
     def weigh_reports(self, now: float) -> None:
         reported, self.reported, steadied = self.reported, {}, []
         for stream in reported:
             stable = was_stable = stream.stable
             said: list[int] = []
-            for epoch in self._epochs.judges(stream.name.epoch):
-                counts = sorted([peer.taken(stream.id) for peer in epoch.members()], reverse=True)
-                liars, quorum, said = epoch.config.liars, epoch.config.quorum, said + counts
+            for jury in self._epochs.judges(stream.name.epoch):
+                counts = sorted([peer.taken(stream.id) for peer in jury.members()], reverse=True)
+                liars, quorum, said = jury.liars, jury.quorum, said + counts
                 if len(counts) > liars and counts[liars] > stream.witnessed:
                     stream.witnessed = counts[liars]
-                # A sealed epoch's quorum may include members that have been removed, and will serve nobody.
-                if epoch.sealed_at is None and len(counts) + 1 >= quorum:
+                if len(counts) + 1 >= quorum:
                     stable = max(stable, sorted([*counts, stream.saved])[-quorum])
             stream.ahead = sum(count > stable for count in said)
             stream.stable = stable
@@ -163,7 +171,8 @@ class CatchUp:
             self.step(stream, now)
 
     def step(self, stream: Stream, now: float) -> None:
-        if (lag := self._lags.get(stream)) is None:
+        """Nothing is taken before the peers have had their chance to say which epochs are sealed."""
+        if (lag := self._lags.get(stream)) is None or not self._order.delivering:
             return
         if stream.taken >= stream.witnessed:
             del self._lags[stream]
@@ -172,7 +181,7 @@ class CatchUp:
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
-        if self._order.delivering and (floor := self._skipping.target(stream)) is not None:
+        if (floor := self._skipping.target(stream)) is not None:
             self.missed.append((stream.name.origin, floor - stream.taken))
             self._order.skip(stream, floor)
             lag.target, lag.stop, lag.skipped_to = stream.witnessed, 0, floor
@@ -203,14 +212,14 @@ class CatchUp:
         if start >= stop:
             return
         judges = self._epochs.judges(stream.name.epoch)
-        peers = list(dict.fromkeys(peer for epoch in judges for peer in epoch.members()))
+        peers = list(dict.fromkeys(peer for jury in judges for peer in jury.members()))
         pruned = [peer for peer in peers if peer.floor(stream.id) > start]
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
         offers.sort(
             key=lambda peer: (peer in pruned, -min(peer.taken(stream.id), stop), peer.name < self._name)
         )
-        enough = 2 * max(epoch.config.liars for epoch in judges) + 1
+        enough = 2 * max(jury.liars for jury in judges) + 1
         if not everyone:
             offers = offers[:enough]
         lag.stop, lag.asked = stop, offers
@@ -302,8 +311,8 @@ class CatchUp:
                 name: epoch for name, (vouched, epoch) in instance.vouched.items() if vouched == own
             }
         return any(
-            sum(said.get(peer.name, 0) >= epoch.number for peer in epoch.peers) > epoch.config.liars
-            for epoch in self._epochs.judges(stream.name.epoch)
+            sum(said.get(peer.name, 0) >= jury.number for peer in jury.peers) > jury.liars
+            for jury in self._epochs.judges(stream.name.epoch)
         )
 
     def on_ask(self, peer: Peer, ask: Ask) -> None:
@@ -314,12 +323,12 @@ class CatchUp:
 
     def _witness(self, stream: Stream, start: int, stop: int) -> Job:
         stop = min(stop, start + BLOCK)
-        pruned = self._unprovable(stream, start)
+        first = start
         while start < min(stop, stream.saved):
             if start >= stream.floor:
                 values = (self._streams.value(stream, slot) for slot in range(start, min(stop, stream.saved)))
                 page = next(pages(values, len))
-                yield Witness(stream.id, start, page, max(pruned, stream.pruned))
+                yield Witness(stream.id, start, page, stream.pruned)
             elif page := self._streams.digests(stream, start, min(stop, stream.floor, start + PAGE)):
                 yield Vouch(stream.id, start, page)
             else:
@@ -327,14 +336,16 @@ class CatchUp:
                     yield summary
                 return
             start += len(page)
+        if self._epochs.newest.config.liars and self._has_gap_before(stream, first):
+            yield Report([(stream.id, block_of(first).stop, stream.saved)])
 
-    def _unprovable(self, stream: Stream, slot: int) -> int:
+    def _has_gap_before(self, stream: Stream, slot: int) -> bool:
         """Having skipped a part of a block, a member cannot show the rest to match a peer's summary of it."""
         block = block_of(slot)
         if not (block.start < stream.floor <= slot and block.stop + SPARE_DIGESTS <= stream.base):
-            return 0
+            return False
         listed = len(self._streams.digests(stream, block.start, stream.floor))
-        return block.stop if block.start + listed < stream.floor else 0
+        return block.start + listed < stream.floor
 
     def _outline(self, stream: Stream, start: int, stop: int) -> Job:
         stop = min(stop, start + BLOCK, stream.saved)

@@ -195,7 +195,7 @@ class Doubt:
     def inspect(self, mark: bytes) -> bool:
         """Returns whether it is the first mark to prove that the disk is old. No mark proves the opposite."""
         body, seal = mark[: _MARK.size], mark[_MARK.size :]
-        genuine = any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.running)
+        genuine = any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.open)
         if self._disk_is_old or not self._ends or not genuine:
             return False
         life, position = _MARK.unpack(body)

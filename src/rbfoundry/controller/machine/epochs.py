@@ -1,24 +1,24 @@
-"""The epochs that a member runs. A new one starts beside the old, so a rolling change stops nothing.
+"""The epochs that a member runs, and whose word counts about each. A new one starts beside the old.
 
-An epoch is *open* until n - f members have the newest one, and no other member still uses older keys (or the
-overlap has run out). Then it is *sealed*: its keys are void, this member's broadcasts move on, and what it
-decides is delivered only once it is stable. The member still votes in it, over the new connections, because
-a peer that has not sealed it may deliver on the strength of the protocol alone. The epoch is dropped when
-every member has sealed it and has taken the same values.
+An epoch is *open* until it is *sealed*, which `sealing` decides. It then ends at once: its keys are erased,
+nobody votes in it, and its members and thresholds count for nothing. `handover` spreads what it has left.
 """
 
-import msgspec
+from collections.abc import Callable
+from itertools import pairwise
+
 from msgspec import Struct
 
 from rbfoundry.controller.config import Config
-from rbfoundry.controller.group import KEY_BYTES, Group, Keys
+from rbfoundry.controller.group import Group, Keys, Roster
+from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Store, read_note, write_note
+from rbfoundry.controller.machine.wire import StreamName, epoch_prefix
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import Action, Protocol, Rule, ranks
 from rbfoundry.core.step import Program
-
-_KEPT = 8  # a liar, or a uniform model, keeps a sealed epoch from being dropped until there are this many
 
 
 class Identity(Struct, array_like=True, frozen=True):
@@ -35,17 +35,60 @@ class _Saved(Struct, array_like=True, frozen=True):
     keys: Keys
     types: tuple[str, ...]
     rules: tuple[Rule, ...]
-    sealed: bool
+    sealed: bool = False  # only 0.4.0 and earlier kept such epochs
+    handed_over: list[str] = []
+    has_carried: bool = False
 
 
-class Epoch:
+class Seals(Struct, array_like=True):
+    open_from: int  # every epoch before this one is sealed; 0 until a member that has joined is told
+    stale_before: int = 0  # and those before this one were sealed long ago
+    recount: bool = False  # what was stable before a seal may have too few holders now
+    unsigned_ended: bool = False  # every member has had the same of the epochs without signatures
+
+
+class Jury:
+    """Peers whose word counts once they have shown the keys of epoch `number`, or later ones."""
+
+    def __init__(self, roster: Roster, peers: list[Peer], number: int, quorum: int) -> None:
+        self.roster, self.peers, self.number, self.quorum = roster, peers, number, quorum
+        # In a pair, a peer that lies leaves nobody to disagree with, and signatures keep it from forging.
+        self.liars = 0 if len(roster.names) == 2 and roster.signers else roster.liars
+
+    def members(self) -> list[Peer]:
+        return [peer for peer in self.peers if peer.epoch >= self.number]
+
+    def present(self) -> list[Peer]:
+        """The members that are connected now, and have said what they have."""
+        return [peer for peer in self.members() if peer.outbox is not None and peer.listed and peer.status]
+
+    def vouched(self, claim: Callable[[Peer], int]) -> int:
+        """The highest claim that some correct member has made."""
+        said = sorted(map(claim, self.members()))
+        return said[-1 - self.liars] if len(said) > self.liars else 0
+
+    def held(self, stream: bytes, own: int) -> int:
+        """How many of a stream's values n - f members have, if this one has `own`."""
+        counts = sorted([own, *(peer.taken(stream) for peer in self.members())])
+        return counts[-self.quorum] if len(counts) >= self.quorum else 0
+
+
+class Epoch(Jury):
     def __init__(self, config: Config, peers: Peers) -> None:
-        self.config, self.number = config, config.group.epoch
+        others = [peers.setdefault(name, Peer(name)) for name in config.names if name != config.name]
+        super().__init__(config.group.roster, others, config.group.epoch, config.quorum)
+        self.config = config
         self.key = config.keys.pairs[config.name]  # nobody else has it
+        self.signing_key = config.keys.signing_key if self.roster.signers else None
+        # Without signatures nothing can be handed over, so what needs more than one holder must be stable.
+        self.delivers_at_once = bool(self.roster.signers) or not config.saves_votes
         self.programs = [Program(config.protocol, rank) for rank in range(config.n)]
-        self.peers = [peers.setdefault(name, Peer(name)) for name in config.names if name != config.name]
+        self.handed_over: set[str] = set()  # the peers that have said that they have nothing left to carry
+        self.has_carried = False  # some parcel of this epoch has landed
         self._tests: dict[int, list[list[list[tuple[int, int]]]]] = {}
-        self.sealed_at: float | None = None
+
+    def ignores_parcels(self, origin: str) -> bool:
+        return bool(self.liars) and origin in self.handed_over and not self.has_carried
 
     def tests(self, rank: int) -> list[list[list[tuple[int, int]]]]:
         """By sender and type: the count and the senders of each of that rank's tests that counts it."""
@@ -57,10 +100,6 @@ class Epoch:
                     table[sender][kind].append((count, senders))
         return self._tests[rank]
 
-    def members(self) -> list[Peer]:
-        """The peers that have shown this epoch's keys, or later ones."""
-        return [peer for peer in self.peers if peer.epoch >= self.number]
-
     @property
     def most_values(self) -> int:
         """That a correct member can send in one instance: each is some correct member's lock."""
@@ -70,34 +109,68 @@ class Epoch:
 
 
 class Epochs:
-    def __init__(self, config: Config, store: Store, peers: Peers, now: float) -> None:
+    def __init__(self, config: Config, store: Store, peers: Peers) -> None:
         self._store, self._peers = store, peers
+        saved = read_note(store, "epochs", list[_Saved], [])
+        known = read_note(store, "rosters", list[Roster], []) or [each.group.roster for each in saved]
+        self.rosters = {roster.epoch: roster for roster in known}  # of every epoch that it has heard of
+        self.open: list[Epoch] = []  # oldest first; the member broadcasts in the oldest
+        self._bridges: list[Jury] = []
+        for each in saved:
+            if not each.sealed:
+                protocol = Protocol("", len(each.group.members), each.types, (), each.rules)
+                self.open.append(
+                    epoch := Epoch(Config(protocol, each.group, each.keys, config.limits), peers)
+                )
+                epoch.handed_over, epoch.has_carried = set(each.handed_over), each.has_carried
+        first = self.open[0].number if self.open else int(config.group.epoch == 1)
+        self.seals = read_note(store, "seals", Seals, Seals(first))
         self.unchanged = self.check(config)  # the disk last ran this very epoch
-        self.running: list[Epoch] = []  # oldest first
-        self._quorum_at: float | None = None  # since when n - f members have had the newest
-        self._old_keys_at = now  # when a member of the newest was last connected under older keys
-        for saved in read_note(store, "epochs", list[_Saved], []):
-            if saved.group.epoch < config.group.epoch:
-                protocol = Protocol("", len(saved.group.members), saved.types, (), saved.rules)
-                self.running.append(Epoch(Config(protocol, saved.group, saved.keys, config.limits), peers))
-                self.running[-1].sealed_at = now if saved.sealed else None
         self.add(config)
 
     @property
     def newest(self) -> Epoch:
-        return self.running[-1]
-
-    @property
-    def open(self) -> list[Epoch]:
-        """Oldest first. The member broadcasts in the oldest."""
-        return [epoch for epoch in self.running if epoch.sealed_at is None]
+        return self.open[-1]
 
     def find(self, number: int) -> Epoch | None:
-        return next((epoch for epoch in self.running if epoch.number == number), None)
+        return next((epoch for epoch in self.open if epoch.number == number), None)
 
-    def judges(self, number: int) -> list[Epoch]:
-        """The epochs whose members may vouch for a stream of epoch `number`."""
-        return [epoch for epoch in self.running if epoch.number >= number] or [self.newest]
+    def judges(self, number: int) -> list[Jury]:
+        """Who may vouch for a stream of epoch `number`, and how many it takes."""
+        juries = (*self.open, *self._bridges)
+        return [jury for jury in juries if jury.roster.epoch >= number] or [self.newest]
+
+    def may_exist(self, name: StreamName) -> bool:
+        """A member knows no signers of an epoch whose files it lacks, so such streams wait for the files."""
+        if (roster := self.rosters.get(name.epoch)) is not None:
+            return name.origin in roster.names and bool(roster.signers or not self.seals.unsigned_ended)
+        began_signed = not name.epoch and 1 in self.rosters and self.rosters[1].signers
+        return name.epoch < self.newest.number and not (began_signed or self.seals.unsigned_ended)
+
+    def is_stale(self, name: StreamName) -> bool:
+        """Whether the stream's origin was removed long ago."""
+        return name.epoch < self.seals.stale_before and not any(
+            name.origin in epoch.roster.names for epoch in self.open
+        )
+
+    def build_bridges(self) -> bool:
+        """Let the members of a weaker epoch, which this one never ran, vouch for it while it is open.
+
+        That is how a group that grows into more liars gets its history. Returns whether any jury is new.
+        """
+        known = [jury.roster for jury in (*self.open, *self._bridges)]
+        for epoch in self.open:
+            said = [(peer, peer.status) for peer in epoch.present() if peer.status]
+            for number, roster in self.rosters.items():
+                weaker = self.seals.open_from <= number < epoch.number and roster.liars < epoch.liars
+                if weaker and roster not in known:
+                    peers = [peer for peer in epoch.peers if peer.name in roster.names]
+                    unsealed = [(peer, status) for peer, status in said if status.oldest_open <= number]
+                    running = sum(peer in peers and status.oldest <= number for peer, status in unsealed)
+                    if 1 + len(unsealed) >= epoch.quorum and running > roster.liars:
+                        self._bridges.append(Jury(roster, peers, epoch.number, MAX_NODES + 1))
+                        return True
+        return False
 
     def check(self, config: Config) -> bool:
         """Refuse a configuration that is stale or someone else's. Returns whether it is the one last run."""
@@ -110,70 +183,69 @@ class Epochs:
             )
         if group.epoch < last.epoch:
             raise InputError(f"the group file is for epoch {group.epoch}: expected {last.epoch} or later")
-        if group.epoch == last.epoch and config.digest != last.digest:
+        if (group.epoch, config.digest) == (last.epoch, last.digest):
+            return True
+        # Files that were read while they were being replaced may be put right, until something rests on them.
+        settled = self.seals.open_from >= last.epoch or self._has(last.epoch)
+        if group.epoch == last.epoch and (settled or self.rosters.get(last.epoch) != group.roster):
             raise InputError(
                 f"epoch {group.epoch} has run here with another protocol, roster or keys: "
                 "a change needs a new epoch (`rbfoundry keys --after`)"
             )
-        return group.epoch == last.epoch
+        if used := [number for number in self._abandoned(group) if self._has(number)]:
+            raise InputError(
+                f"the data folder holds broadcasts of another epoch {used[0]} than the group has had: "
+                "expected files that were made with `--after` from this member's own, or an empty folder"
+            )
+        return False
+
+    def _abandoned(self, group: Group) -> list[int]:
+        """The epochs that this member knows, and in whose place the group has had others."""
+        return [
+            each.epoch for each in group.earlier if self.rosters.get(each.epoch, each).key_set != each.key_set
+        ]
+
+    def _has(self, number: int) -> bool:
+        return bool(self._store.scan(tables.VALUE + epoch_prefix(number), limit=1))
 
     def add(self, config: Config) -> None:
-        self.running = [*self.running[1 - _KEPT :], Epoch(config, self._peers)]
-        self._quorum_at = None
-        group = config.group
+        """Only after `check`."""
+        group, epoch = config.group, Epoch(config, self._peers)
+        earlier = self.find(group.epoch)
+        replaced = earlier is not None and earlier.config.digest != config.digest
+        if earlier is not None and not replaced:
+            epoch.handed_over, epoch.has_carried = earlier.handed_over, earlier.has_carried
+        void = [*self._abandoned(group), *([group.epoch] if replaced else [])]
+        for number in void:
+            for prefix in tables.OPEN + epoch_prefix(number), tables.PART + epoch_prefix(number):
+                for key, _ in self._store.scan(prefix):
+                    self._store.put(prefix + key, None)
+        self.open = [*(each for each in self.open if each.number not in (*void, group.epoch)), epoch]
+        self.rosters |= {roster.epoch: roster for roster in (*group.earlier, group.roster)}
+        self._bridges = [] if void else self._bridges
+        write_note(self._store, "rosters", list(self.rosters.values()))
         write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
-        self._save()
+        self.save()
 
-    @property
-    def may_seal(self) -> bool:
-        return len(self.open) > 1 and len(self.newest.members()) + 1 >= self.newest.config.quorum
-
-    @property
-    def serves_old_keys(self) -> bool:
-        return any(peer.outbox and peer.epoch < self.newest.number for peer in self.newest.peers)
-
-    def seal_if_due(self, now: float) -> bool:
-        newest = self.newest
-        said, liars = (
-            [peer.status.oldest_open for peer in newest.members() if peer.status],
-            newest.config.liars,
+    def seal(self, open_from: int) -> None:
+        """End every epoch before that one."""
+        passed = [self.rosters.get(number) for number in range(self.open[0].number, open_from + 1)]
+        self.seals.recount |= not all(
+            old and new and set(old.names) <= set(new.names) and new.liars <= old.liars
+            for old, new in pairwise(passed)
         )
-        # Those that a correct member has sealed.
-        if passed := [each for each in self.open[:-1] if sum(one > each.number for one in said) > liars]:
-            self._seal(passed, now)
-            return True
-        if not self.may_seal:
-            return False
-        if self._quorum_at is None:
-            self._quorum_at = now
-        limits, waited = newest.config.limits, now - self._quorum_at
-        if self.serves_old_keys:
-            self._old_keys_at = now
-        # A peer on the old keys may only be between two connections.
-        expected = now < max(self._quorum_at, self._old_keys_at) + limits.timing.recovery
-        if expected and len(newest.members()) < len(newest.peers) and waited < limits.overlap_seconds:
-            return False
-        self._seal(self.open[:-1], now)
-        return True
+        self.seals.open_from = open_from
+        self.open = [epoch for epoch in self.open if epoch.number >= open_from]
+        self._bridges = [jury for jury in self._bridges if jury.roster.epoch >= open_from]
+        self.save()
 
-    def _seal(self, epochs: list[Epoch], now: float) -> None:
-        for epoch in epochs:
-            epoch.sealed_at = now
-        self._save()
-
-    def drop(self, epoch: Epoch) -> None:
-        self.running.remove(epoch)
-        self._save()
-
-    def _save(self) -> None:
-        self.smallest_quorum = min(epoch.config.quorum for epoch in self.running)
-        write_note(self._store, "epochs", [_saved(epoch) for epoch in self.running])
+    def save(self) -> None:
+        self.smallest_quorum = min(epoch.quorum for epoch in self.open)
+        write_note(self._store, "epochs", [_saved(epoch) for epoch in self.open])
+        write_note(self._store, "seals", self.seals)
 
 
 def _saved(epoch: Epoch) -> _Saved:
-    config, sealed = epoch.config, epoch.sealed_at is not None
-    keys = config.keys
-    if sealed:
-        void = dict.fromkeys(keys.pairs, bytes(KEY_BYTES))
-        keys = msgspec.structs.replace(keys, pairs=void | {keys.member: epoch.key})
-    return _Saved(config.group, keys, config.protocol.types, config.protocol.rules, sealed)
+    config, protocol = epoch.config, epoch.config.protocol
+    carrying = sorted(epoch.handed_over), epoch.has_carried
+    return _Saved(config.group, config.keys, protocol.types, protocol.rules, False, *carrying)

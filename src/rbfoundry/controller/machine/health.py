@@ -6,6 +6,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.streams import Stream, Streams
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
@@ -15,6 +16,7 @@ WITHHELD = "this member holds a broadcast that it cannot deliver, as it hears fr
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
 CHANGING = "a change of epoch is under way: the old keys still serve"
+HISTORY = "a change of epoch waits until n - f members of the new one have fetched the history"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 
 
@@ -35,9 +37,16 @@ def cover(links: set[tuple[str, str]], most: int) -> int:
 
 class Watch:
     def __init__(
-        self, timing: Timing, epochs: Epochs, streams: Streams, log: Log, origin: Origin, now: float
+        self,
+        timing: Timing,
+        epochs: Epochs,
+        sealing: Sealing,
+        streams: Streams,
+        log: Log,
+        origin: Origin,
+        now: float,
     ) -> None:
-        self.missed, self._log = False, log
+        self.missed, self._log, self._sealing = False, log, sealing
         self._timing, self._epochs, self._streams, self._origin = timing, epochs, streams, origin
         self._checked_at = now
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
@@ -70,7 +79,7 @@ class Watch:
 
     def _is_missed(self, peer: Peer, oldest: int) -> bool:
         """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
-        left = [epoch for epoch in self._epochs.running if epoch.number < oldest and peer in epoch.peers]
+        left = [epoch for epoch in self._epochs.open if epoch.number < oldest and peer in epoch.peers]
         return bool(left) and any(
             each.epoch in left
             and peer.taken(each.id) < each.delivered
@@ -122,7 +131,7 @@ class Watch:
         """A stable value may be with a peer that is away. But where n <= 2f, all who had it can be gone."""
         epoch, judges = self._epochs.newest, self._epochs.judges(stream.name.epoch)
         holders = sum(peer.taken(stream.id) > stream.taken for peer in epoch.peers if peer.outbox)
-        lasts = all(each.config.quorum > each.config.f for each in judges)
+        lasts = all(each.quorum > each.roster.f for each in judges)
         return holders > epoch.config.liars or (lasts and not all(peer.outbox for peer in epoch.peers))
 
     def _is_withheld(self, stream: Stream, slot: int) -> bool:
@@ -173,6 +182,7 @@ class Watch:
             STUCK: self._origin.stuck,
             MISSED: self.missed,
             CHANGING: len(self._epochs.open) > 1,
+            HISTORY: self._sealing.awaits_history,
         }
         return [text for text, held in holds.items() if held]
 
@@ -197,7 +207,11 @@ class Watch:
         self._stalled = {turn: self._stalled.get(turn, now) for turn in wanted if self._is_offered(*turn)}
         turns = ((stream, stream.delivered) for stream in self._streams)
         self._withheld = {turn: self._withheld.get(turn, now) for turn in turns if self._is_withheld(*turn)}
-        warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {MISSED, CHANGING}
+        warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {
+            MISSED,
+            CHANGING,
+            HISTORY,
+        }
         if OUTSIDE not in warnings:
             self._outside_since = None
         elif self._outside_since is None:

@@ -20,9 +20,19 @@ from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.payloads import part_keys, read_payload
+from rbfoundry.controller.machine.signatures import unpack
 from rbfoundry.controller.machine.store import Store, read_note, slot_key, write_note
 from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, Streams
-from rbfoundry.controller.machine.wire import TAG, StreamName, Value, digest, encode, read_value
+from rbfoundry.controller.machine.wire import (
+    CARRY,
+    TAG,
+    StreamName,
+    Value,
+    digest,
+    encode,
+    flow_of,
+    read_value,
+)
 
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
 _CONVERTED_OVERHEAD = 128  # the same in epoch 0, whose histories were filled by this count
@@ -105,10 +115,18 @@ class Log:
         row = VALUE_ROW.pack(self.position, has_entry) + raw
         self._store.put(stream.value_key + slot.to_bytes(8), row)
 
-    def deliver(self, stream: Stream, slot: int, candidate: Candidate, kind: Kind) -> None:
-        value, flow = candidate.value, stream.flow
+    def deliver(
+        self,
+        stream: Stream,
+        slot: int,
+        candidate: Candidate,
+        kind: Kind,
+        stray: tuple[bytes, Value] | None = None,
+    ) -> None:
+        """A parcel gets an entry only for a `stray`: the flow and value in it, whose slot holds another."""
+        flow, value = stray or (stream.flow, candidate.value)
         highest = self.highest.get(flow) or self.highest.setdefault(flow, Highest())
-        value_id = candidate.known_id or value.id(flow)
+        value_id = candidate.known_id if candidate.known_id and not stray else value.id(flow)
         seen, time_bytes, again = seen_key(flow, value_id), value.time.to_bytes(8), b""
         if value_id > highest.id:
             highest.id = value_id
@@ -216,9 +234,12 @@ class Log:
         stream = self._streams.by_id[entry.stream]
         origin = stream.name.origin
         if entry.kind is Kind.MISSED:
-            return Missed(position, origin, entry.slot)
+            return Missed(position, None if stream.name.lane == CARRY else origin, entry.slot)
         value = read_value(self._streams.value(stream, entry.slot))
         payload = read_payload(self._store, stream.id, entry.slot, value)
+        if stream.name.lane == CARRY:
+            source, _, _, value, payload = unpack(payload, stream.name.epoch)[-1]
+            origin = StreamName.read(source).origin
         value_id = entry.id.hex()
         version = f"{value.time:016x}{value_id}"
         if not stream.name.epoch:
@@ -281,9 +302,13 @@ class Log:
             if has_entry:
                 self._unread.pop(position, None)
                 keys.append(tables.ENTRY + position.to_bytes(8))
-                value_id, highest = value.id(stream.flow), self.highest[stream.flow]
-                keys.append(seen_key(stream.flow, value_id))
-                highest.pruned, self._changed[stream.flow] = max(highest.pruned, value_id), None
+                flow = stream.flow
+                if stream.name.lane == CARRY:
+                    stray = unpack(read_payload(self._store, stream.id, slot, value), stream.name.epoch)[-1]
+                    flow, value = flow_of(stray.stream), stray.value
+                value_id, highest = value.id(flow), self.highest[flow]
+                keys.append(seen_key(flow, value_id))
+                highest.pruned, self._changed[flow] = max(highest.pruned, value_id), None
         for key in keys:
             self._store.put(key, None)
         stream.floor = max(stream.floor, slot + 1)

@@ -8,7 +8,10 @@ proof holds of every slot. `catchup` takes only a value that some correct member
 *What one delivers, all do.* Each stream's lowest open slot always has room for votes and payloads. If a
 correct member has decided it, then by the proof all do, unless one closes it first. But it closes only when
 it is stable, and then any member can fetch it. So the slot becomes stable everywhere, and the next is the
-lowest.
+lowest. When an epoch is sealed its protocol stops, and `handover` spreads what it has left.
+
+*Nothing is forged.* The proof says so within the model. `signatures` keeps it true for a member that has
+slept through a change, and still believes keys and thresholds that are void.
 
 *Every accepted broadcast arrives.* `origin` keeps it on disk, and in a slot of an open epoch, until it is
 stable.
@@ -33,6 +36,7 @@ from rbfoundry.controller.machine.bookmark import Bookmark
 from rbfoundry.controller.machine.catchup import CatchUp, reports
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.order import Order
@@ -42,6 +46,7 @@ from rbfoundry.controller.machine.pace import Pace
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.recovery import Recovery
+from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
@@ -86,20 +91,23 @@ class Machine:
         name, limits, now = self.name, self.limits, world.monotonic()
         self._store, self._world, self._commits = store, world, (commits := Commits())
         self.peers = peers = Peers()
-        self.epochs = epochs = Epochs(config, store, peers, now)
+        self.epochs = epochs = Epochs(config, store, peers)
         self.streams = streams = Streams(store, epochs)
         self.log = log = Log(store, streams, limits.history_bytes)
         self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
         self.bookmark = Bookmark(store, commits, doubt, log.position)
         self.payloads = payloads = Payloads(limits, store, world, peers, streams)
-        self.order = order = Order(store, commits, world, streams, payloads, log, doubt)
+        self.order = order = Order(store, commits, world, epochs, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
         self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
+        self.sealing = Sealing(limits, epochs, streams, now)
+        self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace = Pace(epochs, streams, now)
-        self._watch = Watch(limits.timing, epochs, streams, log, self.origin, now)
+        self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
+        self._seal_due = False  # something has been said that may let an epoch be sealed
         self.may_commit = True  # a caller may put a commit off until it is about to sync
         self._crowding_told = 0
         self._accepted: list[str] = []  # since the last commit
@@ -107,7 +115,7 @@ class Machine:
         self._committed_at, self._reported_at = now, now - limits.timing.report
         self._unreported: dict[Stream, int] = {}  # how many slots each has gained
         self._oldest_open = self.saved_epoch = 0  # the oldest open epoch and the newest, as they are on disk
-        self._status_due, self._said_recovering = False, True
+        self._status_due, self._said = False, (True, 0, 0)
         self.catch_up.reported |= dict.fromkeys(streams)
         self._settle(now)
 
@@ -119,7 +127,7 @@ class Machine:
         So an epoch's keys are shown only once it is on disk.
         """
         running, known = self.epochs.find(epoch), self.peers.get(peer)
-        if running is None or running.sealed_at is not None or known not in running.peers:
+        if running is None or known not in running.peers:
             return False
         return known is not None and not known.convicted and known.epoch <= epoch <= self.saved_epoch
 
@@ -174,6 +182,8 @@ class Machine:
                 self.catch_up.on_report(peer, section)
             case wire.Status():
                 peer.status, peer.mark = section, section.mark
+                self.handover.on_finished(peer, section.handed_over)
+                self._seal_due = True
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
             case wire.Pong():
@@ -247,10 +257,14 @@ class Machine:
 
     def reconfigure(self, config: Config) -> None:
         if not self.epochs.check(config):
+            before = list(self.epochs.open)
             self.epochs.add(config)
             for peer in self.peers.values():
                 peer.convicted = False
-            self._on_epochs_changed()
+                if any(peer.epoch == epoch.number for epoch in before if epoch not in self.epochs.open):
+                    self._hang_up(peer)  # its keys were of an epoch that has been replaced
+                    peer.epoch = peer.answered = 0
+            self._on_epochs_changed(self._world.monotonic())
 
     def alarm(self, text: str) -> None:
         self._alarms.append(text)
@@ -289,8 +303,7 @@ class Machine:
         telling = bool(self._unreported) or self._status_due
         fetching = self.payloads.busy or self.catch_up.busy or self.recovering
         queued = any(peer.outbox and peer.outbox.queues for peer in self.peers.values())
-        sealing = self.epochs.may_seal and not self.epochs.serves_old_keys
-        return saving or telling or fetching or queued or sealing or bool(self._pace.held_back)
+        return saving or telling or fetching or queued or self.sealing.busy or bool(self._pace.held_back)
 
     def close(self) -> None:
         """For a clean stop, with no sync under way. Flush and sync once more, and send nothing."""
@@ -313,8 +326,9 @@ class Machine:
         self.bookmark.tick()
         for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
-        if len(self.epochs.running) > 1:
-            self._age_epochs(now)
+        self._seal_due = True
+        self.sealing.tick(now)
+        self.handover.tick(now)
         for name, origin in list(self.voting.crowding.items())[self._crowding_told :]:
             self._crowding_told += 1
             self.alarm(
@@ -369,6 +383,8 @@ class Machine:
     def _settle(self, now: float) -> None:
         """Pass on what each part has left for the others, until none has more."""
         order, payloads, catch_up = self.order, self.payloads, self.catch_up
+        if self._seal_due:
+            self._seal_if_due(now)
         while True:
             while payloads.arrived:
                 stream, slot, candidate = payloads.arrived.pop()
@@ -382,7 +398,12 @@ class Machine:
             if not self.voting.recovered and self.recovery.may_vote(now):
                 self._on_recovered(now)
             while order.advanced:
-                self.voting.resume(order.advanced.popitem()[0])
+                stream, _ = order.advanced.popitem()
+                self.voting.resume(stream)
+                if stream.epoch is None:
+                    self.handover.on_taken(stream)
+            if order.parcels:
+                self.handover.land()
             while order.moved:
                 stream, _ = order.moved.popitem()
                 self.voting.on_moved(stream)
@@ -391,10 +412,14 @@ class Machine:
                 payloads.stirred[stream] = None
             closed, order.closed = order.closed, []
             for stream, instance in closed:
-                if (confirmed := self.origin.on_closed(stream, instance)) is not None:
+                if (confirmed := self.origin.on_closed(stream, instance)) is None:
+                    continue
+                if stream.name.lane == wire.CARRY:
+                    self.handover.on_confirmed(confirmed)
+                else:
                     self._effects.confirmed.append(confirmed.hex())
             self.origin.propose()
-            if not (order.moved or order.closed or order.advanced or order.decided):
+            if not (order.moved or order.closed or order.advanced or order.decided or order.parcels):
                 break
         if payloads.stirred:
             payloads.start_transfers(now)
@@ -402,10 +427,12 @@ class Machine:
             origin, count = catch_up.missed.pop()
             self._watch.missed = True
             self.alarm(f"{count:,} broadcasts of {origin} are missed: the peers no longer have them")
-        self._status_due |= self._said_recovering != self.recovering
+        self._status_due |= self._said != self._news
 
     def _on_recovered(self, now: float) -> None:
-        self._age_epochs(now)  # an old disk may have opened one again
+        self._seal_if_due(now)  # an old disk may have opened one again
+        if not self.recovery.may_vote(now):
+            return
         self.doubt.on_recovered()
         self.bookmark.on_recovered()
         self.catch_up.reported |= dict.fromkeys(self.streams)
@@ -419,7 +446,7 @@ class Machine:
 
     def _commit(self, now: float) -> None:
         commits, taken = self._commits, [(stream, stream.taken) for stream in self.order.taken]
-        oldest_open, newest = self.epochs.open[0].number, self.epochs.newest.number
+        oldest_open, newest = self.epochs.seals.open_from, self.epochs.newest.number
         self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open, newest)
         self.order.taken, self._accepted, self._committed_at = {}, [], now
         commits.next, commits.wanted = commits.next + 1, False
@@ -430,8 +457,14 @@ class Machine:
 
     def _status(self) -> wire.Status:
         unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
-        oldest = self.epochs.running[0].number
-        return wire.Status(self._oldest_open, self.recovering, unreachable, self.doubt.mark(), oldest)
+        recovering, ready, handed_over = self._news
+        oldest, mark = self.epochs.open[0].number, self.doubt.mark()
+        return wire.Status(self._oldest_open, recovering, unreachable, mark, oldest, ready, handed_over)
+
+    @property
+    def _news(self) -> tuple[bool, int, int]:
+        """What the peers must be told of when it changes."""
+        return self.recovering, self.sealing.ready, self.handover.finished
 
     def _report(self, now: float) -> None:
         pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), self._status())]
@@ -439,43 +472,37 @@ class Machine:
             if peer.outbox is not None:
                 peer.outbox.pieces += pieces
         self._unreported, self._status_due, self._reported_at = {}, False, now
-        self._said_recovering = self.recovering
+        self._said = self._news
 
     # Epochs.
 
-    def _age_epochs(self, now: float) -> None:
-        epochs, newest = self.epochs, self.epochs.newest
-        if epochs.seal_if_due(now):
-            self._commits.want()
-        for epoch in epochs.running[:-1]:
-            if epoch.sealed_at is None:
-                continue
-            lingered = now > epoch.sealed_at + self.limits.timing.drain
-            waited = now > epoch.sealed_at + self.limits.timing.drain + self.limits.overlap_seconds
-            for peer in epoch.peers:
-                # Beside f liars, a removed member's vote may be needed for what another has delivered.
-                if peer.outbox and peer.epoch == epoch.number:
-                    needed = not lingered or (not waited and self.streams.are_spreading(epoch))
-                    if peer in newest.peers or not needed:
-                        self._hang_up(peer)
-            # Nothing that an epoch decides can be believed once the group may have more liars than it allows.
-            if self.streams.are_drained(epoch) or (lingered and epoch.config.liars < newest.config.liars):
-                epochs.drop(epoch)
-                self._on_epochs_changed()
+    def _seal_if_due(self, now: float) -> None:
+        self._seal_due = False
+        if self.sealing.is_due:
+            while self.epochs.build_bridges():
+                self.catch_up.reconsider()
+            self.catch_up.weigh_reports(now)
+            if self.sealing.step(now):
+                self._on_epochs_changed(now)
 
-    def _on_epochs_changed(self) -> None:
-        running = self.epochs.running
+    def _on_epochs_changed(self, now: float) -> None:
+        epochs = self.epochs
         for peer in list(self.peers.values()):
-            if self.epochs.find(peer.epoch) is None:
+            if epochs.find(peer.epoch) is None:
                 self._hang_up(peer)
-            if not any(peer in epoch.peers for epoch in running):
+            if not any(peer in epoch.peers for epoch in epochs.open):
                 self._hang_up(peer)
                 del self.peers[peer.name]
         for stream in self.streams:
-            if (epoch := self.streams.epoch_of(stream.name)) is not stream.epoch:
+            was, is_sealed = stream.epoch, stream.name.epoch < epochs.seals.open_from
+            if was is not None and is_sealed and was.config.uniform and was.roster.signers:
+                self.handover.keep_votes(stream)
+            if (epoch := self.streams.epoch_of(stream.name)) is not was:
                 stream.attach(epoch)
-                if epoch is None:
-                    self.order.shed(stream)
-            self.catch_up.reported[stream] = None
+            if is_sealed if epoch is was else was is not None:
+                self.order.shed(stream)
+        self.catch_up.reconsider()
+        self.sealing.on_epochs_changed()
+        self.handover.on_sealed(now)
         self._commits.want()
         self._status_due = True

@@ -1,20 +1,22 @@
 """Moves each stream along: takes decided values in order, delivers them, and closes their instances.
 
-A value is delivered only when every correct member is sure to get it. The proof says so of a value that the
-protocol has decided in an open epoch. Any other waits until it is *stable*: n - f members report it, so more
-correct ones hold it than there can be liars, which is what catching up needs. A stable instance owes nothing
-more to anyone, and is closed.
+A value is taken only if its origin has signed it, and delivered only when every correct member is sure to get
+it. That is so of a value that the protocol has decided in an open epoch. Any other waits until it is
+*stable*: n - f members report it, so more correct ones hold it than there can be liars, which is what
+catching up needs. A stable instance owes nothing more to anyone, and is closed.
 
 A value says which streams come before it, but a skip passes over such values. So while the peers have pruned
 what a member lacks in some stream, it delivers that flow's streams in the order of their values' times.
 """
 
 from rbfoundry.controller.machine.doubt import Doubt
-from rbfoundry.controller.machine.log import Log, cost
-from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.log import Kind, Log, cost
+from rbfoundry.controller.machine.payloads import Payloads, read_payload
+from rbfoundry.controller.machine.signatures import is_authentic, is_sound
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
-from rbfoundry.controller.machine.wire import Value
+from rbfoundry.controller.machine.wire import CARRY, StreamName, Value, flow_of
 
 CANDIDATE_OVERHEAD = 1024  # bytes that an open value is taken to cost besides itself
 
@@ -25,6 +27,7 @@ class Order:
         store: Store,
         commits: Commits,
         world: Surroundings,
+        epochs: Epochs,
         streams: Streams,
         payloads: Payloads,
         log: Log,
@@ -37,16 +40,28 @@ class Order:
         self.advanced: dict[Stream, None] = {}  # the same, for another collector
         self.moved: dict[Stream, None] = {}  # streams whose `base` has
         self.closed: list[tuple[Stream, Instance]] = []  # instances of this member's own streams
-        self._store, self._commits, self._world = store, commits, world
+        self.parcels: dict[Stream, None] = {}  # carry lanes that may have a parcel to land
+        self._store, self._commits, self._world, self._epochs = store, commits, world, epochs
         self._streams, self._payloads, self._log, self._doubt = streams, payloads, log, doubt
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
         self._overtaken: dict[bytes, dict[Stream, None]] = {}  # by flow: streams that may lack pruned values
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         if instance.decided is None:
+            if not self._is_authentic(stream, slot, candidate):
+                return
             instance.decided = candidate
         if slot <= stream.taken:
             self.decided[stream] = None
+
+    def _is_authentic(self, stream: Stream, slot: int, candidate: Candidate) -> bool:
+        if candidate.known_id:  # this life of the origin has made it
+            return True
+        if not is_authentic(self._epochs, stream.name, slot, candidate.raw, candidate.value):
+            return False
+        return stream.name.lane != CARRY or is_sound(
+            self._epochs, read_payload(self._store, stream.id, slot, candidate.value), stream.name.epoch
+        )
 
     def advance_decided(self) -> None:
         """Many slots at once cost less than each by itself."""
@@ -92,16 +107,41 @@ class Order:
             self.advance(follower)
 
     def shed(self, stream: Stream) -> None:
-        """The stream's epoch is dropped, so nothing will come of its votes, or of its quorums' reports."""
-        stream.stable = min(stream.stable, stream.taken)
+        """The stream's epoch has ended, so nothing will come of its votes, or of its members' reports."""
+        stream.stable, stream.pruned = min(stream.stable, stream.taken), min(stream.pruned, stream.taken)
+        stream.witnessed, self._streams.changed[stream] = min(stream.witnessed, stream.taken), None
         for slot in [slot for slot in stream.instances if slot >= stream.taken]:
             self._drop(stream, slot, None)
+        for instance in stream.instances.values():
+            instance.recalled = []
+
+    def deliver_next(self, stream: Stream, stray: tuple[bytes, Value] | None) -> None:
+        """For a parcel that lands. `stray` is the flow and value in it, if their slot holds another."""
+        if stray is None:
+            self._deliver(stream, stream.delivered + 1)
+        else:
+            candidate = _decided(stream.instances[stream.delivered])
+            self._log.deliver(stream, stream.delivered, candidate, Kind.REPLAYED, stray)
+            stream.delivered, self._streams.changed[stream], self._commits.wanted = (
+                stream.delivered + 1,
+                None,
+                True,
+            )
+        for each in (stream, *self._followers.pop(stream.id, ())):
+            self.advance(each)
+
+    def awaits(self, stream: Stream, slot: int, value: Value) -> bool:
+        """Whether the value must come after something that has not been delivered."""
+        return stream.name.lane != CARRY and self._awaited(stream, slot, value) is not None
 
     def _deliverable(self, stream: Stream) -> int:
         """The first slot that must wait."""
         if not self.delivering:
             return stream.delivered
-        is_open = stream.epoch is not None and stream.epoch.sealed_at is None
+        if stream.name.lane == CARRY:
+            self.parcels[stream] = None
+            return stream.delivered
+        is_open = stream.epoch is not None and stream.epoch.delivers_at_once
         for slot in range(stream.delivered, stream.taken):
             instance = stream.instances[slot]
             if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
@@ -116,8 +156,14 @@ class Order:
         return stream.taken
 
     def _awaited(self, stream: Stream, slot: int, value: Value) -> bytes | None:
-        """A stream that the value names, and that has not got as far as it says."""
+        """A stream that the value names, and that has not got as far as it says.
+
+        Only its own flow's streams count, up to its own epoch. A liar could otherwise leave a value to be set
+        off by others, long after its removal.
+        """
         for earlier, count in value.after:
+            if flow_of(earlier) != stream.flow or StreamName.read(earlier).epoch > stream.name.epoch:
+                continue
             known = self._streams.by_id.get(earlier)
             if count > (slot if known is stream else known.delivered if known else 0):
                 return earlier
@@ -142,9 +188,14 @@ class Order:
 
     def _deliver(self, stream: Stream, stop: int) -> None:
         if stop > stream.delivered:
+            is_stale = stream.epoch is None and self._epochs.is_stale(stream.name)
             for slot in range(stream.delivered, stop):
                 candidate = _decided(stream.instances[slot])
-                self._log.deliver(stream, slot, candidate, self._doubt.kind(stream, slot, candidate.value))
+                if stream.name.lane == CARRY:
+                    self._log.take(stream, slot, candidate.raw)
+                else:
+                    kind = self._doubt.kind(stream, slot, candidate.value)
+                    self._log.deliver(stream, slot, candidate, Kind.REPLAYED if is_stale else kind)
             stream.delivered, self._streams.changed[stream], self._commits.wanted = stop, None, True
 
     def _on_taken(self, stream: Stream) -> None:

@@ -8,6 +8,8 @@ A lane moves when its epoch is sealed. Without liars it also moves at each start
 name, because such a protocol need not survive two values in one slot. With liars the streams must be few, and
 the protocol does survive that. So the lane stays, unless a lost disk has made it put a second value in a slot
 and neither is decided.
+
+A third lane holds the parcels of `handover`. They are not saved, since it can make them again.
 """
 
 from collections import deque
@@ -25,6 +27,7 @@ from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
+    CARRY,
     GENERATIONS,
     LANES,
     LAST_TIME,
@@ -60,6 +63,7 @@ class _Lane:
     pending: dict[bytes, _Pending] = field(default_factory=dict)  # by id, oldest first
     pending_bytes: int = 0
     stream: Stream | None = None
+    epoch: Epoch | None = None  # in which it entered that stream
     unplaced: deque[bytes] = field(default_factory=deque)  # ids that have no slot in that stream
     next_slot: int = 0
     greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
@@ -87,8 +91,11 @@ class Origin:
         self._limits, self._store, self._commits, self._world = limits, store, commits, world
         self._epochs, self._streams, self._payloads, self._voting = epochs, streams, payloads, voting
         self._name, self._life = epochs.newest.config.name, life
-        self._lanes = [_Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in LANES]
-        self._number = 0
+        self._lanes = [
+            _Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in (*LANES, CARRY)
+        ]
+        self._programs = self._lanes[:CARRY]
+        self._number = self._parcels = 0
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
@@ -99,22 +106,22 @@ class Origin:
 
     @property
     def unconfirmed(self) -> int:
-        return sum(len(lane.pending) for lane in self._lanes)
+        return sum(len(lane.pending) for lane in self._programs)
 
     @property
     def waiting_since(self) -> float | None:
-        oldest = [next(iter(lane.pending.values())).since for lane in self._lanes if lane.pending]
+        oldest = [next(iter(lane.pending.values())).since for lane in self._programs if lane.pending]
         return min(oldest, default=None)
 
     @property
     def flows(self) -> list[bytes]:
-        return [lane.flow for lane in self._lanes]
+        return [lane.flow for lane in self._programs]
 
     def is_pending(self, value_id: bytes) -> bool:
-        return any(value_id in lane.pending for lane in self._lanes)
+        return any(value_id in lane.pending for lane in self._programs)
 
-    def has_room(self, urgent: bool) -> bool:
-        lane = self._lanes[urgent]
+    def has_room(self, number: int) -> bool:
+        lane = self._lanes[number]
         return len(lane.pending) < self._limits.window and lane.pending_bytes < self._limits.window_bytes
 
     def accept(self, payload: bytes, urgent: bool) -> bytes:
@@ -125,6 +132,15 @@ class Origin:
         pending = _Pending(value, payload, self._world.monotonic(), False, not self.ready)
         self._save(lane, pending)
         return self._add(lane, pending)
+
+    def carry(self, parcel: bytes) -> bytes:
+        self._parcels += 1
+        time = min(self._world.time_ns(), LAST_TIME)
+        value = Value.of(TAG.pack(time, self._life, self._parcels), time, parcel)
+        return self._add(self._lanes[CARRY], _Pending(value, parcel, self._world.monotonic(), True, False))
+
+    def forget_parcels(self) -> None:
+        self._lanes[CARRY] = _Lane(CARRY, self._lanes[CARRY].flow)
 
     def _add(self, lane: _Lane, pending: _Pending) -> bytes:
         value_id = pending.value.id(lane.flow)
@@ -155,7 +171,7 @@ class Origin:
             lane.unplaced.append(proposed.value.id(lane.flow))
         if taken is None:
             return None
-        if TAG.unpack(taken.value.tag)[1] != self._life:
+        if lane.number != CARRY and TAG.unpack(taken.value.tag)[1] != self._life:
             self._rise_above(taken.value.time)
         value_id = taken.known_id or taken.value.id(lane.flow)
         if (pending := lane.pending.pop(value_id, None)) is None:
@@ -188,19 +204,17 @@ class Origin:
                 peer.say(Again(stream.id, stream.base, stream.base + 1))
 
     def propose(self) -> None:
-        if self.ready and not (self._lanes[0].pending or self._lanes[1].pending):
+        if self.ready and not any(lane.pending for lane in self._lanes):
             return
         own = self._streams.by_origin.get(self._name, [])
         if not self.ready:
             if not self._voting.recovered or any(stream.quiet_below for stream in own):
                 return
             self.ready = True
-            self._settle_versions(own)
+            self._settle_versions([stream for stream in own if stream.name.lane != CARRY])
         for lane in self._lanes:
             stream = lane.stream
-            if lane.pending and (
-                stream is None or stream.epoch is None or stream.epoch.sealed_at is not None
-            ):
+            if lane.pending and (stream is None or stream.epoch is None or stream.epoch is not lane.epoch):
                 self.stuck = False
                 self._enter(lane, self._first_choice(lane, self._epochs.open[0], own))
             while lane.unplaced and lane.stream and self._place_one(lane, lane.stream):
@@ -222,6 +236,7 @@ class Origin:
 
     def _enter(self, lane: _Lane, name: StreamName) -> None:
         stream = lane.stream = self._streams.open(name.id)
+        lane.epoch = stream.epoch
         there = (instance.decided or instance.broadcast for instance in stream.instances.values())
         placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
         lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
@@ -289,7 +304,7 @@ class Origin:
         return news
 
     def _after(self, lane: _Lane) -> tuple[tuple[bytes, int], ...]:
-        if not lane.follow:
+        if not lane.follow or lane.number == CARRY:
             return ()
         lane.follow = False
         own = self._streams.by_origin[self._name]

@@ -10,6 +10,7 @@ import struct
 
 from msgspec.structs import replace
 
+from rbfoundry.controller.machine import signatures
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream
 from rbfoundry.controller.machine.wire import SEAL_BYTES, Value, Vote, encode, read_value
 from rbfoundry.core.protocol import MAX_TYPES
@@ -28,7 +29,7 @@ def make(stream: Stream, slot: int, instance: Instance, candidate: Candidate, ki
 
 
 def is_genuine(stream: Stream, vote: Vote) -> bool:
-    """A value's seal is made like that of a receipt with no state, so the length must be right too."""
+    """An unsigned value's seal is that of a receipt with no state, so the length must be right too."""
     slot, kind, raw, receipt = vote
     if len(receipt) != _STATES[stream.program.types].size + SEAL_BYTES:
         return False
@@ -48,7 +49,9 @@ def restore(instance: Instance, candidate: Candidate, kind: int, receipt: bytes)
 
 
 def own_value(stream: Stream, slot: int, value: Value) -> bytes:
-    """Seals and encodes a value that this member puts in a slot."""
+    """Signs or seals, and encodes, a value that this member puts in a slot."""
+    if (key := stream.running_epoch.signing_key) is not None:
+        return signatures.sign(key, stream.id, slot, value)
     return encode(replace(value, seal=_seal(stream, slot, 0, encode(value), b"")))
 
 

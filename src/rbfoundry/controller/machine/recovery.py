@@ -60,8 +60,11 @@ class Recovery:
     def may_vote(self, now: float) -> bool:
         waited = now > self._started_at + self._timing.recovery
         for epoch in self._epochs.open:
-            heard = 1 + sum(peer.answered >= epoch.number for peer in epoch.peers)
-            if heard == epoch.config.n or (waited and heard >= epoch.config.quorum):
+            # Members that a later epoch has removed must not be enough to bring theirs back to life.
+            answered = [peer for peer in epoch.peers if peer.answered >= epoch.number]
+            leaving = sum(peer not in self._epochs.newest.peers for peer in answered)
+            heard = 1 + len(answered) - max(leaving - epoch.config.f, 0)
+            if answered == epoch.peers or (waited and heard >= epoch.quorum):
                 return True
         return self._first_start
 

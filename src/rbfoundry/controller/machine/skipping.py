@@ -28,8 +28,7 @@ class _Gap:
     end: int
     growth: int = 0  # by how many slots its end has outrun the member
     stops: Counter[Peer] = field(default_factory=Counter)
-    landed: bool = False  # the last skip ended where a correct peer's values began
-    lead: int = 0
+    landings: int = 0  # skips in a row that ended where a correct peer's values began
 
 
 class Skipping:
@@ -97,9 +96,9 @@ class Skipping:
         if stopper is not None:
             gap.stops[stopper] += 1
         # Under load the oldest values are gone before they can be fetched, so each further skip aims higher.
-        gap.lead = 4 * gap.lead + 3 if gap.landed else 0
-        gap.landed, gap.growth = stopper is None or not liars, 0
-        return floor + min(gap.lead, max(stream.stable - floor, 0) // 2)
+        lead = 2 * 4 ** min(gap.landings - 1, 16) if gap.landings > 1 else 0
+        gap.landings, gap.growth = gap.landings + 1 if stopper is None or not liars else 0, 0
+        return floor + min(lead, max(stream.stable - floor, 0) // 2)
 
     def _holders(self, stream: Stream) -> list[Peer]:
         """The peers that may hold the next value, by their last word."""
@@ -130,14 +129,14 @@ class Skipping:
     def _hears_group(self, stream: Stream, now: float) -> bool:
         since = now - self._timing.ask_again
         return any(
-            1 + sum(peer.outbox is not None and peer.heard_at > since for peer in epoch.members())
-            >= epoch.config.quorum
-            for epoch in self._epochs.judges(stream.name.epoch)
+            1 + sum(peer.outbox is not None and peer.heard_at > since for peer in jury.members())
+            >= jury.quorum
+            for jury in self._epochs.judges(stream.name.epoch)
         )
 
     def _peers(self, stream: Stream) -> list[Peer]:
         judges = self._epochs.judges(stream.name.epoch)
-        return list(dict.fromkeys(peer for epoch in judges for peer in epoch.peers))
+        return list(dict.fromkeys(peer for jury in judges for peer in jury.peers))
 
     def _liars(self, stream: Stream) -> int:
-        return max(epoch.config.liars for epoch in self._epochs.judges(stream.name.epoch))
+        return max(jury.liars for jury in self._epochs.judges(stream.name.epoch))

@@ -21,6 +21,7 @@ OPEN = b"o"  # stream, slot: an instance in which this member has acted
 PART = b"b"  # stream, slot, digest, number: part of a large payload
 ENTRY = b"l"  # position in the log
 SEEN = b"i"  # flow, id
+PARCEL = b"c"  # stream, slot, digest: a value of a sealed epoch that this member must carry
 PENDING = b"p"  # lane, tag: an own broadcast that is not confirmed yet
 
 Note = TypeVar("Note")

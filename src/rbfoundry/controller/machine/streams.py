@@ -15,7 +15,15 @@ from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key, stream_key
-from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, Value, encode, flow_of, read_value
+from rbfoundry.controller.machine.wire import (
+    CARRY,
+    GENERATIONS,
+    StreamName,
+    Value,
+    encode,
+    flow_of,
+    read_value,
+)
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.core.step import Node, Program
@@ -190,41 +198,26 @@ class Streams:
         return stream
 
     def epoch_of(self, name: StreamName) -> Epoch | None:
-        """The running epoch that has such a stream. Where an origin may lie, it has only a few."""
+        """The open epoch that has such a stream. Where an origin may lie, it has only a few."""
         epoch = self._epochs.find(name.epoch)
-        if epoch is None or name.origin not in epoch.config.names:
+        if epoch is None or name.origin not in epoch.config.names or (name.lane, name.epoch) == (CARRY, 1):
             return None
         return None if epoch.config.liars and name.generation >= GENERATIONS else epoch
 
-    def are_spreading(self, epoch: Epoch) -> bool:
-        """Whether a present member says that it has taken a value in that epoch which is not stable."""
-        return any(
-            max([each.taken, *(peer.taken(each.id) for peer in self._epochs.newest.peers)]) > each.stable
-            for each in self
-            if each.epoch is epoch
-        )
-
-    def are_drained(self, epoch: Epoch) -> bool:
-        """Whether every member has sealed that epoch, and has taken the same values in its streams."""
-        if epoch.config.uniform:
-            return False  # a member that is gone may have delivered what the rest have yet to decide
-        peers = self._epochs.newest.peers
-        if not all(peer.listed and peer.status and peer.status.oldest_open > epoch.number for peer in peers):
-            return False
-        unknown = (stream for peer in peers for stream in peer.reports if stream not in self.by_id)
-        if any(StreamName.read(stream).epoch == epoch.number for stream in unknown):
-            return False
-        streams = [stream for stream in self if stream.epoch is epoch]
-        return all(peer.taken(stream.id) == stream.taken for stream in streams for peer in peers) and all(
-            stream.base == stream.taken for stream in streams
-        )
-
     def value(self, stream: Stream, slot: int) -> bytes:
         """The value taken in a slot that is not below the stream's floor."""
+        return self._row(stream, slot)[VALUE_ROW.size :]
+
+    def position(self, stream: Stream, slot: int) -> int:
+        """Where the log was once that slot had been delivered."""
+        position: int = VALUE_ROW.unpack_from(self._row(stream, slot))[0]
+        return position
+
+    def _row(self, stream: Stream, slot: int) -> bytes:
         row = self._store.get(stream.value_key + slot.to_bytes(8))
         if row is None:
             raise OSError("a value is missing from the data folder")
-        return row[VALUE_ROW.size :]
+        return row
 
     def digests(self, stream: Stream, start: int, stop: int) -> list[bytes]:
         """Of the pruned values from `start` on, as far as they are kept without a gap."""

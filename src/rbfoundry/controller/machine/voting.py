@@ -22,6 +22,7 @@ from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Commits
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 from rbfoundry.controller.machine.wire import (
+    CARRY,
     MAX_FRAME_BYTES,
     PAGE,
     PIECE_BYTES,
@@ -187,6 +188,8 @@ class Voting:
         if not stream.quiet_below <= slot < stream.base + self._limits.slots:
             return True
         if (slot >= stream.taken + self._ahead or slot >= stream.reach) and not stream.own:
+            return True
+        if stream.name.lane == CARRY and stream.epoch and stream.epoch.ignores_parcels(stream.name.origin):
             return True
         return bool(instance.recalled) and instance.awaits_payload
 

@@ -24,7 +24,10 @@ PAGE = 64  # items in a section
 PIECE_BYTES = 2048  # sections are cut to about this size, so that none holds up a slow link for long
 MAX_AFTER = 4
 GENERATIONS = 8  # streams of one origin, lane and epoch, in a group with liars
-ORDINARY, URGENT = LANES = 0, 1
+ORDINARY, URGENT = LANES = 0, 1  # of a program's broadcasts
+CARRY = 2  # the lane of parcels, which hold slots of sealed epochs
+MAX_PARCEL = MAX_PAYLOAD + (64 << 10)
+SIGNATURE_BYTES = 64
 LIFE_BYTES = SEAL_BYTES = 8
 TAG = struct.Struct(f"!Q{LIFE_BYTES}sQ")  # the time of acceptance, the origin's life, a number in that life
 LAST_TIME = (1 << 63) - 1
@@ -35,7 +38,7 @@ Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
 Life = Annotated[bytes, Meta(max_length=LIFE_BYTES)]
 Name = Annotated[str, Meta(max_length=MAX_NAME)]
 StreamId = Annotated[bytes, Meta(min_length=_STREAM.size + 1, max_length=_STREAM.size + MAX_NAME)]
-RawValue = Annotated[bytes, Meta(max_length=1400)]  # an encoded Value
+RawValue = Annotated[bytes, Meta(max_length=1464)]  # an encoded Value
 Mark = Annotated[bytes, Meta(max_length=32)]
 Receipt = Annotated[bytes, Meta(max_length=9 + 4 * MAX_TYPES)]  # only its maker can read it
 Vote = tuple[Count, Annotated[int, Meta(ge=0)], RawValue, Receipt]  # slot, type, value, receipt
@@ -66,9 +69,14 @@ class StreamName(NamedTuple):
     def read(cls, stream: bytes) -> "StreamName":
         epoch, generation, lane = _STREAM.unpack_from(stream)
         origin = stream[_STREAM.size :].decode("latin-1")
-        if lane not in LANES or not NAME.fullmatch(origin):
+        if lane > CARRY or not NAME.fullmatch(origin):
             raise Malformed("a stream that has no such lane or origin")
         return cls(epoch, generation, lane, origin)
+
+
+def epoch_prefix(epoch: int) -> bytes:
+    """What the ids of that epoch's streams begin with."""
+    return epoch.to_bytes(4)
 
 
 def flow_of(stream: bytes) -> bytes:
@@ -82,14 +90,15 @@ class Value(Struct, array_like=True, frozen=True, gc=False, forbid_unknown_field
     tag: Annotated[bytes, Meta(min_length=TAG.size, max_length=TAG.size)]
     time: Annotated[int, Meta(ge=0, le=LAST_TIME)]  # versions are ordered by this, and then by id
     body: Annotated[bytes, Meta(max_length=INLINE_BYTES)]  # the payload, or its SHA-256 if `size` is not 0
-    size: Annotated[int, Meta(ge=0, le=MAX_PAYLOAD)] = 0
+    size: Annotated[int, Meta(ge=0, le=MAX_PARCEL)] = 0
     repeat: bool = False  # it may have been sent in another slot before
     greets: Annotated[tuple[Life, ...], Meta(max_length=MAX_NODES)] = ()  # lives that began before it
     after: Annotated[
         tuple[tuple[StreamId, Count], ...], Meta(max_length=MAX_AFTER)
     ] = ()  # deliver these first
     highest: Annotated[int, Meta(ge=0, le=LAST_TIME)] = 0  # in a repeat: the origin's highest time before it
-    seal: Annotated[bytes, Meta(max_length=SEAL_BYTES)] = b""  # lets the origin know it for its own in a slot
+    # The origin's signature on it in its slot. In an epoch without signers, only the origin can check it.
+    seal: Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)] = b""
 
     @classmethod
     def of(cls, tag: bytes, time: int, payload: bytes) -> "Value":
@@ -132,6 +141,8 @@ class Status(Struct, array_like=True, tag=3):
     unreachable: Annotated[list[Name], Meta(max_length=MAX_NODES)]
     mark: Mark  # how far its log has got, to be handed back to its next life
     oldest: Count = 0  # the sender votes in no epoch before this one
+    ready: Count = 0  # it would seal every epoch before this one
+    handed_over: Count = 0  # it has nothing left to carry into this one
 
 
 class Ask(Struct, array_like=True, tag=4):
@@ -159,7 +170,7 @@ class Want(Struct, array_like=True, tag=6):
     stream: StreamId
     slot: Count
     digest: Annotated[bytes, Meta(min_length=32, max_length=32)]
-    start: Annotated[int, Meta(ge=0, le=MAX_PAYLOAD)] = 0
+    start: Annotated[int, Meta(ge=0, le=MAX_PARCEL)] = 0
 
 
 class Chunk(Struct, array_like=True, tag=7):

@@ -1,0 +1,277 @@
+"""Spreads what sealed epochs have left with too few members, through the protocol of the open epoch.
+
+A member may have delivered a value that the others lack, and they can no longer vote on it or believe one
+witness. So it *carries* each value that n - f members do not get by themselves: it broadcasts the slot, with
+the origin's signature, as a parcel in a lane of its own. Once that is stable, the parcel *lands* at every
+member. It fills the slot that it came from, in its turn, and is delivered as if it had been decided there.
+
+Only a faulty origin signs two values for a slot. A member that finds another in the slot delivers both, and
+carries its own. Under a uniform model, a member that is gone may have delivered what the rest have only voted
+for, so they carry that too.
+
+A liar could carry whatever it can sign with old keys. So each member says when it has nothing left to carry,
+and its parcels are then ignored, unless another's have landed, which it may have to answer.
+"""
+
+import heapq
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.payloads import Payloads, read_payload
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.signatures import Parcel, is_authentic, unpack
+from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.wire import (
+    CARRY,
+    MAX_PARCEL,
+    PAGE,
+    StreamName,
+    digest,
+    flow_of,
+    read_value,
+)
+
+_VOTED, _DISPUTED, _ANSWERED = b"v", b"d", b"a"  # why a parcel is kept; it follows in the row
+_DIGEST_BYTES = len(digest(b""))
+
+
+@dataclass
+class _Kept:
+    stream: Stream
+    slot: int
+    why: bytes
+
+
+class Handover:
+    def __init__(
+        self,
+        limits: Limits,
+        store: Store,
+        epochs: Epochs,
+        streams: Streams,
+        payloads: Payloads,
+        order: Order,
+        origin: Origin,
+        now: float,
+    ) -> None:
+        self.finished = 0  # the latest epoch in which this member has said that it has nothing to carry
+        self._limits, self._store, self._epochs, self._streams = limits, store, epochs, streams
+        self._payloads, self._order, self._origin = payloads, order, origin
+        self._epoch = epochs.open[0]
+        self._unheld: dict[Stream, int] = {}  # the most that n - f members have been seen to hold of each
+        self._carried: dict[Stream, int] = {}  # in this epoch, up to here
+        self._on_the_way: dict[bytes, bytes | None] = {}  # by id: the key of the row, if it was kept
+        self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
+        self._kept: dict[bytes, _Kept] = {}  # by key
+        self._checked_at = self._spread_at = now
+        for key, row in store.scan(tables.PARCEL):
+            stream, slot = read_slot_key(key[:-_DIGEST_BYTES])
+            self._kept[tables.PARCEL + key] = _Kept(streams.open(stream), slot, row[:1])
+        self.on_sealed(now)
+
+    def keep_votes(self, stream: Stream) -> None:
+        """Call it before a uniform epoch's stream is shed."""
+        for slot, instance in stream.instances.items():
+            voted = dict.fromkeys(each for _, each in instance.sent) if slot >= stream.taken else {}
+            for each in voted:
+                if each.held and is_authentic(self._epochs, stream.name, slot, each.raw, each.value):
+                    self._keep(self._parcel(stream, slot, each.raw), _VOTED)
+
+    def on_sealed(self, now: float) -> None:
+        if self._epoch is not self._epochs.open[0]:
+            self._epoch, self._carried, self._on_the_way = self._epochs.open[0], {}, {}
+            self._origin.forget_parcels()
+        self._unheld, self._spread_at = {}, now
+        for stream in self._streams:
+            self.on_taken(stream)
+
+    def on_taken(self, stream: Stream) -> None:
+        if stream.name.epoch < self._epochs.seals.open_from and stream.taken:
+            roster = self._epochs.rosters.get(stream.name.epoch)
+            if roster is not None and roster.signers:
+                self._unheld.setdefault(stream, 0)
+
+    def on_finished(self, peer: Peer, number: int) -> None:
+        epoch = self._epochs.find(min(number, peer.epoch))
+        if epoch is not None and epoch.number == number > 1 and peer.name not in epoch.handed_over:
+            epoch.handed_over.add(peer.name)
+            self._epochs.save()
+
+    def on_confirmed(self, value_id: bytes) -> None:
+        if (key := self._on_the_way.pop(value_id, None)) is not None and key in self._kept:
+            if self._kept[key].why == _VOTED:
+                self._discard(key)
+            else:
+                self._kept[key].why = _ANSWERED
+                self._store.put(key, _ANSWERED)
+
+    # Carrying.
+
+    def tick(self, now: float) -> None:
+        epoch, seals = self._epoch, self._epochs.seals
+        self._order.parcels |= dict.fromkeys(self._waiting)
+        if now < self._checked_at + self._limits.timing.lag:
+            return
+        self._checked_at = now
+        if not self._origin.ready or 1 + len(epoch.present()) < epoch.quorum:
+            self._spread_at = now
+            return
+        held = {stream: self._held(epoch, stream) for stream in self._unheld}
+        for stream, count in held.items():
+            if count > max(self._unheld[stream], self._carried.get(stream, 0)):
+                self._unheld[stream], self._spread_at = count, now
+            if count >= stream.taken:
+                del self._unheld[stream]
+        for key, kept in list(self._kept.items()):
+            if self._is_needless(key, kept):
+                self._discard(key)
+        if seals.recount and not self._unheld:
+            seals.recount = False
+            self._epochs.save()
+        if not self._unheld and all(kept.why == _ANSWERED for kept in self._kept.values()):
+            self._spread_at = now
+            if seals.open_from == epoch.number and not self._is_carrying():
+                self.finished = epoch.number
+        elif now > self._spread_at + self._limits.timing.stall:
+            self._carry(held)
+
+    def _held(self, epoch: Epoch, stream: Stream) -> int:
+        held = epoch.held(stream.id, stream.saved)
+        return held if self._epochs.seals.recount else max(held, stream.stable)
+
+    def _is_needless(self, key: bytes, kept: _Kept) -> bool:
+        if kept.why == _VOTED:
+            there = self._digest(kept.stream, kept.slot)
+            return kept.slot < kept.stream.delivered and there in (None, key[-_DIGEST_BYTES:])
+        return kept.why == _ANSWERED and kept.slot < kept.stream.floor
+
+    def _is_carrying(self) -> bool:
+        own = self._streams.by_origin.get(self._epoch.config.name, ())
+        lanes = (each for each in own if each.name.lane == CARRY and each.epoch is self._epoch)
+        open_slots = (instance for each in lanes for instance in each.instances.values())
+        return bool(self._on_the_way) or any(instance.broadcast for instance in open_slots)
+
+    def _carry(self, held: dict[Stream, int]) -> None:
+        """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
+        tails = (self._tail(stream, held[stream]) for stream in self._unheld)
+        for _, stream_id, slot, raw in islice(heapq.merge(*tails), PAGE):
+            stream = self._streams.by_id[stream_id]
+            if not self._send(self._parcel(stream, slot, raw).packed(), None):
+                return
+            self._carried[stream] = slot + 1
+        for key, kept in sorted(self._kept.items()):
+            stream, slot = kept.stream, kept.slot
+            if kept.why == _ANSWERED or key in self._on_the_way.values():
+                continue
+            count = held[stream] if stream in self._unheld else stream.taken
+            if slot > max(count, self._carried.get(stream, 0)) or min(count, slot) > stream.delivered:
+                continue
+            packed = (self._store.get(key) or b"")[1:]
+            parcel = unpack(packed, self._epoch.number)[0]
+            if kept.why == _VOTED and self._order.awaits(stream, slot, parcel.value):
+                continue
+            if not self._send(packed, key):
+                return
+            if slot >= stream.taken:
+                self._carried[stream] = max(self._carried.get(stream, 0), slot + 1)
+
+    def _tail(self, stream: Stream, held: int) -> Iterator[tuple[float, bytes, int, bytes]]:
+        first = max(held, self._carried.get(stream, 0))
+        for slot in range(first, stream.taken) if stream.floor <= first and held <= stream.delivered else ():
+            raw = self._streams.value(stream, slot)
+            if slot < stream.delivered:
+                yield self._streams.position(stream, slot), stream.id, slot, raw
+            elif stream.name.lane == CARRY or self._order.awaits(stream, slot, read_value(raw)):
+                return
+            else:
+                yield math.inf, stream.id, slot, raw
+
+    def _send(self, packed: bytes, key: bytes | None) -> bool:
+        """Returns whether there was room."""
+        if len(self._on_the_way) >= PAGE or len(packed) > MAX_PARCEL or not self._origin.has_room(CARRY):
+            return False
+        self._on_the_way[self._origin.carry(packed)] = key
+        return True
+
+    def _parcel(self, stream: Stream, slot: int, raw: bytes) -> Parcel:
+        value = read_value(raw)
+        return Parcel(stream.id, slot, raw, value, read_payload(self._store, stream.id, slot, value))
+
+    def _keep(self, parcel: Parcel, why: bytes) -> None:
+        key = slot_key(tables.PARCEL, parcel.stream, parcel.slot) + digest(parcel.raw)
+        if key not in self._kept or (self._kept[key].why, why) == (_VOTED, _DISPUTED):
+            self._kept[key] = _Kept(self._streams.by_id[parcel.stream], parcel.slot, why)
+            self._store.put(key, why + parcel.packed())
+
+    def _discard(self, key: bytes) -> None:
+        del self._kept[key]
+        self._store.put(key, None)
+
+    # Landing.
+
+    def land(self) -> None:
+        order = self._order
+        while order.parcels:
+            lane = next(iter(order.parcels))
+            while (
+                order.delivering and lane.delivered < min(lane.taken, lane.stable) and self._land_next(lane)
+            ):
+                order.parcels |= dict.fromkeys(self._waiting)
+            del order.parcels[lane]
+
+    def _land_next(self, lane: Stream) -> bool:
+        slot, waiting = lane.delivered, self._waiting.pop(lane, None)
+        self._order.advance_decided()
+        if waiting is not None and waiting[0] == slot and not all(map(self._may_land, waiting[1])):
+            self._waiting[lane] = waiting
+            return False
+        layers = unpack(self._parcel(lane, slot, self._streams.value(lane, slot)).payload, lane.name.epoch)
+        if not all(map(self._may_land, layers)):
+            self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
+            return False
+        if lane.epoch is not None and not lane.epoch.has_carried:
+            lane.epoch.has_carried = True
+            self._epochs.save()
+        fits = [self._place(parcel) for parcel in reversed(layers)]
+        self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
+        return True
+
+    def _may_land(self, parcel: Parcel) -> bool:
+        """A value that lands is delivered at once, so that none can hold up the parcels behind it."""
+        if StreamName.read(parcel.stream).epoch >= self._epochs.seals.open_from:
+            return False
+        stream = self._streams.open(parcel.stream)
+        if stream.delivered != parcel.slot:
+            return stream.delivered > parcel.slot
+        disputed = self._digest(stream, parcel.slot) not in (None, digest(parcel.raw))
+        return disputed or not self._order.awaits(stream, parcel.slot, parcel.value)
+
+    def _place(self, parcel: Parcel) -> bool:
+        """Returns False if its slot holds another value."""
+        stream, slot = self._streams.by_id[parcel.stream], parcel.slot
+        if stream.taken == slot:
+            instance = stream.instance(slot)
+            instance.decided = instance.candidate(parcel.raw)
+            self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
+            self._order.advance(stream)
+        fits = self._digest(stream, slot) in (None, digest(parcel.raw))
+        has_landed = stream.name.lane != CARRY or stream.delivered > slot
+        if not fits and has_landed and slot >= stream.floor:
+            self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
+        if stream.delivered == slot:
+            self._order.deliver_next(stream, None)
+        return fits
+
+    def _digest(self, stream: Stream, slot: int) -> bytes | None:
+        """Of the value in the slot, if it is known."""
+        if slot < stream.floor:
+            return next(iter(self._streams.digests(stream, slot, slot + 1)), None)
+        return digest(self._streams.value(stream, slot)) if slot < stream.taken else None

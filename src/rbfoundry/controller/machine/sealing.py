@@ -1,0 +1,169 @@
+"""Decides when the group leaves its older epochs for a later one. No delivery depends on when that is.
+
+A member is *ready* for an epoch when n - f of its members are connected with its keys, nobody is left behind
+who could still follow, and n - f hold the history. It seals the epochs before when n - f are ready. Either
+step also follows from the word of more peers than there can be liars. So once one correct member has sealed,
+all soon do, and a liar can neither end the overlap nor leave half of the group voting without the rest.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.wire import Status, epoch_prefix
+
+
+@dataclass
+class _Wait:
+    since: float  # n - f members were first connected
+    calm_since: float  # they have been, and no other has used older keys
+    owed: dict[Stream, int] | None = None  # the history that n - f members must hold
+    lacking: int = 0  # how many of its values they lack
+    gained_at: float = 0.0
+
+
+class Sealing:
+    def __init__(self, limits: Limits, epochs: Epochs, streams: Streams, now: float) -> None:
+        self.ready = 0  # the latest epoch that this member is ready for
+        self.busy = False  # only time, or a transfer, is still needed
+        self._limits, self._epochs, self._streams = limits, epochs, streams
+        self._waits: dict[Epoch, _Wait] = {}
+        self._sealed_at = self._compared_at = now
+
+    @property
+    def is_due(self) -> bool:
+        """Whether `step` has anything to decide."""
+        return self._epochs.seals.open_from < self._epochs.newest.number
+
+    @property
+    def awaits_history(self) -> bool:
+        passed = max(self.ready, self._epochs.seals.open_from)
+        return any(wait.lacking and epoch.number > passed for epoch, wait in self._waits.items())
+
+    def on_epochs_changed(self) -> None:
+        self._waits = {epoch: wait for epoch, wait in self._waits.items() if epoch in self._epochs.open}
+
+    def tick(self, now: float) -> None:
+        seals = self._epochs.seals
+        if seals.stale_before < seals.open_from and now > self._sealed_at + self._limits.timing.stale:
+            seals.stale_before = seals.open_from
+            self._epochs.save()
+        if not seals.unsigned_ended and now > self._compared_at + self._limits.timing.stall:
+            self._compared_at = now
+            if self._has_all_unsigned():
+                seals.unsigned_ended = True
+                self._epochs.save()
+
+    def _has_all_unsigned(self) -> bool:
+        """Once every member has the same of the epochs without signers, only a forgery could add to them."""
+        epochs, newest = self._epochs, self._epochs.newest
+        if self.is_due or not newest.roster.signers or newest.present() != newest.peers:
+            return False
+        signed = {epoch_prefix(number) for number, roster in epochs.rosters.items() if roster.signers}
+        first = epoch_prefix(newest.number)
+
+        def unsigned(counts: Iterable[tuple[bytes, int]]) -> dict[bytes, int]:
+            return {
+                each: count for each, count in counts if count and each < first and each[:4] not in signed
+            }
+
+        own = unsigned((stream.id, stream.saved) for stream in self._streams)
+        return all(
+            peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
+            for peer in newest.peers
+        )
+
+    def step(self, now: float) -> bool:
+        """Returns whether it has sealed any epoch."""
+        epochs, self.busy = self._epochs, False
+        said = _claim(lambda status: status.oldest_open)
+        open_from = max(min(jury.vouched(said), jury.roster.epoch + 1) for jury in epochs.judges(0))
+        for epoch in epochs.open:
+            if epoch.number <= max(open_from, epochs.seals.open_from):
+                continue
+            if epoch.number > self.ready and self._is_ready(epoch, now):
+                self.ready = epoch.number
+            ready = sum(_readiness(peer) >= epoch.number for peer in epoch.present())
+            if self.ready >= epoch.number and 1 + ready >= epoch.quorum:
+                open_from = epoch.number
+        if open_from <= epochs.seals.open_from:
+            return False
+        epochs.seal(open_from)
+        self._sealed_at, self.busy = now, False
+        return True
+
+    def _is_ready(self, epoch: Epoch, now: float) -> bool:
+        present, limits = epoch.present(), self._limits
+        if 1 + len(present) < epoch.quorum:
+            if epoch in self._waits:
+                self._waits[epoch].calm_since = now
+            return False
+        wait = self._waits.setdefault(epoch, _Wait(now, now))
+        if any(jury.vouched(_readiness) >= epoch.number for jury in self._epochs.judges(epoch.number - 1)):
+            return self._has_history(epoch, wait, now)
+        overdue = now >= wait.since + limits.overlap_seconds
+        if epoch is self._epochs.open[0]:
+            # It ran no earlier epoch, and cannot see who still does. It waits for the word of those who can.
+            statuses = (peer.status for peer in present if peer.status)
+            informed = any(
+                each.oldest < epoch.number or each.oldest_open >= epoch.number for each in statuses
+            )
+            return overdue and informed and self._has_history(epoch, wait, now)
+        if not overdue:
+            behind = [peer for peer in epoch.peers if peer.epoch < epoch.number]
+            if any(self._is_in_reach(peer, epoch) for peer in behind):
+                wait.calm_since = now
+                return False
+            older = (each for each in self._epochs.open if each.number < epoch.number)
+            leaving = any(peer.outbox and peer not in epoch.peers for each in older for peer in each.peers)
+            # A peer on the old keys may only be between two connections.
+            if (behind and now < wait.calm_since + limits.timing.recovery) or (
+                leaving and now < wait.since + limits.timing.drain
+            ):
+                self.busy = True
+                return False
+        return self._has_history(epoch, wait, now)
+
+    def _is_in_reach(self, peer: Peer, epoch: Epoch) -> bool:
+        def reaches(other: Peer) -> bool:
+            status = other.status
+            runs_older = other.outbox is not None and status is not None and status.oldest < epoch.number
+            return runs_older and status is not None and peer.name not in status.unreachable
+
+        return peer.outbox is not None or epoch.vouched(reaches) > 0
+
+    def _has_history(self, epoch: Epoch, wait: _Wait, now: float) -> bool:
+        """Waits as long as it spreads. What is left when it has stopped is handed over after the seal."""
+        if wait.owed is None:
+            earlier = (stream for stream in self._streams if stream.name.epoch < epoch.number)
+            wait.owed = {each: max(min(each.stable, each.taken), each.witnessed) for each in earlier}
+            wait.gained_at = now
+        peers = list(dict.fromkeys(peer for each in self._epochs.open for peer in each.peers if peer.outbox))
+        lacking = 0
+        for stream, count in list(wait.owed.items()):
+            held = epoch.held(stream.id, stream.saved)
+            if held >= count:
+                del wait.owed[stream]
+            else:
+                offered = max([stream.taken, *(peer.taken(stream.id) for peer in peers)])
+                lacking += max(min(count, offered) - held, 0)
+        if lacking < wait.lacking or not wait.lacking:
+            wait.lacking, wait.gained_at = lacking, now
+        # A member that has sealed no longer votes, so the rest must not stay behind for long.
+        said = _claim(lambda status: status.oldest_open)
+        hurried = any(said(peer) >= epoch.number for peer in epoch.peers)
+        patience = self._limits.timing.stall if hurried else self._limits.overlap_seconds
+        waits = lacking > 0 and now < wait.gained_at + patience
+        self.busy |= waits
+        return not waits
+
+
+def _claim(field: Callable[[Status], int]) -> Callable[[Peer], int]:
+    """A peer speaks only for the epochs whose keys it has shown."""
+    return lambda peer: min(field(peer.status), peer.epoch) if peer.status else 0
+
+
+_readiness = _claim(lambda status: max(status.ready, status.oldest_open))

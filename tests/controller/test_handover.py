@@ -1,0 +1,245 @@
+"""What one member has delivered in an epoch reaches all, whatever follows that epoch."""
+
+import pytest
+
+from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.signatures import Parcel
+from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, read_value
+from testbed.controller.world import World
+from tests.controller.epochs_rig import (
+    BRACHA,
+    EAGER,
+    MAJORITY,
+    ONE,
+    RING,
+    TWO,
+    begin,
+    change,
+    come_back,
+    is_sealed,
+    turn,
+    warnings,
+)
+from tests.controller.test_scenarios import SEVEN, A, B, C, payloads, stream, value
+
+
+def tip(world, liar, name, helper, stream_id, raw):
+    """Bracha among four, of whom one is away. `name` alone decides, and the liar falls silent."""
+    for kind, told in (A, name + helper), (B, name + helper), (C, name):
+        liar.vote(told, stream_id, 0, kind, raw)
+    world.run(1)
+    assert read_value(raw).body in payloads(world[name])
+    assert not payloads(world[helper])
+
+
+def carry(world, liar, names, source, raw, epoch=2, slot=0):
+    packed = Parcel(source, 0, raw, read_value(raw), b"").packed()
+    parcel = Value.of(TAG.pack(1, b"liarlife", slot), 1, packed)
+    liar.vote(names, StreamName(epoch, 0, CARRY, liar.name).id, slot, A, parcel)
+
+
+@pytest.mark.parametrize("size", [5, 1 << 20])
+def test_what_a_crashed_origin_told_one_member_survives_a_change_to_liars(size):
+    world = begin(RING, "crash:3", SEVEN)
+    world.partition([(one, other) for one in "ab" for other in "cdefg"])
+    sent = [bytes([number]) * size for number in range(3)]
+    for payload in sent:
+        world["a"].broadcast(payload)
+    world.run(2)
+    assert payloads(world["b"]) == sent
+    for name in "ab":
+        world[name].crash()
+    world.partition([])
+    change(world, BRACHA, TWO, SEVEN, seconds=30)
+    come_back(world["b"])
+    world.run(30)
+    for name in "bcdefg":
+        assert payloads(world[name]) == sent
+        assert all(isinstance(event, Delivery) for event in world[name].events)
+    assert not warnings(world, "bcdefg")
+
+
+def test_a_confirmed_broadcast_with_two_holders_reaches_a_group_that_needs_three():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    world["a"].broadcast(b"first")
+    assert world.until(lambda: world["a"].confirmed)
+    turn(world, "d", 1, 2, flatters=True)
+    world["b"].crash()
+    change(world, BRACHA, TWO, SEVEN, seconds=0)
+    come_back(world["c"])
+    world.run(400)
+    come_back(world["b"])
+    world["a"].broadcast(b"second")
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"first", b"second"]] * 6
+
+
+def test_what_a_liar_makes_a_paused_member_deliver_after_the_seal_reaches_all():
+    world = begin(BRACHA, ONE, SEVEN)
+    liar, raw = turn(world, "g", 1), value(1, b"open")
+    world.run(1)
+    liar.vote("bcde", stream("g"), 0, A, raw)
+    liar.vote("b", stream("g"), 0, B, raw)
+    world.run(1)
+    world.isolate("a")
+    liar.epochs = (2,)
+    world.drop_connections("g")
+    change(world, BRACHA, TWO, SEVEN, movers="bcdef", seconds=30)
+    liar.epochs = (1,)
+    world.partition([])
+    world.run(1)
+    liar.vote("a", stream("g"), 0, C, raw)
+    world.run(1)
+    assert payloads(world["a"]) == [b"open"]
+    world["a"].move()
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"open"]] * 6
+
+
+@pytest.mark.parametrize(("before", "after"), [(0, 12), (1, 1)])
+def test_a_member_may_sleep_through_any_number_of_epochs(before, after):
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    for _ in range(before):
+        change(world, BRACHA, ONE, "abcd")
+    liar = turn(world, "d", before + 1)
+    world.run(1)
+    tip(world, liar, "a", "b", stream("d", epoch=before + 1), value(1, b"open"))
+    liar.up = False
+    world.drop_connections("d")
+    for _ in range(after):
+        change(world, BRACHA, ONE, "abce", seconds=2.5)
+    come_back(world["c"])
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"open"]] * 4
+    assert not warnings(world, "abce")
+
+
+def test_a_broadcast_outlives_the_removal_of_a_holder_beside_a_liar():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    world["a"].broadcast(b"first")
+    assert world.until(lambda: world["a"].confirmed)
+    world["b"].crash()
+    turn(world, "d", 2)
+    change(world, BRACHA, ONE, "acde", seconds=0)
+    come_back(world["c"])
+    world["a"].broadcast(b"second")
+    world.run(400)
+    assert [payloads(world[name]) for name in "ace"] == [[b"first", b"second"]] * 3
+
+
+def test_under_a_uniform_model_what_only_the_dead_had_delivered_reaches_the_rest():
+    world = begin(MAJORITY, "crash:2,uniform", "abcde")
+    world.partition([(one, other) for one in "abc" for other in "de"] + ["bc"])
+    world["a"].broadcast(b"one")
+    world["a"].broadcast(b"two")
+    world.run(1)
+    assert [payloads(node) for node in world.nodes] == [[b"one", b"two"], [], [], [], []]
+    for name in "abc":
+        world[name].crash()
+    world.partition([])
+    change(world, MAJORITY, "crash:2,uniform", "abcdefg", seconds=400)
+    come_back(world["c"])
+    world.run(30)
+    assert [payloads(world[name]) for name in "cdefg"] == [[b"one", b"two"]] * 5
+
+
+def test_a_liar_that_carries_another_value_into_a_slot_splits_nothing():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    liar = turn(world, "d", 1, 2, flatters=True)
+    world.run(1)
+    tip(world, liar, "a", "b", stream("d"), value(1, b"open"))
+    world["a"].crash()
+    change(world, BRACHA, ONE, "abcde", seconds=0)
+    liar.status = Status(2, False, ["a"], b"", 1, 2)
+    world.drop_connections("d")
+    come_back(world["c"])
+    assert world.until(lambda: is_sealed(world, "bc"), 400)
+    world.run(10)
+    other = world.signed(stream("d"), 0, value(2, b"closed"))
+    for kind in A, B, C:
+        packed = Parcel(stream("d"), 0, other, read_value(other), b"").packed()
+        liar.vote("bce", StreamName(2, 0, CARRY, "d").id, 0, kind, Value.of(bytes(TAG.size), 1, packed))
+    world.run(5)
+    assert payloads(world["b"]) == [b"closed"]
+    come_back(world["a"])
+    world.run(30)
+    assert [sorted(payloads(node)) for node in world.nodes] == [[b"closed", b"open"]] * 4
+    assert not warnings(world, "abce")
+
+
+@pytest.mark.parametrize("key", ["stolen", "own"])
+def test_a_member_that_has_handed_over_can_carry_nothing_when_it_turns_liar(key):
+    world = begin(BRACHA, ONE, "abcd")
+    change(world, BRACHA, ONE, "abcd")
+    for name in "abc":
+        world[name].stop()
+        world[name].start()
+    liar, source = turn(world, "d", 2), stream("a" if key == "stolen" else "d")
+    world.run(5)
+    carry(world, liar, "abc", source, world.signed(source, 0, value(1, b"OPEN")))
+    world.run(30)
+    assert not any(node.events for node in world.nodes)
+
+
+def test_a_liar_can_carry_nothing_that_its_origin_has_not_signed_for_that_slot():
+    world = begin(BRACHA, ONE, "abcd")
+    liar = turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd")
+    moved = world.signed(stream("a"), 1, value(1, b"OPEN"))
+    for generation, raw in enumerate([value(1, b"OPEN"), moved]):
+        packed = Parcel(stream("a"), 0, raw, read_value(raw), b"").packed()
+        liar.vote("abc", StreamName(2, generation, CARRY, "d").id, 0, A, Value.of(bytes(TAG.size), 1, packed))
+    liar.vote("abc", StreamName(2, 2, CARRY, "d").id, 0, A, value(1, b"no parcel"))
+    liar.say("abc", Report([(stream("a"), 0, 1)]))
+    world.run(30)
+    assert not any(node.events for node in world.nodes)
+    assert not warnings(world, "abc")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="it looks like a correct member that brings what only it has delivered"
+)
+def test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key():
+    world = begin(BRACHA, ONE, "abcd")
+    liar = turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd")
+    carry(world, liar, "abc", stream("a"), world.signed(stream("a"), 0, value(1, b"OPEN")))
+    world.run(30)
+    assert not any(node.events for node in world.nodes)
+
+
+class Unsigned(World):
+    signs = False
+
+
+def test_an_epoch_without_signers_delivers_only_what_is_stable_where_members_may_lie():
+    world = Unsigned(0, BRACHA, ONE, "abcd").start()
+    world["c"].crash()
+    liar = turn(world, "d", 1)
+    world.run(1)
+    for kind, told in (A, "ab"), (B, "ab"), (C, "a"):
+        liar.vote(told, stream("d"), 0, kind, value(1, b"open"))
+    world.run(1)
+    assert not payloads(world["a"])
+    world["c"].start()
+    world.run(5)
+    assert [payloads(node) for node in world.nodes] == [[b"open"]] * 3
+
+
+def test_nothing_is_added_to_an_epoch_without_signers_once_all_have_had_the_same():
+    world = Unsigned(0, EAGER, "crash:1", "abcd").start()
+    world["a"].broadcast(b"old")
+    world.signs = True
+    change(world, EAGER, "crash:1", "abcd")
+    world.isolate("c")
+    change(world, BRACHA, ONE, "abcd", movers="abd")
+    turn(world, "d", 2, 3).claims[stream("a", 5)] = value(1, b"OPEN")
+    world.partition([])
+    world.run(5)
+    world["c"].move()
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"old"]] * 3
