@@ -78,6 +78,17 @@ def a_lost_verdict_that_a_repeat_put_back(history: h.History) -> None:
     call.got = replace(call.got, repeated=())
 
 
+@shows_as(2, "and taken for new")
+def a_lost_verdict_that_a_batch_with_two_copies_put_back(history: h.History) -> None:
+    call = max(Facts(history).accepted, key=lambda write: len(write.verdicts))
+    call.got = replace(call.got, repeated=tuple(set(call.got.repeated)))
+
+
+@shows_as(2, "and stands after one sent")
+def a_lost_verdict_that_an_unanswered_repeat_put_back(history: h.History) -> None:
+    written(history).position = max(one.position for one in history.of(h.Stored)) + 1
+
+
 @shows_as(2, "no longer does")
 def a_rewritten_verdict(history: h.History) -> None:
     one = written(history)

@@ -84,15 +84,23 @@ class _Faults(Steps):
         self._rig.start(REPLICAS)
 
     async def failed_syncs(self, order: list[str]) -> None:
-        """Syncs fail at some, then at all, and some of those are killed. Later writes meet a power loss."""
-        for count in (self._random.randint(2, 4), len(order)):
-            failing = self._struck("failed syncs", self._random.sample(order, count))
-            with self._rig.under(failing, failing_syncs=True):
-                await self._outage()
-                await self._stop("kill", self._random.sample(failing, self._random.randint(1, count - 1)))
+        """Syncs fail at some, then at all, and some of those are killed. Later writes meet a power loss.
+
+        A checkpoint may save those writes, but not every time.
+        """
+        await self._fail_syncs(order, self._random.randint(2, 4))
+        for _ in range(REPEATS):
             await self.recovered()
-        await self._written()
-        await self._stop("power loss", order)
+            await self._fail_syncs(order, len(order))
+            await self._written()
+            await self._stop("power loss", order)
+
+    async def _fail_syncs(self, order: list[str], count: int) -> None:
+        failing = self._struck("failed syncs", self._random.sample(order, count))
+        with self._rig.under(failing, failing_syncs=True):
+            await self._outage()
+            await self._stop("kill", self._random.sample(failing, self._random.randint(1, count - 1)))
+        await self.recovered()
 
     async def full_disks(self, order: list[str]) -> None:
         await self._inflict("full disk", order[: self._random.randint(1, 5)])

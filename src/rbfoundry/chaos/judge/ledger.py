@@ -38,6 +38,7 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
             unsound = refusal.startswith(tuple(mark.key for mark in write.unsound))
             finding.demand(unsound, f"a sound verdict was refused: {refusal}")
     _none_is_saved_again(facts, finding)
+    _none_is_overtaken(facts, finding)
     read: dict[int, Mark] = {}
     for call in facts.history.of(PageCall):
         for position, mark in call.got or ():
@@ -64,13 +65,32 @@ def saved_verdicts_last(facts: Facts, finding: Finding) -> None:
 def _none_is_saved_again(facts: Facts, finding: Finding) -> None:
     """Writers repeat themselves, which would put a lost verdict back before the final reading."""
     for write in facts.accepted:
-        repeated = set(write.got.repeated if write.got else ())
-        for mark in write.verdicts:
+        repeats = Counter(write.got.repeated if write.got else ())
+        for mark in write.verdicts:  # each time that it is in the batch: a second copy repeats the first
             at = facts.saved_at.get(mark, write.started)
-            if at < write.started and mark.key not in repeated and not facts.is_hidden(mark):
-                finding.breaches.append(
-                    f"{_named(mark)} was acknowledged at {at:.3f}, and taken for new at {write.ended:.3f}"
+            if at < write.started and not facts.is_hidden(mark):
+                repeats[mark.key] -= 1
+                finding.demand(
+                    repeats[mark.key] >= 0,
+                    f"{_named(mark)} was acknowledged at {at:.3f}, and taken for new at {write.ended:.3f}",
                 )
+
+
+def _none_is_overtaken(facts: Facts, finding: Finding) -> None:
+    """A lost verdict may be put back by a repeat whose reply is lost too. It then stands after newer ones."""
+    first_sent = {
+        mark: write.started
+        for write in sorted(facts.writes, key=lambda write: -write.started)
+        for mark in write.verdicts
+    }
+    newest_so_far = 0.0
+    for _, mark in sorted(facts.marks.items()):
+        at = facts.saved_at.get(mark, newest_so_far)
+        finding.demand(
+            at >= newest_so_far,
+            f"{_named(mark)} was acknowledged at {at:.3f}, and stands after one sent at {newest_so_far:.3f}",
+        )
+        newest_so_far = max(newest_so_far, first_sent.get(mark, 0.0))
 
 
 def _backup_is_whole(facts: Facts, finding: Finding, backup: Restored) -> None:
