@@ -64,3 +64,16 @@ async def test_a_cancelled_reconfigure_still_dials_the_new_member(tmp_path):
             await rig.nodes[name].reconfigure(*rig.files(name))
         await rig.start("d", first_start=True)
         await until(lambda: rig.nodes["d"].health().members["a"] == "up")
+
+
+@pytest.mark.xfail(strict=True, reason="a position does not name the disk that gave it out")
+async def test_a_position_stays_refused_after_another_reader_has_read_the_new_disk(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.send("a", numbered(5))
+        await until(lambda: len(rig.events["b"]) == 5)
+        await rig.stop("b")
+        rig.lose_disk("b")
+        await rig.start("b", resume=False)
+        await until(lambda: len(rig.events["b"]) == 10)
+        with pytest.raises(InputError):
+            await anext(rig.nodes["b"].deliveries(after=3))
