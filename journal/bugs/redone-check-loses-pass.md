@@ -1,0 +1,16 @@
+# A restore turns a verified check into `inconclusive` for good, if one worker starts before the rest
+
+Status: open. Rank 2. Found by the testing of the operator's tools.
+
+**Promise.** A restored ledger keeps its answers, and proves its passes again by itself. Roles may start in any order, and proofs to redo stay queued.
+
+**How it shows.** `scripts/operator/redone_check_loses_pass.py` (2 minutes). A check of 3.6 million states is verified on four workers with
+`--shard-memory 64`. After a backup and a restore the same workers are started, one of them 20 s before the others. That one redoes the check
+alone and fills its shard. With all four back, the check reads `inconclusive` (memory-limit), its key is `unconfirmed`, and nothing tries again.
+It repeated 2 of 2. With `--control` the workers start together, and it is verified.
+
+**Cause.** `reopen_check` (catalog/jobs.py) drops the earlier result, and `save_check` takes any result of the new try as final. By the code, a
+withdrawal does the same. `_offer` (catalog/application.py) also takes a `reprove/` job out of the queue when its evidence is inconclusive, which
+would leave a protocol out of its old answers.
+
+**A possible fix.** Keep a redone pass queued until it is decided, and try it again when the workers have changed or after a rest.
