@@ -287,6 +287,8 @@ class SavedVerdict(Struct, frozen=True):
     worker: str
     verdict: dict[str, Any]
     withdrawn: bool = False
+    source: str | None = None
+    """The spelling that was checked. A pass's accounts balance for that text."""
 
     def result(self) -> Verdict:
         return Verdict.from_json(self.verdict)

@@ -21,7 +21,7 @@ EVERYONE = range(REPLICAS)
 
 
 class Storm:
-    def __init__(self, world: World, slow_appliers: bool) -> None:
+    def __init__(self, world: World, slow_appliers: bool, twins: bool) -> None:
         self._world = world
         chance = self._chance = world.chance
         self._raging = True
@@ -44,6 +44,8 @@ class Storm:
             # The subtlest errors need an old leader, a campaign and one forgetful voter, with all else well.
             world.weather = Weather(delay=chance.choice([0.05, 0.3]))
             self._faults, self._gap, self._amnesia = [self._isolate_leader], 15, chance.choice([0.2, 0.6])
+        if twins:
+            self._faults = [self._twin, *(fault for fault in self._faults if fault != self._attest)]
         world.on_send = self._strike_at_promise
         world.after(chance.uniform(0, 10), self._strike)
         if slow_appliers:
@@ -53,6 +55,8 @@ class Storm:
         self._raging = False
         self._world.weather = Weather()
         self._world.cut.clear()
+        while self._world.twins:
+            self._world.twins.popitem()[1][0].alive = False
         for index in EVERYONE:
             self._world.restart(index)
 
@@ -114,6 +118,22 @@ class Storm:
             world.disks[index] = MemoryDisk(Meta()) if wiped else old.after_power_loss(chance)
         world.after(chance.random() * downtime, world.restart, index)
 
+    def _twin(self) -> None:
+        """A machine that was taken for lost is replaced. Then it wakes, and two others still talk to it."""
+        world, chance = self._world, self._chance
+        index = chance.choice(EVERYONE)
+        if not (world.twins or world.bad) and world.processes[index].alive:
+            misled: set[int] = set()
+            world.processes[index].paused_until = world.now + 15
+            world.replace_machine(index, misled)
+            world.after(15, self._mislead, index, misled)
+
+    def _mislead(self, index: int, misled: set[int]) -> None:
+        if self._raging:
+            misled.update(self._chance.sample(sorted(set(EVERYONE) - {index}), 2))
+            rest = set(EVERYONE) - misled - {index}
+            self._cut_for({*itertools.product(misled, rest), *itertools.product(rest, misled)}, 100)
+
     def _copy_disks(self) -> None:
         for copies, disk in zip(self._old_disks, self._world.disks, strict=True):
             copies.append(disk.after_power_loss(self._chance))
@@ -171,10 +191,12 @@ class Storm:
                 world.give(process, process.machine.attest, world.identity)
 
 
-def simulate(seed: int, *, slow_appliers: bool = False, upgraded: bool = False) -> Counter[str]:
+def simulate(
+    seed: int, *, slow_appliers: bool = False, upgraded: bool = False, twins: bool = False
+) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded)
-    storm = Storm(world, slow_appliers)
+    storm = Storm(world, slow_appliers, twins)
     world.run(STORM_TICKS)
     storm.end()
     world.run(5)

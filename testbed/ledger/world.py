@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
@@ -41,7 +42,8 @@ class Process:
         self.disk = disk
         self.table = MemoryTable(disk.checkpoint.pairs)
         state = State(self.table, Tickets())
-        self.machine = Machine(index, life, disk, state.applied.op)
+        born = life if life % 8 else 0  # Some clocks are far behind.
+        self.machine = Machine(index, life, disk, state.applied.op, born)
         self.machine.basis = basis(self.table)
         self.service = Service(self.machine, state)
         self.checked = state.applied.op
@@ -70,6 +72,8 @@ class World:
         """Replicas whose disk was wiped, rolled back or fenced, and that have not recovered since."""
         self.cut: dict[tuple[int, int], float] = {}
         """For a link from one replica to another, the time until which it loses everything."""
+        self.twins: dict[int, tuple[Process, set[int]]] = {}
+        """A replica's earlier process that still runs, with the senders whose messages go to that one."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
         self.accepting = True
         self.open_calls = 0
@@ -100,6 +104,13 @@ class World:
         if not self.processes[index].alive:
             self.processes[index] = self._boot(index)
 
+    def replace_machine(self, index: int, misled: set[int]) -> None:
+        """Start a replacement on an empty disk, though the old process runs on."""
+        self.twins[index] = self.processes[index], misled
+        self.disks[index] = MemoryDisk(Meta())
+        self.bad.add(index)
+        self.processes[index] = self._boot(index)
+
     def give(self, process: Process, action: Callable[..., None], *arguments: object) -> None:
         """Run one input on a replica, and perform its effects as the real process does."""
         if not process.alive:
@@ -110,6 +121,13 @@ class World:
         machine, syncs = process.machine, process.disk.blocking_syncs
         try:
             action(*arguments)
+        except Superseded:
+            self.counts["superseded lives"] += 1
+            if process is self.processes[machine.index]:
+                self.crash(machine.index)
+                self.restart(machine.index)
+            process.alive = False
+            return
         except DiskUnusable:
             if machine.disk.meta.identity == self.identity:
                 raise
@@ -165,7 +183,8 @@ class World:
         if machine.commit > process.checked:
             self.promises.commits(machine, process.checked, self.disks, self.bad)
             process.checked = machine.commit
-        if machine.standing is Standing.RECOVERED and machine.disk.meta.identity == self.identity:
+        current = process is self.processes[machine.index] and machine.disk.meta.identity == self.identity
+        if current and machine.standing is Standing.RECOVERED:
             self.bad.discard(machine.index)
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
@@ -203,7 +222,8 @@ class World:
             self.after(chance.random() * longest, self.deliver, receiver, message)
 
     def deliver(self, receiver: int, message: Message) -> None:
-        process = self.processes[receiver]
+        twin, misled = self.twins.get(receiver, (None, ()))
+        process = twin if twin and message.header.sender in misled else self.processes[receiver]
         self.give(process, process.machine.receive, message)
 
     # Clients

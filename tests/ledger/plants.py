@@ -24,6 +24,8 @@ def vote_before_recovery(patch):
 
 
 def win_without_confirming(patch):
+    """The claims would also show that a voter has restarted, so they are ignored as well."""
+    patch.setattr(machine.Machine, "_note_claims", lambda self, message: True)
     count = election.Campaign.count
 
     def hasty(self, vote):

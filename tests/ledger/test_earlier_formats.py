@@ -1,10 +1,13 @@
 """Ledgers and backups that earlier releases wrote open whole, and take more.
 
-Format 1 is from 0.1.0 (429ed82), format 2 from 0.2.0 (c3cf6a9) and format 3 from 0.3.0 (7a4463d). Each
-archive holds a backup, and the five folders as they were when their replicas were killed a little later, with
-the log ahead of the table. `answers.msgpack` has that release's answers to some queries on each.
+Format 1 is from 0.1.0 (429ed82), format 2 from 0.2.0 (c3cf6a9), format 3 from 0.3.0 (7a4463d) and format 4
+from 0.4.0 (4f8a40f). Each archive holds a backup, and the five folders as they were when their replicas were
+killed a little later, with the log ahead of the table.
+`answers.msgpack` has that release's answers to some queries on each.
 """
 
+import asyncio
+import random
 import tarfile
 from pathlib import Path
 
@@ -16,7 +19,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import AnyJob, Leader, ReproveJob, Stamp, decode
+from rbfoundry.catalog.records import AnyJob, Leader, ReproveJob, Stamp, decode, encode
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.net import ledger_wire
@@ -27,6 +30,7 @@ from rbfoundry.net.transport import Refused
 from rbfoundry.replica import admin
 from testbed.ledger.rig import ALL, Rig
 from tests.catalog.bench import altered, proved
+from tests.catalog.test_replay import unpacked, without_new_fields
 
 DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
@@ -71,6 +75,11 @@ async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) ->
             assert getattr(now, field) == getattr(then, field), field
         assert (now.fresh, [*now.audits.values()]) == (then.whole, then.audits)
         assert [as_then(await catalog.query(c.GetRequest(name))) for name in now.requests] == then.requests
+    elif isinstance(query, c.ShowKey):
+        verdicts = tuple(
+            replace(verdict, source=None) for verdict in now.verdicts
+        )  # It has been added since.
+        assert replace(now, verdicts=verdicts) == decode(answer, api.KeyReport)
     else:
         assert now == decode(answer, c.result_type(query))
 
@@ -113,6 +122,34 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
         rig.start(*ALL)
         uvloop.run(main(rig))
     assert {read_label(folder).format for folder in rig.folders} == {FORMAT_VERSION}
+    assert not list(data.rglob("set-aside-*"))
+
+
+@pytest.mark.parametrize("source", ["replicas", "backup"])
+def test_format_4_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(source, tmp_path):
+    with tarfile.open(DATA / "ledger-format-4.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    answers = msgspec.msgpack.decode((tmp_path / "answers.msgpack").read_bytes())[source]
+    data = tmp_path / "replicas"
+    if source == "backup":
+        restore(tmp_path / "backup", data := tmp_path / "restored", b"")
+
+    async def main(rig: Rig) -> None:
+        client, chance = rig.client(Role.OPERATOR), random.Random(4)
+        for round in range(4):
+            rig.start(*(number for number in ALL if number not in rig.processes))
+            await asyncio.sleep(chance.uniform(0, 0.1))
+            rig.kill(*(killed := chance.sample(ALL, chance.randint(1, 5))))
+            rig.start(*killed)
+            for asked, answer in answers:
+                then = unpacked(answer)
+                assert without_new_fields(unpacked(await client.query(asked, timeout=120)), then) == then
+            await client.submit(encode(c.Revoke(f"token-{round}")), timeout=120)
+            rig.kill(*ALL)
+        client.close()
+
+    with Rig(data, Catalog()) as rig:
+        uvloop.run(main(rig))
     assert not list(data.rglob("set-aside-*"))
 
 

@@ -1,5 +1,6 @@
 """How long a follower waits for a silent leader."""
 
+from rbfoundry.ledger.claims import NO_CLAIMS, Claim
 from rbfoundry.ledger.disk import START, Entry, Identity, Meta
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Header, Report, Standing
@@ -48,8 +49,9 @@ def test_it_grows_while_one_leader_after_another_falls_silent():
 def test_what_the_others_said_before_the_last_leader_starts_no_campaign():
     """It would be a cold start, which waits in vain for the silent leader's vote."""
     follower = Machine(4, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
-    for other in range(4):
-        follower.receive(Report(Header(other, 7, LEDGER, 0, Standing.DOUBTFUL), 1, START, False, True))
+    claimed = (*NO_CLAIMS[:4], Claim(1, 1))  # It makes that claim on the first answer.
+    for other, heard in ((0, NO_CLAIMS), *((other, claimed) for other in range(4))):
+        follower.receive(Report(Header(other, 7, LEDGER, 0, Standing.DOUBTFUL, heard), 1, START, False, True))
     leader = Header(0, 7, LEDGER, 5, Standing.RECOVERED)
     follower.receive(Append(leader, 1, True, 1, START, [Entry(5, b"")], 0, 1, False))
     for _ in range(PATIENCE_TICKS):

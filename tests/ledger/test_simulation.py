@@ -32,6 +32,10 @@ def test_after_an_upgrade_every_answer_comes_from_one_basis(slow_appliers):
     assert sum(runs, Counter())["changed bases"] > 100
 
 
+def test_a_replaced_process_that_runs_on_counts_for_nothing():
+    assert sum((simulate(seed, twins=True) for seed in range(100)), Counter())["superseded lives"] > 20
+
+
 def test_a_seed_repeats_exactly():
     assert simulate(7) == simulate(7) != simulate(8)
 
@@ -39,7 +43,7 @@ def test_a_seed_repeats_exactly():
 @pytest.mark.parametrize("plant", plants.PLANTS)
 def test_a_planted_error_is_caught(plant, monkeypatch):
     """The two rarest take hundreds of seeds from 0, so their search starts near a seed that shows them."""
-    first = {plants.win_without_confirming: 750, plants.recover_from_two: 120}.get(plant, 0)
+    first = {plants.win_without_confirming: 220, plants.recover_from_two: 80}.get(plant, 0)
     plant(monkeypatch)
     with pytest.raises((Violation, DiskUnusable)) as caught:
         for seed in range(first, first + 3000):

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, runs, views, withdrawals
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.earlier import Earlier, Supervise, tables_for_command, tables_for_query
+from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query
+from rbfoundry.catalog.earlier import Earlier, Supervise
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
 from rbfoundry.catalog.requests import Requests
@@ -219,6 +220,7 @@ def _report(tables: Tables, command: c.Report) -> int:
     withdrawals.review(tables)
     if tables.format >= 5:
         runs.review(tables)
+        go_on(tables)
     return tables.next_version
 
 

@@ -10,11 +10,9 @@ from rbfoundry import api
 from rbfoundry.catalog import jobs, leases, runs, withdrawals
 from rbfoundry.catalog.commands import Cancel, Command, Submit
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, RequestRecord, Stamp, scope_of
+from rbfoundry.catalog.records import RequestRecord, Stamp, scope_of
 from rbfoundry.catalog.requests import EVERYONE, load, needs_live_run
 from rbfoundry.catalog.tables import Tables, place
-from rbfoundry.ledger.application import Context, Reader, Store
-from rbfoundry.ledger.state import Transaction
 
 
 class Supervise(Command[None], frozen=True):
@@ -23,38 +21,6 @@ class Supervise(Command[None], frozen=True):
     time_up: tuple[str, ...]
     expired: tuple[Stamp, ...]
     near_end: tuple[str, ...] = ()
-
-
-def tables_for_command(store: Store, context: Context) -> Tables:
-    """The first command of a format converts what that format cannot read as it is."""
-    tables = Tables(store, context.time, context.memory, context.format)
-    # Up to format 3, every entry had findings.
-    if not tables.meta.upgraded and (context.format >= 5 or not context.findings):
-        upgrade(tables)
-    if context.format >= 5:
-        to_format_5(tables)
-    return tables
-
-
-def tables_for_query(store: Reader) -> Tables:
-    """A query that comes before that command sees the rows as it will leave them."""
-    if not (tables := Tables(store)).converted.get("5"):
-        to_format_5(tables := Tables(Transaction(store)))
-    return tables
-
-
-def to_format_5(tables: Tables) -> None:
-    if tables.converted.get("5"):
-        return
-    tables.converted.put("5", True)
-    if tables.meta.withdrawn or tables.meta.restored_at:
-        tables.meta.reviewing = "text", ""  # A proof to redo could leave the queue undone.
-
-
-def upgrade(tables: Tables) -> None:
-    tables.meta.upgraded = True
-    unfinished = (audit.id for audit in tables.audits.values() if not audit.done)
-    tables.meta.auditing = [audit_id for audit_id in unfinished if audit_id != BACKGROUND_AUDIT]
 
 
 class Earlier:

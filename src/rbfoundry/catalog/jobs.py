@@ -93,16 +93,18 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
 
 
 def _close_check(tables: Tables, record: CheckRecord) -> None:
+    if tables.checks[record.job.id].has_slot:
+        free_slot(tables, record.job.engineer)
     tables.checks.put(record.job.id, record)
-    free_slot(tables, record.job.engineer)
     dequeue(tables, record.job.id)
 
 
 def reopen_check(tables: Tables, record: CheckRecord) -> None:
-    """Queue a finished check again. It was admitted once, so no limit applies."""
-    tables.load.put(record.job.engineer, tables.load[record.job.engineer] + 1)
-    tables.counts.open_requests += 1
-    tables.checks.put(record.job.id, CheckRecord(record.job, "queued"))
+    """Queue a finished check again. Its engineer did not ask for that, so it counts toward no limit."""
+    if has_slot := tables.format < 5:
+        tables.load.put(record.job.engineer, tables.load[record.job.engineer] + 1)
+        tables.counts.open_requests += 1
+    tables.checks.put(record.job.id, CheckRecord(record.job, "queued", has_slot=has_slot))
     enqueue(tables, record.job)
 
 

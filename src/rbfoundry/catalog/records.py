@@ -287,6 +287,15 @@ class CheckRecord(Record, frozen=True):
     body: bytes = b""
     builds: tuple[str, ...] = ()
     era: float = 0.0
+    has_slot: bool = True
+    """While it is queued, it counts toward the limits on open work."""
+
+
+class Conversion(Record, frozen=True):
+    """The `revision` with which a format began, and the number of the next request to bring up to it."""
+
+    revision: int
+    next_request: int | None
 
 
 class Meta(Struct):
@@ -324,7 +333,7 @@ class Meta(Struct):
 
     @property
     def lineage(self) -> str:
-        return f"{self.born!r}/{self.generation}"
+        return f"{self.born!r}/{self.generation}" + (self.restored_as and f"/{self.restored_as}")
 
 
 _FORMAT_BYTE = bytes([FORMAT])

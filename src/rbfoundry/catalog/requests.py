@@ -29,6 +29,21 @@ def load(tables: Tables, request_id: str) -> RequestRecord:
     return record
 
 
+def places(record: RequestRecord) -> list[str]:
+    """Its keys in the indexes by number."""
+    return [f"{owner}/{place(record.number)}" for owner in (EVERYONE, record.engineer)]
+
+
+def save_ended(tables: Tables, record: RequestRecord) -> None:
+    """Store the end of a request that was open."""
+    tables.requests.put(record.id, record)
+    tables.open.delete(f"{scope_of(record.question.models())}/{record.id}")
+    for name in places(record):
+        tables.waiting.delete(name)
+    jobs.free_slot(tables, record.engineer)
+    tables.touch("request", record.id)
+
+
 def needs_live_run(question: api.Question) -> bool:
     """Whether the answer waits for it. Otherwise it follows."""
     return not question.first and question.seconds != 0
@@ -65,8 +80,10 @@ class Requests:
             tables.asked.put(scope, (tables.asked.get(scope) or 0) + 1)
         tables.counts.requests = number
         tables.requests.put(record.id, record)
-        for owner in (EVERYONE, record.engineer):
-            tables.numbered.put(f"{owner}/{place(number)}", record.id)
+        for name in places(record):
+            tables.numbered.put(name, record.id)
+            if not record.closed:
+                tables.waiting.put(name, record.id)
         return record
 
     def _admit(self, record: RequestRecord, scope: str) -> RequestRecord:
@@ -133,10 +150,7 @@ class Requests:
         record = self._answered(
             replace(record, effort=effort, searched=cell.effort, failures=failures), state
         )
-        tables.requests.put(record.id, record)
-        tables.open.delete(f"{scope}/{record.id}")
-        jobs.free_slot(tables, record.engineer)
-        tables.touch("request", record.id)
+        save_ended(tables, record)
         return record
 
     def _answered(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:

@@ -11,6 +11,7 @@ from rbfoundry.catalog.records import (
     AnyJob,
     CellRecord,
     CheckRecord,
+    Conversion,
     Indexed,
     KeyEntry,
     Lease,
@@ -113,6 +114,7 @@ class Tables:
     recent = _Declared[list[str]]("recent")  # "": the families that requests have waited for, latest first
     requests = _Declared[RequestRecord]("request")
     open = _Declared[str]("open")  # scope/id: an open request
+    waiting = _Declared[str]("waiting")  # as `numbered`, for the open ones
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")
     checks = _Declared[CheckRecord]("check")
@@ -123,7 +125,8 @@ class Tables:
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
     leases = _Declared[Lease]("lease")  # by worker
     builds = _Declared[api.Build]("build")
-    converted = _Declared[bool]("converted")  # format: the rows of earlier ones have been brought up to it
+    converted = _Declared[Conversion]("conversion")  # by format
+    recounted = _Declared[int]("recounted")  # scope: its requests, as far as the conversion has got
     changes = _Declared[list[tuple[Subject, str]]]("change")
 
     def __init__(

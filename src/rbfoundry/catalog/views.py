@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import cells, requests
+from rbfoundry.catalog import cells, conversion, requests
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode, scope_of
@@ -18,6 +18,7 @@ _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a n
 
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
+    record = conversion.with_answer(tables, fronts, record)
     question, models = record.question, record.question.models()
     least, scope = lower_bound(models, question.max_steps), scope_of(models)
 
@@ -63,10 +64,8 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     )
     best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
     improved = in_time and outcome != "impossible" and (best is None or in_time[0].messages < best.messages)
-    # Up to format 3, cancelling fixed no answer, and the request went on showing the best so far.
-    front = best_so_far() if record.outcome is None and not record.texts else protocols
     return replace(
-        request, front=front, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
+        request, front=protocols, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
     )
 
 
@@ -135,19 +134,20 @@ def listed(tables: Tables, query: ListRequests) -> Listing:
 
 def _newest_first(tables: Tables, query: ListRequests) -> Iterator[RequestRecord]:
     below = requests.load(tables, query.before).number if query.before else tables.counts.requests + 1
-    if query.open_only:
-        opened = (tables.requests[request_id] for request_id in tables.open.values())
-        wanted = (r for r in opened if r.number < below and query.engineer in (None, r.engineer))
-        return iter(sorted(wanted, key=lambda record: -record.number))
     owner = f"{query.engineer or requests.EVERYONE}/"
-    names = tables.numbered.values(owner, owner + place(below - 1), reverse=True)
+    index = tables.waiting if query.open_only else tables.numbered
+    names = index.values(owner, owner + place(below - 1), reverse=True)
     return (tables.requests[request_id] for request_id in names)
 
 
 def _matches(record: RequestRecord, query: ListRequests) -> bool:
     text = query.text or ""
     named = record.id.startswith(text) or text.casefold() in record.question.label.casefold()
-    return named and query.n in (None, record.question.n)
+    # Only a view says how a request reads today, and making one is the dear part of a listing.
+    endings = (
+        ("cancelled",) if record.state == "cancelled" else (record.outcome, "none-found") * record.closed
+    )
+    return named and query.n in (None, record.question.n) and query.outcome in (None, *endings)
 
 
 def _ending(request: api.Request) -> api.Ending | None:

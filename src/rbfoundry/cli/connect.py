@@ -66,10 +66,10 @@ def consulted(
     cluster: str | None, data: Path | None, workers: int | None = None, *, small: bool = False
 ) -> Iterator[Client]:
     """As `connected`, for a command about what is saved already: a mistyped --data must not look empty."""
-    if cluster is None and data is not None:
-        from rbfoundry.launch.local import require_ledger  # As above.
+    if cluster is None:
+        from rbfoundry.launch.local import data_folder, require_ledger  # As above.
 
-        require_ledger(data)
+        require_ledger(data_folder(data))
     with connected(cluster, data, workers, small=small) as client:
         yield client
 

@@ -1,6 +1,7 @@
 """One typed method for each call of the HTTP API."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -96,7 +97,17 @@ class Client(Session):
         return self._call("POST", f"checks/{_part(check_id)}/cancel", api.Check)
 
     def status(self) -> api.Status:
-        return self._call("GET", "status", api.Status)
+        """A coordinator that is cut off from the replicas cannot save, so another's word is preferred."""
+        status = self._call("GET", "status", api.Status)
+        for body in () if status.writable else self._ask_the_others(Call("GET", "/api/v1/status")):
+            with suppress(msgspec.DecodeError):
+                if (other := msgspec.json.decode(body, type=api.Status)).writable:
+                    unseen = [sum(r.state == "unreachable" for r in one.replicas) for one in (status, other)]
+                    cut = [f"the coordinator at {self.endpoint} is cut off from replicas"] * (
+                        unseen[0] > unseen[1]
+                    )
+                    return msgspec.structs.replace(other, warnings=(*cut, *other.warnings))
+        return status
 
     def alarms(self, limit: int = 100) -> list[api.Alarm]:
         return self._call("GET", f"alarms?limit={limit}", list[api.Alarm])

@@ -123,6 +123,13 @@ class Session:
             time.sleep(pause)
             grace, pause = min(2 * grace, timeouts.LONGEST_GRACE), min(2 * pause, 0.5)
 
+    def _ask_the_others(self, call: Call) -> Iterator[bytes]:
+        """The reply of each coordinator that serves this call at once, but for the one that answered last."""
+        for endpoint in (endpoint for endpoint in self.endpoints if endpoint != self.endpoint):
+            reply = self._connections.send(endpoint, call, timeouts.FIRST_GRACE)
+            if isinstance(reply, Reply) and reply.status == 200:
+                yield reply.body
+
     def _round(self, call: Call, grace: float) -> Iterator[tuple[int, Reply | Failure]]:
         """Each coordinator's reply, one after another.
 

@@ -106,6 +106,12 @@ class Campaign:
         self._confirmed.clear()
         return True
 
+    def replaced(self, voter: int, life: int) -> None:
+        """Only this life of the voter counts from now on."""
+        for votes in (self.votes, self._confirmed):
+            if voter in votes and votes[voter].header.life != life:
+                del votes[voter]
+
     @property
     def won(self) -> bool:
         return self._enough(self._confirmed.values())

@@ -50,6 +50,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The number of the leader that it hears from."""
     serving: bool = True
     """At the leader, whether a quorum has saved an entry of its view, and is still in touch."""
+    useless: tuple[int, ...] = ()
+    """At the leader, the numbers of those that it does not hear from, or whose disks save nothing."""
     oldest_era: int = 0
     """Its disk proves that those of earlier eras were fenced."""
     views_seen: tuple[int, ...] = (0,) * REPLICAS
@@ -149,6 +151,11 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
     voters = [r for r in holders if r.recovered]
     leader = max((r for r in voters if r.state == "leader"), key=lambda r: r.view, default=None)
     warnings = [warning for replica in replicas for warning in _warnings(replica)]
+    if useless := [r for r in voters if leader and r.number in leader.useless]:
+        voters = [r for r in voters if r not in useless]
+        warnings.append(
+            f"nothing is being saved at {named(useless)}: check the links to the leader, and the disks"
+        )
     margin = max(len(voters) - QUORUM, 0)
     mixed = mixed_releases(replicas)
 
@@ -157,6 +164,8 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
 
     if mixed and (leader is None or sum(r.format == leader.format for r in voters) < QUORUM):
         return unavailable(f"writes wait: {mixed}. Nothing is lost")
+    if len(voters) < QUORUM <= len(voters) + len(useless):
+        return unavailable(f"writes wait: only {len(voters)} of {REPLICAS} replicas are current")
     if len(voters) < QUORUM:
         return unavailable(*_without_quorum(replicas, holders, options))
     warnings += [mixed] if mixed else []

@@ -28,6 +28,8 @@ class Follower(msgspec.Struct):
     rewound_at: int = 0
     in_flight: deque[int] = msgspec.field(default_factory=deque)
     quiet_ticks: int = 0
+    stalled_ticks: int = 0
+    """For how long it has lacked entries, and synced none."""
     room: Room = Room.BULK
     behind: bool = False
     due: bool = True
@@ -53,16 +55,15 @@ class Leadership:
         if follower.life is None:
             follower.life, follower.due = ack.header.life, True
         elif follower.life != ack.header.life:
-            self.followers[sender] = Follower(
-                self._log.last.op + 1, ack.header.life, known_since=self.beat + 1
-            )
+            self.replaced(sender, ack.header.life)
             return
         follower.standing = max(ack.header.standing, follower.standing or Standing.DOUBTFUL)
         if ack.header.standing is Standing.DOUBTFUL:
             return
         follower.quiet_ticks = 0
         follower.room, follower.behind = ack.room, ack.behind
-        follower.synced = max(follower.synced, ack.synced)
+        if ack.synced > follower.synced:
+            follower.synced, follower.stalled_ticks = ack.synced, 0
         if ack.header.standing is Standing.RECOVERED:
             follower.beat = max(follower.beat, ack.beat)
         while follower.in_flight and follower.in_flight[0] <= follower.synced:
@@ -72,6 +73,11 @@ class Leadership:
             follower.rewound_at = self.beat
             follower.in_flight.clear()
         follower.next_op = max(follower.next_op, follower.synced + 1)
+
+    def replaced(self, index: int, life: int) -> None:
+        """Only this life of the follower counts from now on."""
+        if self.followers[index].life not in (None, life):
+            self.followers[index] = Follower(self._log.last.op + 1, life, known_since=self.beat + 1)
 
     def committed(self) -> int:
         """The last op that three recovered replicas have synced, or 0 until the opening entry is one.
@@ -96,10 +102,15 @@ class Leadership:
     def tick(self) -> None:
         for follower in self.followers.values():
             follower.quiet_ticks += 1
+            follower.stalled_ticks += follower.synced < self._log.last.op
 
     def has_support(self, patience: int) -> bool:
         """Whether enough followers are in touch, and have recovered or can."""
         return 1 + sum(f.quiet_ticks < patience for f in self.followers.values()) >= QUORUM
+
+    def useless(self, quiet: int, stalled: int) -> list[int]:
+        """The followers that have been silent, or have saved nothing of what they lack, for so many ticks."""
+        return [i for i, f in self.followers.items() if f.quiet_ticks >= quiet or f.stalled_ticks >= stalled]
 
     def room(self, own: Room, patience: int) -> Room:
         """The least room among the three roomiest replicas that can save a command now."""

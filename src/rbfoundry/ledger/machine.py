@@ -37,8 +37,9 @@ A leader opens its view with an empty entry, and commits nothing until that entr
 query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
 
 Who owns what: `election.py` counts reports and votes, `leadership.py` tracks the followers during one view,
-and `timing.py` holds the timeouts. `replica/life.py` performs the effects. The simulator in `testbed/ledger`
-runs this same class under faults, and `replication.pml` beside it is a model of these rules.
+`claims.py` keeps an earlier life that still runs from counting, and `timing.py` holds the timeouts.
+`replica/life.py` performs the effects. The simulator in `testbed/ledger` runs this same class under faults,
+and `replication.pml` beside it is a model of these rules.
 """
 
 import enum
@@ -46,6 +47,7 @@ import enum
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
+from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, DiskUnusable, Entry, Identity
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
@@ -76,7 +78,7 @@ class Lag(enum.IntEnum):
 class Machine:
     """After any inputs, the caller sends what `flush` returns, syncs the log and applies up to `commit`."""
 
-    def __init__(self, index: int, life: int, disk: Disk, applied: int) -> None:
+    def __init__(self, index: int, life: int, disk: Disk, applied: int, born: int = 0) -> None:
         self.index = index
         self.life = life
         self.disk = disk
@@ -95,6 +97,7 @@ class Machine:
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
 
+        self._register = Register(index, life, born)
         self._outbox: list[tuple[int, Message]] = []
         self._now = 0
         self._search_at = 0
@@ -141,7 +144,7 @@ class Machine:
     # Inputs
 
     def receive(self, message: Message) -> None:
-        if message.header.sender == self.index:
+        if message.header.sender == self.index or not self._note_claims(message):
             return
         if isinstance(message, Probe):
             self._on_probe(message)
@@ -239,6 +242,28 @@ class Machine:
         return messages
 
     # Finding out where the others stand
+
+    def _note_claims(self, message: Message) -> bool:
+        """Returns whether the message counts. Any probe does, so that its sender hears the claims."""
+        register, sender, heard = self._register, message.header.sender, message.header.claims
+        for index in register.merge(heard):
+            self._reports.pop(index, None)
+            for counting in (self.leadership, self._campaign):
+                if counting is not None:
+                    counting.replaced(index, heard[index].life)
+        outranked, unclaimed = heard[self.index] > register.own, register.own == UNCLAIMED
+        if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
+            raise Superseded(f"another process has taken its place as replica {self.index + 1}")
+        if isinstance(message, Report) and message.to_life == self.life:
+            if (
+                outranked or unclaimed
+            ):  # Only now, or a stray process that nobody answers would take the number.
+                register.claim_above(heard[self.index])
+                self._reports.clear()
+                self._probe_all()
+            if heard[self.index] != register.own:
+                return False
+        return isinstance(message, Probe) or heard[sender] == register.claims[sender]
 
     def _on_probe(self, probe: Probe) -> None:
         sender = probe.header.sender
@@ -452,7 +477,9 @@ class Machine:
         return self.leadership is None and self._now >= self._search_at
 
     def _header(self) -> Header:
-        return Header(self.index, self.life, self.disk.meta.identity, self.view, self.standing)
+        return Header(
+            self.index, self.life, self.disk.meta.identity, self.view, self.standing, self._register.claims
+        )
 
     def _report(self, to_life: int) -> Report:
         return Report(self._header(), to_life, self.log.last, self.disk.meta.blank, self._leaderless())

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
+from rbfoundry.ledger.claims import NO_CLAIMS, Claims
 from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
 from rbfoundry.ledger.space import Room
 
@@ -28,6 +29,7 @@ class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     identity: Identity | None
     view: int
     standing: Standing
+    claims: Claims = NO_CLAIMS
 
 
 class _Message(msgspec.Struct, array_like=True, frozen=True, tag=f"{{}}-{FORMAT_VERSION}".format, gc=False):

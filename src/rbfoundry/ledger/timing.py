@@ -17,6 +17,8 @@ GIVE_UP_TICKS = 2 * PATIENCE_TICKS
 """How long a leader goes on without a quorum, and a candidate before it lets others stand."""
 LEFT_TICKS = 5 * PATIENCE_TICKS
 """How long a disk that was just attested watches three others go on without it, before it is set aside."""
+STALLED_TICKS = 10 * PATIENCE_TICKS
+"""A follower whose disk has saved nothing for this long is not shown as current."""
 DEFER_TICKS = 6
 """How long a replica leaves an election to one that is better placed."""
 IN_TOUCH_TICKS = 8

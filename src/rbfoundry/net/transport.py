@@ -14,7 +14,7 @@ import ssl
 import struct
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
@@ -23,7 +23,7 @@ from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import Credentials, Role, role_of
 from rbfoundry.net.layout import Address
-from rbfoundry.system import timeouts
+from rbfoundry.system import names, timeouts
 from rbfoundry.system.gate import Entrant, Gate, notice_silent_peer
 
 MAX_FRAME_BYTES = 32 << 20
@@ -316,7 +316,10 @@ class Channel:
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         try:
             async with asyncio.timeout(seconds := self._connect_seconds):
-                reader, writer = await asyncio.open_connection(*self.address, ssl=self._context)
+                reader, writer = await names.connect(
+                    self.address.host,
+                    partial(asyncio.open_connection, port=self.address.port, ssl=self._context),
+                )
         except TimeoutError:
             self._connect_seconds = min(seconds + 1, timeouts.LONGEST_CONNECT)
             raise Unreachable(f"no connection in {seconds:g} s") from None

@@ -26,11 +26,13 @@ from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
 from rbfoundry.ledger.timing import (
+    GIVE_UP_TICKS,
     HOLD_SECONDS,
     IN_TOUCH_TICKS,
     INSPECT_SECONDS,
     PATIENCE_TICKS,
     SILENT_SECONDS,
+    STALLED_TICKS,
     TICK_SECONDS,
     TRANSFER_SECONDS,
 )
@@ -66,7 +68,7 @@ class Life:
         self._application = application
         self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
         state = State(volume.table, application)
-        self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op)
+        self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op, time.time_ns() // 1000)
         self.machine.basis = basis(volume.table)
         self._service = Service(self.machine, state, time.monotonic)
         self.lender = Lender(volume)
@@ -179,6 +181,7 @@ class Life:
             serving=leading is not None
             and machine.commit >= leading.opening
             and leading.has_support(PATIENCE_TICKS),
+            useless=tuple(i + 1 for i in leading.useless(GIVE_UP_TICKS, STALLED_TICKS)) if leading else (),
             oldest_era=meta.oldest_era_at(machine.log.last),
         )
 

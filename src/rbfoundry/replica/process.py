@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Application
+from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus
 from rbfoundry.ledger.messages import Standing
@@ -41,6 +42,8 @@ from rbfoundry.replica.relay import Relay
 from rbfoundry.system.processes import allow_many_files
 
 RETRY_SECONDS = 1.0
+SUPERSEDED_SECONDS = 10.0
+"""It then starts anew, since the other process may be gone."""
 MAX_LIVES_COUNTED = 1000
 _PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
@@ -82,6 +85,7 @@ class _Replica:
         self._life: Life | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
+        self._superseded: str | None = None
         self._senders: dict[Peer, int] = {}
         self._restarts = [_Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
@@ -105,6 +109,11 @@ class _Replica:
                 if damage is not None or last_set_aside(self._folder) is not None:
                     await asyncio.sleep(RETRY_SECONDS)
                 damage = error
+            except Superseded as error:
+                _log.error("replica %d: %s. Stop one of the two", self._number, error)
+                self._superseded = f"{error}. Stop one of the two"
+                await asyncio.sleep(SUPERSEDED_SECONDS)
+                self._superseded = None
             except OSError as error:
                 self._report(f"{self._folder}: {error.strerror or error}")
                 await asyncio.sleep(RETRY_SECONDS)
@@ -144,6 +153,8 @@ class _Replica:
         self._problem, self._problem_at = problem, time.monotonic()
 
     def _status(self) -> ReplicaStatus:
+        if self._superseded:
+            return ReplicaStatus(self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION)
         problems = []
         if self._life is None and self._problem:
             problems.append(f"{self._problem}. It rejoins once the disk works")

@@ -65,7 +65,7 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
         source=source,
         standing=standing,
         verdicts=tuple(
-            api.SavedVerdict(one.build, worker, unpack_body(one.body), one.build in withdrawn)
+            api.SavedVerdict(one.build, worker, unpack_body(one.body), one.build in withdrawn, one.source)
             for one, worker in saved
         ),
         rechecks=tuple(

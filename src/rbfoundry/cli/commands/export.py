@@ -175,12 +175,10 @@ def _chosen(request: Request, key: str) -> Found:
 def _confirm_saved(text: str, report: KeyReport, seconds: float) -> Verdict:
     """The saved pass, once its accounts balance and the re-checker agrees on the text to be exported."""
     model = Model.parse(report.n, report.fault)
-    protocol = parse(report.source, model)
-    current = [Verdict.from_json(saved.verdict) for saved in report.verdicts if not saved.withdrawn]
-    passes = [verdict for verdict in current if verdict.outcome == "verified"]
+    passes = [one for one in report.verdicts if not one.withdrawn and one.result().outcome == "verified"]
     if not passes:
         raise click.ClickException(f"the ledger calls {report.key} verified but gave no verdict that says so")
-    saved = passes[0]
+    saved, protocol = passes[0].result(), parse(passes[0].source or report.source, model)
     keys = {canonical(protocol).key(model), canonical(parse(text, model)).key(model)}
     if keys != {saved.key} or saved.model != model:
         return saved.doubted(Reason.ERROR, "the saved verdict is for another text or model")

@@ -1,0 +1,53 @@
+"""Which life holds each replica's number, in case two processes run with the same one.
+
+A machine that was taken for lost can wake up after it has been replaced. If both counted, two quorums might
+share no process. So each life claims its number, above every claim that it hears of, and every message
+carries the highest claims that its sender knows. A life recovers only from three others that know its claim.
+Any two others that could make a quorum with an earlier life include one of those three, which tells the rest.
+"""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from rbfoundry.ledger.disk import REPLICAS
+
+
+class Superseded(Exception):
+    """Another life has taken this replica's number, so this one must end."""
+
+
+class Claim(NamedTuple):
+    rank: int
+    life: int
+
+
+Claims = Annotated[tuple[Claim, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]
+UNCLAIMED = Claim(0, 0)
+NO_CLAIMS: Claims = (UNCLAIMED,) * REPLICAS
+
+
+class Register:
+    def __init__(self, index: int, life: int, least_rank: int) -> None:
+        """With the time as `least_rank`, a dead life's late messages do not outrank this one's claim."""
+        self._index, self._life, self._least_rank = index, life, least_rank
+        self.claims = NO_CLAIMS
+
+    @property
+    def own(self) -> Claim:
+        return self.claims[self._index]
+
+    def claim_above(self, heard: Claim) -> None:
+        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), self._life))
+
+    def merge(self, heard: Claims) -> list[int]:
+        """Returns the other replicas that have a new claimant."""
+        if heard == self.claims:
+            return []
+        raised = [i for i in range(REPLICAS) if i != self._index and heard[i] > self.claims[i]]
+        for index in raised:
+            self._note(index, heard[index])
+        return raised
+
+    def _note(self, index: int, claim: Claim) -> None:
+        self.claims = (*self.claims[:index], claim, *self.claims[index + 1 :])

@@ -1,0 +1,39 @@
+"""A name that is slow to look up holds up no other."""
+
+import asyncio
+import socket
+import threading
+from functools import partial
+
+import pytest
+import uvloop
+
+from rbfoundry.system import names
+
+
+def test_names_that_hang_take_one_look_up_each_and_leave_the_others_free(monkeypatch):
+    released, asked = threading.Event(), []
+
+    def look_up(host, *_, **__):
+        asked.append(host)
+        if host.startswith("lost"):
+            released.wait(600)
+            raise socket.gaierror("no answer")
+        return [(0, 0, 0, "", (address, 0)) for address in ("127.0.0.2", "127.0.0.1")]
+
+    async def main(port: int) -> None:
+        attempt = partial(asyncio.open_connection, port=port)
+        for number in range(50):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(names.connect(f"lost-{number % 10}", attempt), 0.001)
+        _, writer = await names.connect("healthy", attempt)
+        assert writer.get_extra_info("peername") == ("127.0.0.1", port)
+        writer.close()
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        try:
+            uvloop.run(main(server.getsockname()[1]))
+            assert len(asked) == len(set(asked))
+        finally:
+            released.set()
