@@ -74,7 +74,9 @@ def test_a_count_beside_other_numbers_is_not_ignored(tmp_path, titles, cells):
         ("Max messages", "40"),
         ("Budget 2027", "40"),
         ("Controllers 2027", "12"),
+        ("Controllers (on site)", "12"),
         ("Max hops", "2"),
+        ("Max failures (storm)", "4"),
         ("Deadline (rounds)", "2"),
         ("Max sabotaged", "1"),
         ("Threat", "insider attack"),
@@ -127,7 +129,13 @@ def test_a_rate_or_another_unit_is_no_budget(tmp_path, title):
     "title",
     [
         *("Budget (msgs)", "Budget (max. messages per broadcast)", "Budget [msgs/alarm]", "Budget (2027)"),
-        *("Budget (see note 1)", "Budget (set by the telecoms team)", "Max no. of messages", "Budget*"),
+        *(
+            "Budget (see note 1)",
+            "Budget (set by the telecoms team)",
+            "Max no. of messages",
+            "Budget (FY27)",
+            "Budget*",
+        ),
     ],
 )
 def test_a_remark_leaves_the_budget_as_it_is(tmp_path, title):
@@ -205,6 +213,8 @@ def test_skip_drops_no_row_that_may_be_in_service(tmp_path, title, usual, odd):
         ("State", "Ohio", "Iowa"),
         ("Warranty status", "Active", "Expired"),
         ("Comms status", "Online", "Offline"),
+        ("HA state", "Active", "Standby"),
+        ("Installed", "March", "unknown"),
         ("Commissioned", "2019", "Mar-21"),
         ("Firmware", "current", "obsolete"),
         ("Status,Telnet", "Active,On", "Active,Disabled"),
@@ -253,3 +263,32 @@ def test_a_merged_port_is_every_controllers(tmp_path):
     north, south = read(tmp_path, merged("Port", 7700, ""), rosters=True).groups
     assert {member.address[-4:] for member in north.roster} == {"7700"}
     assert "may have been merged" in south.problem
+
+
+@pytest.mark.parametrize(
+    ("kind", "both", "fault"),
+    [
+        ("3 crashes and/or 2 liars", None, None),
+        ("3 crashes and/or 2 liars", "together", "byzantine:2,crash:3"),
+        ("3 crashes or 2 liars or both", None, "byzantine:2,crash:3"),
+    ],
+)
+def test_and_or_is_not_the_weaker_or(tmp_path, kind, both, fault):
+    assert one_group(tmp_path, "Kind,Budget", f"{kind},400", both=both).fault == fault
+
+
+@pytest.mark.parametrize(("other", "fault"), [("", "crash:3,uniform"), ("no", "crash:3")])
+def test_uniform_on_one_kinds_row_holds_for_the_others_that_do_not_say(tmp_path, other, fault):
+    text = f"Group,Size,Kind,Uniform,Budget\nA,9,1 crash,yes,90\nA,9,3 crashes,{other},90\n"
+    assert read(tmp_path, text, both="separately").groups[0].faults == ("crash:1,uniform", fault)
+
+
+@pytest.mark.parametrize("title", ["Model", "Device"])
+def test_a_quantity_on_each_row_is_not_the_groups_size(tmp_path, title):
+    rows = "".join(f"North,Model {letter},3,1 crash,200\n" for letter in "ABC")
+    assert "each gives a size of 3" in str(sizes(read(tmp_path, f"Group,{title},Qty,Kind,Budget\n{rows}")))
+
+
+@pytest.mark.parametrize(("kind", "steps"), [("Crash\xb9", "3"), ("2 crashes", "3\xb9")])
+def test_a_footnote_mark_is_no_digit(tmp_path, kind, steps):
+    assert "\xb9" in str(one_group(tmp_path, "Kind,Budget,Max steps", f"{kind},90,{steps}").problem)

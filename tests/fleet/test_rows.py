@@ -51,6 +51,8 @@ LAYOUTS = {
         "(10 rows affected)",
         "Total,10,,120",
         "\nNumber of groups,2",
+        "\nRow Labels,Count of Controller\nGrand Total,10",
+        "All groups must survive 2 crashes",
         ",,,120",
         "\nLegend\ncrash,the controller stops\nbyzantine,the controller lies",
         "\nRev,Date,Author,Change\nA,2026-01-05,JS,First issue\nB,2026-02-09,JS,Budgets raised",
@@ -254,3 +256,54 @@ def test_a_name_that_is_misspelt_on_several_rows_far_away(tmp_path, one, other, 
 def test_controllers_that_were_added_at_the_end(tmp_path, added):
     names = [f"G{number:02}" for number in (*sorted([*range(1, 21)] * 7), *added)]
     assert sizes(read(tmp_path, in_order(names))) == {name: names.count(name) for name in names}
+
+
+@pytest.mark.parametrize(
+    ("second", "columns"),
+    [
+        ("Group,Size,Max liars,Message budget,Max steps\nSouth,7,2,30,2", {"budget": "Limit"}),
+        ("Group,Controllers,Max liars,Max steps,Limit\nSouth,7,2,2,30", {"budget": "D"}),
+    ],
+)
+def test_a_chosen_column_under_a_second_header(tmp_path, second, columns):
+    text = f"Group,Controllers,Max crashes,Limit,Max steps\nNorth,7,2,100,4\n\n{second}\n"
+    _, south = read(tmp_path, text, columns=columns).groups
+    assert (south.fault, south.budget, south.max_steps) == ("byzantine:2", 30, 2)
+
+
+@pytest.mark.parametrize("heading", ["Retired", ",Spares", ",,The following were removed in May"])
+def test_rows_below_a_heading_that_retires_them(tmp_path, heading):
+    text = f"{HEADER}\n{plain(FIVE)}\n{heading}\n{plain(['RTU 6'])}In service\n{plain(FIVE, 'South')}"
+    found = sizes(read(tmp_path, text))
+    assert (str(found["North"])[:18], found["South"], len(found)) == ("row 9 stands below", 5, 2)
+    assert read(tmp_path, text, meanings={"heading": "retired"}, inactive="skip").groups[0].n == 5
+
+
+@pytest.mark.parametrize(
+    ("cells", "size"),
+    [
+        (["Active", "", "", "", "Retired", ""], None),
+        (["", "", "", "", "Retired", ""], 5),
+        (["Active", "Active", "", "Active", "Retired", ""], 5),
+        (["", "", "", "", "Retired", "ditto"], 4),
+    ],
+)
+def test_a_status_that_spans_rows(tmp_path, cells, size):
+    rows = "".join(f"North,C{i},1 crash,60,{cell}\n" for i, cell in enumerate(cells))
+    assert read(tmp_path, f"{HEADER},Status\n{rows}", inactive="skip").groups[0].n == size
+
+
+def test_a_requirement_on_a_groups_second_row_is_not_a_remark(tmp_path):
+    text = "Group,Size,Max crashes,Max liars,Budget\nNorth,10,3,,200\n,,,2,\nSouth,7,2,,100\n"
+    assert "row 3 names no group" in str(sizes(read(tmp_path, text, both="separately"))["North"])
+
+
+@pytest.mark.parametrize(("who", "south"), [("All groups", None), ("North", "crash:2")])
+def test_a_footer_that_asks_for_more(tmp_path, who, south):
+    text = f"{HEADER}\n{plain(FIVE)}{plain(FIVE, 'South')}\nNote: {who} must also survive 1 liar\n"
+    assert [group.fault for group in read(tmp_path, text).groups] == [None, south]
+
+
+def test_a_row_that_describes_the_columns_and_a_ditto_mark_under_nothing(tmp_path):
+    text = f"{HEADER},Notes\nIts name,A device,What can go wrong,Messages allowed\n{plain(FIVE)},,,,ditto\n"
+    assert sizes(read(tmp_path, text)) == {"North": 5}

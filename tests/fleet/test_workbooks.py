@@ -180,3 +180,28 @@ def test_a_forms_unused_rows(tmp_path):
     rows = [[*row, "=1+1", False] for row in [*seven(), *[[None] * 5] * 3]]
     rows[0][5:] = "Load", "Visited"
     assert sizes(read(tmp_path, workbook(tmp_path, rows))) == {"North": 7}
+
+
+DARK, BAND, CHARCOAL = {"bg_color": "#808080"}, {"bg_color": "#F2F2F2"}, {"font_color": "#595959"}
+
+
+@pytest.mark.parametrize(
+    ("even", "odd", "retired"),
+    [
+        ({}, BAND, DARK),
+        (BAND, BAND, DARK),
+        (BAND, {"bg_color": "#D9D9D9"}, DARK),
+        (CHARCOAL, CHARCOAL, CHARCOAL | DARK),
+        (CHARCOAL, CHARCOAL, {"font_color": "#D0D0D0"}),
+        ({}, {}, {"font_color": xlsxwriter.color.Color((6, 0))}),
+    ],
+)
+def test_a_grey_row_among_other_greys(tmp_path, even, odd, retired):
+    def size(style):
+        path = workbook(tmp_path, seven(lambda i: style if i == 3 else odd if i % 2 else even))
+        with zipfile.ZipFile(path) as old, zipfile.ZipFile(tmp_path / "new.xlsx", "w") as new:
+            for name in old.namelist():  # The theme's third accent becomes grey, as in Office 2013.
+                new.writestr(name, old.read(name).replace(b"9BBB59", b"A5A5A5"))
+        return read(tmp_path, tmp_path / "new.xlsx", inactive="skip").groups[0].n
+
+    assert (size(odd), size(retired)) == (7, 6)

@@ -131,8 +131,10 @@ def failure_kind(cell: str) -> Kind:
     if not counts:
         raise Unreadable("names no failure kind, such as crash or byzantine")
     both: Both | None = None
-    if "separately" in said and "together" not in said:
-        both = "separately"
+    if re.search(r"\bor both\b", text):
+        both = "together"
+    elif "separately" in said and "together" not in said:
+        both = None if re.search(r"(\band|&)\W*or\b|\bor\W*(and\b|&)", text) else "separately"
     elif ("together" in said and "separately" not in said) or _MODEL_SYNTAX.fullmatch(text):
         both = "together"
     return Kind(tuple(sorted(counts.items())), both if len(counts) > 1 else None, "uniform" in said)

@@ -69,12 +69,18 @@ def _words(tokens: list[str]) -> str:
     return text if text.strip(" .,()+-\xa0") else ""
 
 
-def colour_name(code: str, tint: float) -> str | None:
-    """Such as "grey" or "red", for RRGGBB lightened or darkened by `tint`. None for black and white."""
+class Colour(NamedTuple):
+    name: str  # such as "grey" or "red"
+    lightness: float
+
+
+def colour(code: str, tint: float) -> Colour | None:
+    """For RRGGBB, lightened or darkened by `tint`. None for black and white."""
     if not re.fullmatch("[0-9a-fA-F]{6,8}", code):
         return None
+    tint = min(max(tint, -1), 1)
     parts = [part + tint * (255 - part if tint > 0 else part) for part in bytes.fromhex(code[-6:])]
     if max(parts) - min(parts) <= 16:
-        return "grey" if 85 <= max(parts) <= 245 else None
+        return Colour("grey", max(parts)) if 85 <= max(parts) <= 245 else None
     hue = 360 * rgb_to_hsv(*parts)[0]
-    return next((name for end, name in _HUES if hue < end), "red")
+    return Colour(next((name for end, name in _HUES if hue < end), "red"), max(parts))

@@ -9,8 +9,10 @@ import re
 import shlex
 from collections.abc import Mapping
 from functools import lru_cache
+from itertools import pairwise
 from typing import Literal, NamedTuple
 
+from rbfoundry.fleet.colours import RULED, set_apart
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
 from rbfoundry.fleet.sheets import Sheet, fold
@@ -43,10 +45,11 @@ _OF_ANOTHER = re.compile(r"(?:replaces|replacement for|replaced (?!by))")
 _SETTING = re.compile(r"disabled|inactive|obsolete|planned")
 _GONE_TITLE = re.compile(rf"(?:is |date )?{_GONE}(?: (?:on|date))?\W*")
 _WORKING_TITLE = re.compile(rf"(?:is )?(?:{_PUT_TO_WORK}|enabled|live|fitted|present)")
-_STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|mode|usage)(?: .*)?")
+_STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|usage)(?: .*)?")
 _OTHER_STATUS = re.compile(
     r"warrant|licen[cs]|support|contract|cert|patch|firmware|software|alarm|breaker|switch|batter|backup|audit"
     r"|review|approv|complian|link|comm(?:s|unication|\b)|network|port|sync|ntp|gps|vpn|monitor|ticket|protection"
+    r"|redundan|\bha\b"
 )
 _IN_SERVICE = re.compile(
     r"|active|in[ -]?(?:service|use|operation|production)|ok|good|on[ -]?line|on|live|running|operational"
@@ -55,8 +58,9 @@ _IN_SERVICE = re.compile(
 )
 _NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
 _NOT_IN_SERVICE = ("no", "n", "false", "0")
-_GREY = ("grey", "shaded")
-_RULED = "formatted"  # the mark of conditional formatting
+_GONE_HEADING = re.compile(
+    rf"\W*(?:(?:{_GONE}|spares)(?: (?:{UNIT}s?|equipment|in|\d+))*|.*\b(?:following|below)\b.*\b{_GONE}.*)\W*"
+)
 _MENTIONS_GONE = re.compile(rf"\b(?:{_GONE}|replaced by|superseded)")
 
 
@@ -126,6 +130,9 @@ class _Judge:
         for entry in (entry for listing in listings for entry in listing.entries):
             self._rows.setdefault(entry.layout, []).append(entry)
         self._statuses = {layout: self._status_columns(layout) for layout in self._rows}
+        self._blanks = {layout: self._by_rows_above(layout) for layout in self._rows}
+        sheets = {layout.sheet.name: layout.sheet for layout in self._rows}
+        self._headings = {name: self._by_headings(sheet) for name, sheet in sheets.items()}
         self._legends: dict[str | None, bool] = {}
 
     def _status_columns(self, layout: Layout) -> list[int]:
@@ -135,7 +142,7 @@ class _Judge:
             title = plain_name(layout.header.cell(column))
             texts = [fold(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
             if _WORKING_TITLE.fullmatch(title):
-                is_status = True
+                is_status = any(text in ("yes", "y", "true", "1", *_NOT_IN_SERVICE) for text in texts)
             elif _OTHER_STATUS.search(title) or (title and REMARKS.fullmatch(title)):
                 is_status = False
             elif _STATUS_TITLE.fullmatch(title):
@@ -151,7 +158,7 @@ class _Judge:
         marks = layout.sheet.marks.get(row.number, {})
         if HIDDEN in marks:
             return _Doubt("is hidden")
-        struck = [column for column, mark in marks.items() if mark == "struck" and row.cell(column)]
+        struck = [column for column, mark in marks.items() if mark.is_struck and row.cell(column)]
         if layout.column("controller") in struck or layout.column("group") in struck:
             return _Doubt("is struck out")
         statuses = self._statuses[layout]
@@ -159,6 +166,8 @@ class _Judge:
         is_working = bool(doubts) and not any(doubts)
         others = [*layout.candidates.get("controller", ())[:1], *layout.unread]
         doubts += [self._by_words(entry, one, is_working) for one in others if one not in statuses]
+        if not is_working:
+            doubts += self._blanks[layout].get(row.number), self._headings[layout.sheet.name].get(row.number)
         if struck:  # An old address or remark may be struck out on a row that is in service.
             doubts.append(self._by_mark("struck", f'is struck out under "{layout.header.cell(struck[0])}"'))
         return min(filter(None, doubts), key=lambda why: bool(why.unknown_status), default=None)
@@ -215,23 +224,57 @@ class _Judge:
         return all(entry.row.cell(column) == rows[0].row.cell(column) for entry in rows)
 
     def by_colour(self, listing: Listing) -> dict[int, _Doubt]:
-        """A colour is only a style if all of a group's controllers have it, or if every other row does."""
         entries = [entry for entry in listing.members if entry["controller"]]
-        if not entries or not ((sheet := entries[0].layout.sheet).marks or sheet.rules):
-            return {}
-        marks = [_mark(entry) for entry in entries]
         doubts: dict[int, _Doubt] = {}
-        for mark in sorted({mark for mark in marks if mark and mark != "struck"}):
-            plain = [(entry, its) for entry, its in zip(entries, marks, strict=True) if its in (None, mark)]
-            bands = {(entry.row.number + (its == mark)) % 2 for entry, its in plain}
-            is_style = all(its == mark for _, its in plain) or (
-                len(bands) == 1 and mark not in ("grey", _RULED)
+        if not entries or not ((sheet := entries[0].layout.sheet).marks or sheet.rules):
+            return doubts
+        for entry, name in set_apart(entries):
+            text = "has conditional formatting that may mark it" if name == RULED else f"is coloured {name}"
+            if name == "grey":
+                doubts[id(entry)] = _Doubt("is greyed out")
+            elif (name in ("red", RULED) or self._has_legend(sheet)) and (why := self._by_mark(name, text)):
+                doubts.setdefault(id(entry), why)
+        return doubts
+
+    def _by_rows_above(self, layout: Layout) -> dict[int, _Doubt | None]:
+        """By row number: for a status that was merged over several rows, and saved for the first alone."""
+        doubts: dict[int, _Doubt | None] = {}
+        rows = sorted(self._rows[layout], key=lambda entry: entry.row.number)
+        for column in self._statuses[layout]:
+            pairs = [
+                (above, above.row.cell(column), entry.row.cell(column)) for above, entry in pairwise(rows)
+            ]
+            is_merged = not any(one and one == below for _, one, below in pairs) and any(
+                one and not below and not self._by_status(above, column) for above, one, below in pairs
             )
-            if is_style or not (mark in (*_GREY, "red", _RULED) or self._has_legend(sheet)):
-                continue
-            text = "has conditional formatting that may mark it" if mark == _RULED else f"is coloured {mark}"
-            if why := _Doubt("is greyed out") if mark in _GREY else self._by_mark(mark, text):
-                doubts |= {id(entry): why for entry, its in plain if its == mark}
+            why = None
+            for entry in rows if is_merged else ():
+                if entry.row.cell(column):
+                    text = f"has a blank under the status of {entry.place}"
+                    why = self._by_status(entry, column) and self._by_mark("blank", text)
+                elif why:
+                    doubts[entry.row.number] = why
+        return doubts
+
+    def _by_headings(self, sheet: Sheet) -> dict[int, _Doubt | None]:
+        """By row number: for the rows below a heading such as "Retired", until one such as "In service"."""
+        layouts = [layout for layout in self._rows if layout.sheet is sheet]
+        names = {
+            entry.row.number for layout in layouts for entry in self._rows[layout] if entry["controller"]
+        }
+        doubts: dict[int, _Doubt | None] = {}
+        why = None
+        for row in sheet.rows[min(layout.header.number for layout in layouts) :]:
+            if row.cells.count("") == len(row.cells) - 1 and row.number not in names:
+                text = fold(max(row.cells)[:200])
+                if _GONE_HEADING.fullmatch(text):
+                    why = self._by_mark(
+                        "heading", f'stands below "{max(row.cells)[:40]}" in row {row.number}'
+                    )
+                elif re.search(rf"\b({_PUT_TO_WORK}|active|current|new|add(ed|itions))\b", text):
+                    why = None
+            elif why:
+                doubts[row.number] = why
         return doubts
 
     def _by_mark(self, mark: str, text: str) -> _Doubt | None:
@@ -251,16 +294,6 @@ class _Judge:
                 for cell in row.cells
             )
         return self._legends[sheet.name]
-
-
-def _mark(entry: Entry) -> str | None:
-    sheet, row, column = entry.layout.sheet, entry.row, entry.layout.candidates["controller"][0]
-    mark = sheet.marks.get(row.number, {}).get(column)
-    is_ruled = any(
-        row.number in rule.rows and column in rule.columns and rule.may_hold(row.cells, column)
-        for rule in sheet.rules
-    )
-    return _RULED if is_ruled and mark not in ("struck", "grey") else mark
 
 
 def _has(entry: Entry, column: int) -> str:

@@ -90,7 +90,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
     notes[:0] = unread.name_columns(listings)
-    reader = _GroupReader(options, notes)
+    reader = _GroupReader(options, unread.demands(listings), notes)
     cast_doubts(listings)
     doubt_reused_names(listings, reader.fewest, notes)
     groups = [reader.read(listing) for listing in listings]
@@ -156,7 +156,8 @@ def _adds_to(other: Layout, best: Layout) -> bool:
 
 
 class _GroupReader:
-    def __init__(self, options: ReadOptions, notes: list[str]) -> None:
+    def __init__(self, options: ReadOptions, demands: list[tuple[str, str]], notes: list[str]) -> None:
+        self._demands = demands
         self._faults = FaultReader(options.both, options.folded_meanings)
         self._rosters, self._notes = options.rosters, notes
 
@@ -198,7 +199,11 @@ class _GroupReader:
         budget = settled(lambda: required(entries, "budget", agreed(entries, "budget", cells.whole_number)))
         steps = settled(lambda: agreed(entries, "steps", cells.step_limit), "steps")
         reading = unread.Reading(n, faults, budget, steps)
-        if objections := dict(reversed(list(unread.objections(listing.entries, reading)))):
+        found = [
+            *unread.objections(listing.entries, reading),
+            *unread.unmet(self._demands, listing.name, reading),
+        ]
+        if objections := dict(reversed(found)):
             problems += objections.values()
             n, budget, steps = (
                 None if role in objections else getattr(reading, role) for role in ("size", "budget", "steps")
@@ -226,6 +231,10 @@ class _GroupReader:
         # On the rows of several controllers, a quantity of 1 is each one's own.
         is_each = len(rows) > 1 and all(entry["size"] in ("", "1") for entry in entries)
         stated = None if is_each else agreed(entries, "size", members.size_cell)
+        if stated and any(
+            re.search("^(qty|quantity)", fold(one.layout.chosen.get("size", ""))) for one in entries
+        ):
+            members.require_one_statement(entries, stated, is_each_rows_own=True)
         if stated is None and all(self._faults.count_is_size(entry) for entry in entries):
             stated = agreed(entries, "count", cells.whole_number)
         listed = members.count_listed(rows, stated, self._notes)

@@ -23,7 +23,10 @@ def sort_rows(layouts: list[Layout], notes: list[str]) -> list[Listing]:
         for _, rows in groupby(_entries(layout, prefix, notes), lambda entry: entry.layout.candidates):
             table = Table(entries := list(rows))
             _fill_from_above(entries)
-            if entries := table.data(notes):
+            entries = table.data(notes)
+            if _describes_the_columns(entries):
+                notes.append(f"{entries.pop(0).place} is left out, as it describes the columns")
+            if entries:
                 _assign(table, entries, listings, notes)
     return list(listings.values())
 
@@ -79,6 +82,11 @@ def _fill_from_above(entries: list[Entry]) -> None:
     for above, entry in pairs:
         if not _DITTO.isdisjoint(entry.row.cells):
             entry.update({role: above[role] for role, cell in entry.items() if cell in _DITTO})
+            cells = (
+                above.row.cell(i) or cell if cell in _DITTO else cell
+                for i, cell in enumerate(entry.row.cells)
+            )
+            entry.row = entry.row._replace(cells=tuple(cells))
         region = entry.layout.chosen.get("region")
         for title, place in entry.places.items():
             is_merged = title not in repeated or (title == region and "region" in entry.layout.overrides)
@@ -127,7 +135,9 @@ def _assign(table: Table, entries: list[Entry], listings: dict[str, Listing], no
                 f"{entry.place} has more cells than the header; "
                 "put quotes around a value that holds the separator"
             )
-        if unknown_header := entry if _may_be_a_header(entry) else unknown_header:
+        if entry is not entries[0] and _may_be_a_header(entry):
+            unknown_header = entry
+        if unknown_header:
             listing.shifted.append(
                 f"{unknown_header.place} may be a header with other columns; give it the first one's titles"
             )
@@ -135,6 +145,15 @@ def _assign(table: Table, entries: list[Entry], listings: dict[str, Listing], no
         _find_headings(table, blocks, fills_down)
     if fills_down and entries[0].layout.sheet.separator:
         _doubt_blanks(blocks)
+
+
+def _describes_the_columns(entries: list[Entry]) -> bool:
+    """Whether a table's first row is a phrase under each title."""
+    if len(entries) < 2 or entries[0].row.number != entries[0].layout.header.number + 1:
+        return False
+    first = entries[0]
+    is_alone = entries[1]["group"] and all(entry["group"] != first["group"] for entry in entries[1:])
+    return bool(is_alone) and all(" " in cell for cell in first.filled) and _may_be_a_header(first)
 
 
 def _may_be_a_header(entry: Entry) -> bool:

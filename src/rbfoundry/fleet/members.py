@@ -178,11 +178,11 @@ def _names(entry: Entry, texts: set[str], shapes: Counter[str]) -> list[str]:
     )
 
 
-def require_one_statement(entries: list[Entry], size: int) -> None:
+def require_one_statement(entries: list[Entry], size: int, is_each_rows_own: bool = False) -> None:
     """Two rows that each give a size may be two parts of the group, or two groups with one name."""
     rows = {tuple(map(fold, entry.row.cells)): entry for entry in entries if entry["size"]}
     requirements = {(fold(entry["kind"]), entry["count"]) for entry in rows.values()}
-    if len(rows) > len(requirements) and len(rows) != size:
+    if len(rows) > len(requirements) and (is_each_rows_own or len(rows) != size):
         one, other, *_ = rows.values()
         raise Unsettled(
             f"{one.place} and {other.place} differ, and each gives a size of {size}; "

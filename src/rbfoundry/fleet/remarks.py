@@ -35,7 +35,11 @@ _REMARKS = re.compile(
     r"|rows? (selected|affected)"
     r"|is|are|was|were|be|will|must|has|have|see|please|do not)\b|\xa9|^(to|for|from|if|not) "
 )
-_SECTION = re.compile(rf"\b({REGION}|section|groups|sites|substations|stations|additions)\b")
+_SECTION = re.compile(
+    rf"\b({REGION}|section|groups|sites|substations|stations|additions|retired|decommissioned|spares"
+    r"|in service)\b"
+)
+_NAMES_A_KIND = re.compile(rf"\b({cells.CRASH_WORDS}|{cells.LIAR_WORDS}|uniform)\b")
 _DEVICE = re.compile(rf"\b({UNIT}|gateway|ctrl)\b")
 _PREFILLED = ("", "0", "False", "FALSE", UNCALCULATED)  # what formulas leave in a form's unused rows
 _SHORT = 4  # words in a name
@@ -125,7 +129,7 @@ class Table:
             return True
         label = next(filter(_MENTIONS_TOTAL.search, (group, controller, fold(entry.filled[0]))), None)
         is_named = re.search(r"[^\W\d]", controller) and not _MENTIONS_TOTAL.search(controller)
-        if not label or is_named or _DEVICE.fullmatch(controller.rpartition(" ")[2]):
+        if not label or is_named or _DEVICE.fullmatch(controller.partition(" ")[2]):
             return False
         # "Total Refinery" is a name, unless other rows speak of a refinery.
         subject = " ".join(re.findall(r"\w+", _TOTAL_OF.sub("", label)))
@@ -172,7 +176,8 @@ class Table:
         """For a row within the table, or right under it."""
         group, controller, text = fold(entry["group"]), fold(entry["controller"]), self._opening(entry)
         if len(entry.filled) > 1 or not (group or controller):
-            if entry["kind"] and (cells.reads(cells.failure_kind, entry["kind"]) or not is_last):
+            kind = fold(entry["kind"])
+            if _NAMES_A_KIND.search(kind) or (kind and not is_last and not _is_worded_as_a_remark(kind)):
                 return False
             if self._is_named_alike(controller) or self._asks_as_others_do(entry):
                 return False
@@ -203,7 +208,7 @@ class Table:
     def _is_remark_among_controllers(self, entry: Entry, text: str) -> bool:
         """For a row that holds nothing but a cell in the controllers' column."""
         words = re.findall(r"\w[\w-]*", text)
-        if not {_stem(text), _stem(re.sub(r" ?\(.*\)$|^\W|\W$", "", text))}.isdisjoint(self._stems):
+        if not {_stem(text), _stem(re.sub(r" ?\([^()]*\)$|^\W|\W$", "", text))}.isdisjoint(self._stems):
             return False
         if _LABELLED.match(text) or (not words and len(text) > 2):
             return True

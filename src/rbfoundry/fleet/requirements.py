@@ -27,9 +27,8 @@ class FaultReader:
         """Most groups say the same. A problem is not remembered, since it names its own row."""
         said = n, tuple(dict.fromkeys((entry.layout, _FAULT_CELLS(entry)) for entry in entries))
         if said not in self._settled:
-            self._settled[said] = tuple(
-                sorted({fault for part in self._parts(entries) for fault in self._read(part, n)})
-            )
+            faults = {fault for part in self._parts(entries) for fault in self._read(part, n, entries)}
+            self._settled[said] = tuple(sorted(faults))
         return self._settled[said]
 
     def count_is_size(self, entry: Entry) -> bool:
@@ -72,7 +71,8 @@ class FaultReader:
             example = shlex.quote(f"{cell}=byzantine:2")
             raise Unreadable(f"{error}; say what it means, for example --meaning {example}") from error
 
-    def _read(self, entries: list[Entry], n: int | None) -> tuple[str, ...]:
+    def _read(self, entries: list[Entry], n: int | None, whole: list[Entry]) -> tuple[str, ...]:
+        """`entries` give one requirement of the group whose rows are `whole`."""
         place = entries[0].place
         by_column = {
             name: count
@@ -98,7 +98,10 @@ class FaultReader:
             raise Unsettled(
                 f'{place}: the number of failures of each kind is not given; write e.g. "2 crashes"'
             )
-        is_uniform = agreed(entries, "uniform", cells.yes_or_no) or any(
+        is_uniform = agreed(entries, "uniform", cells.yes_or_no)
+        if is_uniform is None and "crash" in dict(kind.counts):
+            is_uniform = any(agreed([entry], "uniform", cells.yes_or_no) for entry in whole)
+        is_uniform = is_uniform or any(
             entry[role] and says_uniform(entry.layout.chosen[role])
             for entry in entries
             for role in ("count", "crashes")

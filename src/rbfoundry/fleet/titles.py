@@ -27,7 +27,7 @@ _ATTACK = r"(cyber )?attack(s|ers)"
 _HOW_MANY = r"((max|maximum|number|no|num|n|count|total|tolerated|tolerate|required) (of |to )?)*"
 _SUFFIX = rf"( ({_FAULT}s?|{UNIT}s))*( (count|number|tolerance|tolerated|allowed|to (tolerate|survive)))?"
 _MESSAGE = r"(message|msg)s?"
-_EACH_BROADCAST = r"(per|each|for one) (broadcast|bcast|alarm|command|event|trip|alert|delivery|run)"
+_EACH_BROADCAST = r"(per|each|for one) (broadcast|bcast|alarm|command|event|incident|trip|alert|delivery|run)"
 _TOLERATE = r"toler\w+|surviv\w+|withstands?"
 _LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|quota|allow\w+|permitted|required|must|f|{_TOLERATE}"
 _COUNTING = r"number|no|nr|num|n|count|total|of|to|at|up|upper|the|be|in"
@@ -107,6 +107,8 @@ _PLAIN_WORD = re.compile(
     rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{CRASH_WORDS}|{LIAR_WORDS}|{_MESSAGE}|steps?|rounds?|\d+|[a-df-jnx]"
     r"|or|and|all|any|if|see|notes?|hard|soft|approved|agreed|optional|mandatory|integer|int|numeric|whole|qty|value"
     r"|new|current|final|draft|revised|target|design|from|planning|spec|worst|case|size|group|sent|pcs|ea"
+    r"|installed|deployed|commissioned|operational|active|live|actual|service|as|built|approx|nos"
+    r"|(q|v|fy|rev)\d+"
 )
 _MEASURE = re.compile(
     r"\b(per|each|every|second|minute|hour|day|month|year|rate|ratio|current|level|size|length|time|duration|date|voltage|tap|bank|queue|log|dump|code|cost"
@@ -181,7 +183,7 @@ def _ranks(name: str) -> dict[str, int]:
 
 def _is_plain(remark: str) -> bool:
     """Whether a remark leaves a number as it is. A short one that is not known may well be a unit."""
-    remark = re.sub(rf"{_EACH_BROADCAST}|per group", "", remark)
+    remark = re.sub(rf"\b({_EACH_BROADCAST}|per group|same time|n k|min \d+|{CRASH_WORDS})\b", "", remark)
     if all(map(_PLAIN_WORD.fullmatch, remark.split())):
         return True
     return len(remark.split()) > 2 and not _MEASURE.search(remark)
@@ -212,12 +214,16 @@ def concern(title: str) -> str | None:
             return role
     name, remark = _parts(title)
     text = re.sub(_EACH_BROADCAST, "", f"{name} {remark}").strip()
-    is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title))
+    is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title[:100]))
     if not is_limit(title) and (is_measure or is_past(title)):
         return None
     for role, words in _TELLING.items():
         if re.search(rf"\b({words})\b", text):
             return role
+    if not is_measure and re.fullmatch(f"{UNIT}s", name):  # such as "Controllers (planned)"
+        return "size"
+    if not is_measure and "count" in _ranks(name) and is_limit(title):
+        return "count"
     is_plain = not is_measure and _is_plain(remark)
     for role, (alone, bounded) in _SUGGESTIVE.items():
         is_bound = bounded and is_limit(title) and re.search(rf"\b({alone}|{bounded})\b", text)

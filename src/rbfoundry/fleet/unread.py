@@ -22,6 +22,9 @@ _UNIFORM = re.compile(
     r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
 )
 _STEPS = re.compile(r"\b(?:max|maximum|at most|within|up to)\.? (\d{1,3}) (?:steps?|rounds?)\b")
+_ORDER = re.compile(r"(?!.*\b(e\.g|example|means)\b).*\b(must|shall|should|needs?|ha(s|ve) to)\b")
+_MOST_DEMANDS = 100
+_LONGEST = 2000  # letters of a remark that are searched
 _FAULTS = ("kind", "count", "crashes", "liars", "uniform")
 
 
@@ -65,6 +68,31 @@ def name_columns(listings: list[Listing]) -> list[str]:
     return [f"these columns are not read: {', '.join(titles)}"] if titles else []
 
 
+def demands(listings: list[Listing]) -> list[tuple[str, str]]:
+    """The titles and remarks that say what groups must survive, each with its row's name."""
+    rows = {(entry.layout.sheet.name, entry.row.number) for listing in listings for entry in listing.entries}
+    layouts = {entry.layout: None for listing in listings for entry in listing.entries}
+    sheets = {layout.sheet.name: layout.sheet for layout in layouts if "kind" not in layout.overrides}
+    return [
+        (f"row {row.number}", cell)
+        for name, sheet in sheets.items()
+        for row in sheet.rows
+        if (name, row.number) not in rows
+        for cell in row.cells
+        if _ORDER.match(fold(cell)) and _demanded(cell)
+    ][:_MOST_DEMANDS]
+
+
+def unmet(remarks: list[tuple[str, str]], name: str, reading: Reading) -> Iterator[tuple[str, str]]:
+    """As `objections`, for those `demands` that speak of this group or of all."""
+    for place, text in remarks:
+        is_meant = re.search(
+            rf"(?<!\w)({re.escape(fold(name))}|(all|each|every) (the )?groups?)(?!\w)", fold(text)
+        )
+        if is_meant and _asks_for_more(text, reading) == "kind":
+            yield "faults", f'{place} says "{text[:60]}"; put that in the group\'s failure kind, or delete it'
+
+
 def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, str]]:
     """For each cell of an unread column that speaks against the reading: the value in doubt, and why."""
     seen = set[tuple[Layout, int, str]]()
@@ -101,7 +129,7 @@ def _asks_for_more(cell: str, reading: Reading) -> str | None:
 @lru_cache(maxsize=4096)
 def _demanded(cell: str) -> cells.Kind | None:
     """Such as "2 liars", or "must also survive 2 liars"."""
-    text = fold(cell)
+    text = fold(cell[:_LONGEST])
     if demand := _DEMAND.search(text):
         text = re.sub(r"^an? ", "1 ", demand[1] or demand[2])
     elif not re.search(rf"byzantine|\bbft|\d.*(crash|{cells.LIAR_WORDS})|crash:", text):

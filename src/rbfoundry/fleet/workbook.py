@@ -9,14 +9,7 @@ from typing import NamedTuple
 from xml.etree.ElementTree import Element, fromstring, iterparse
 from zipfile import ZipFile
 
-from rbfoundry.fleet.formats import BUILT_IN, NumberFormat, colour_name, number_format
-
-HIDDEN = -1
-Marks = dict[int, dict[int, str]]
-"""By row number and column: "struck", "grey" text, "shaded" in grey, or the name of another colour.
-
-A row that is hidden has that mark in the column HIDDEN.
-"""
+from rbfoundry.fleet.formats import BUILT_IN, Colour, NumberFormat, colour, number_format
 
 # Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
 _MAY_MATTER = re.compile(rb"""hidden|strike|cfRule|[<:]f[\s>/]|\sht\s*=\s*["'][^1-9]|\x00""")
@@ -33,6 +26,17 @@ _THEME_ORDER = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in ra
 _USUAL_THEME = {"0": "FFFFFF", "1": "000000", "2": "E7E6E6"}
 _REFERENCE = re.compile(r"(?<![\w!])(\$?)([A-Z]{1,3})\$?(\d+)\b(?!\()")
 _CONSTANT = re.compile(r'"([^"]*)"|(?:(?<![<>])=|<>)\s*(\d+|TRUE|FALSE)\b')
+
+
+class Mark(NamedTuple):
+    is_struck: bool = False
+    ink: Colour | None = None
+    paper: Colour | None = None
+
+
+HIDDEN = -1
+Marks = dict[int, dict[int, Mark]]
+"""By row number and column. A row that is hidden has a mark in the column HIDDEN."""
 
 
 class Rule(NamedTuple):
@@ -125,13 +129,13 @@ class Workbook:
 
     def _read_row(self, row: Element, number: int, looks: Looks) -> None:
         if row.get("hidden") in ("1", "true") or float(row.get("ht", 1)) == 0:
-            looks.marks[number] = {HIDDEN: "hidden"}
+            looks.marks[number] = {HIDDEN: Mark()}
         column, space = -1, row.tag.removesuffix("row")
         for cell in row:
             column = _column(cell.attrib["r"]) if "r" in cell.attrib else column + 1
             kind, style, value = cell.get("t"), cell.get("s", "0"), cell.findtext(f"{space}v")
             if (kind == "s" and value in self._struck_texts) or (kind == "inlineStr" and _is_struck(cell)):
-                looks.marks.setdefault(number, {})[column] = "struck"
+                looks.marks.setdefault(number, {})[column] = Mark(is_struck=True)
             elif mark := self._marks.get(style):
                 looks.marks.setdefault(number, {})[column] = mark
             if shown := self._formats.get(style):
@@ -154,7 +158,9 @@ class Workbook:
             mark = self._mark(style.find("{*}font"), style.find("{*}fill/{*}patternFill/{*}bgColor"))
             formula = rule.findtext("{*}formula") or rule.findtext("{*}f") or ""
             is_banding = re.search(r"\b(ROW|SUBTOTAL|MOD|ISEVEN|ISODD)\(", formula)
-            if mark not in ("struck", "grey", "shaded", "red") or is_banding:
+            names = {one.name for one in (mark.ink, mark.paper) if one}
+            is_dimmed = mark.is_struck or "grey" in names
+            if is_banding or not (is_dimmed or "red" in names):
                 continue
             for area in areas.replace("$", "").split():
                 if corners := re.fullmatch(r"([A-Z]+)(\d*)(?::([A-Z]+)(\d*))?", area):
@@ -162,7 +168,7 @@ class Workbook:
                     rows = range(int(top or 1), int(bottom or top or 1 << 20) + 1)
                     is_own = rule.get("type") == "cellIs" and rule.get("operator") == "equal"
                     test = f"{left}1={formula}" if is_own else formula
-                    yield Rule(rows, range(_column(left), _column(right or left) + 1), test, mark == "red")
+                    yield Rule(rows, range(_column(left), _column(right or left) + 1), test, not is_dimmed)
 
     def _read_styles(self, root: Element) -> None:
         fonts = dict(enumerate(root.iterfind("{*}fonts/{*}font")))
@@ -172,36 +178,33 @@ class Workbook:
             for one in root.iterfind("{*}numFmts/{*}numFmt")
         }
         self._rule_styles = {str(index): one for index, one in enumerate(root.iterfind("{*}dxfs/{*}dxf"))}
-        self._marks: dict[str, str] = {}
+        self._marks: dict[str, Mark] = {}
         self._formats: dict[str, NumberFormat] = {}
         for number, style in enumerate(root.iterfind("{*}cellXfs/{*}xf")):
             font, fill, code = (int(style.get(name, 0)) for name in ("fontId", "fillId", "numFmtId"))
-            if mark := self._mark(fonts.get(font), fills.get(fill)):
+            if any(mark := self._mark(fonts.get(font), fills.get(fill))):
                 self._marks[str(number)] = mark
             if shown := number_format(codes.get(code, "")):
                 self._formats[str(number)] = shown
 
-    def _mark(self, font: Element | None, fill: Element | None) -> str | None:
-        if font is not None and _is_struck(font):
-            return "struck"
-        ink, paper = self._colour(None if font is None else font.find("{*}color")), self._colour(fill)
-        if ink in ("grey", "red"):
-            return ink
-        return "shaded" if paper == "grey" else paper or ink
+    def _mark(self, font: Element | None, fill: Element | None) -> Mark:
+        if font is None:
+            return Mark(paper=self._colour(fill))
+        return Mark(_is_struck(font), self._colour(font.find("{*}color")), self._colour(fill))
 
-    def _colour(self, colour: Element | None) -> str | None:
-        if colour is None:
+    def _colour(self, element: Element | None) -> Colour | None:
+        if element is None:
             return None
-        index = int(colour.get("indexed", len(_PALETTE)))
-        code = colour.get("rgb") or self._theme.get(colour.get("theme", ""))
-        return colour_name(code or "".join(_PALETTE[index : index + 1]), float(colour.get("tint", 0)))
+        index = int(element.get("indexed", len(_PALETTE)))
+        code = element.get("rgb") or self._theme.get(element.get("theme", ""))
+        return colour(code or "".join(_PALETTE[index : index + 1]), float(element.get("tint", 0)))
 
     def _read_theme(self) -> dict[str, str]:
         root = self._optional("theme")
         return _USUAL_THEME | {
-            str(index): colour.get("lastClr") or colour.get("val", "")
+            str(index): one.get("lastClr") or one.get("val", "")
             for index, name in enumerate(_THEME_ORDER)
-            for colour in root.iterfind(f".//{{*}}clrScheme/{{*}}{name}/*")
+            for one in root.iterfind(f".//{{*}}clrScheme/{{*}}{name}/*")
         }
 
     def _relations(self, part: str) -> list[tuple[str, str, str]]:
