@@ -19,7 +19,7 @@ from rbfoundry.controller.group import Group, Keys, split_address
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.member import Effects, Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store, Surroundings
-from rbfoundry.core.errors import InputError
+from rbfoundry.system.listening import bind
 from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
@@ -31,12 +31,8 @@ class ControllerStopped(RuntimeError):
     """The controller was closed, or it failed; then the cause says why."""
 
 
-def listen(address: str) -> socket.socket:
-    host, port = split_address(address)
-    try:
-        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
-    except OSError as error:
-        raise InputError(f"cannot listen on {address}: {error.strerror}") from None
+def listen(address: str, *, own_name: bool = False) -> socket.socket:
+    return bind(*split_address(address), own_name=own_name)
 
 
 class Controller:
@@ -65,7 +61,10 @@ class Controller:
         self._limits = limits
         self._config = self.configure(bundle, group, keys)
         self._folder, self._first_start, self._on_alarm = Path(folder), first_start, on_alarm
-        self._listening = listening or group.members[self._config.me].address
+        self._listening, self._by_own_name = (
+            listening or group.members[self._config.me].address,
+            not listening,
+        )
         self._resources = ExitStack()
         self._running = self._flush_due = self._sync_due = False
         self._failure: Exception | None = None
@@ -90,7 +89,9 @@ class Controller:
         with ExitStack() as resources:
             self._store = store = self.open_store(self._folder)
             resources.callback(store.close)
-            listening = listen(self._listening) if isinstance(self._listening, str) else self._listening
+            listening = self._listening
+            if isinstance(listening, str):
+                listening = listen(listening, own_name=self._by_own_name)
             resources.callback(listening.close)
             self.machine = self.machine_class(
                 self._config, store, self.surroundings, first_start=self._first_start

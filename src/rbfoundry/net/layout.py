@@ -1,6 +1,5 @@
 """Where a cluster's processes are."""
 
-import ipaddress
 import socket
 from pathlib import Path
 from typing import NamedTuple
@@ -8,6 +7,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.listening import bind
 
 
 class Address(NamedTuple):
@@ -39,38 +39,12 @@ class Layout(Struct, frozen=True):
 
 def listen(address: Address) -> socket.socket:
     """Bind now and serve later, perhaps in a child process. Callers queue meanwhile. Port 0 picks a port."""
-    family, host = _resolved(address)
-    return _bound(address, family, host)
+    return bind(*address)
 
 
 def listen_as(own: Address) -> socket.socket:
-    """Listen where the others look for a role. Only peers with a certificate are served there.
-
-    Debian and Ubuntu map a machine's own name to loopback, which is not what other machines mean by it.
-    Such a name stands for all of the machine's addresses.
-    """
-    family, host = _resolved(own)
-    if host == own.host or own.host == "localhost" or not ipaddress.ip_address(host).is_loopback:
-        return _bound(own, family, host)
-    both = socket.has_dualstack_ipv6()
-    return _bound(own, socket.AF_INET6 if both else family, "", both)
-
-
-def _resolved(address: Address) -> tuple[socket.AddressFamily, str]:
-    """IPv4, if the host has such an address."""
-    try:
-        found = socket.getaddrinfo(address.host, None, type=socket.SOCK_STREAM)
-    except (OSError, UnicodeError) as error:
-        raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error
-    family, *_, where = min(found, key=lambda one: one[0] != socket.AF_INET)
-    return family, address.host if ":" in address.host else str(where[0])
-
-
-def _bound(address: Address, family: socket.AddressFamily, host: str, both: bool = False) -> socket.socket:
-    try:
-        return socket.create_server((host, address.port), family=family, backlog=4096, dualstack_ipv6=both)
-    except OSError as error:
-        raise InputError(f"cannot listen on {address}: {error.strerror}") from error
+    """Listen where the others look for a role. Only peers with a certificate are served there."""
+    return bind(*own, own_name=True)
 
 
 def own_name(listening_on: str) -> str:
