@@ -13,11 +13,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.controller.bundle import Bundle, Proof, load_bundle
+from rbfoundry.controller.bundle import Bundle, Proof, load_bundle, signing_key
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.rollout import Rollout
+from rbfoundry.fleet.rollout import Rollout, trust_in
 from rbfoundry.fleet.solve import Result
 from testbed.known import source
 from testbed.rollout import all_to_all, exchange, fleet, start
@@ -48,15 +50,24 @@ def roll(tmp_path):
         question = api.Question(group.n, group.faults, group.budget)
         return Result(group, api.Request("id", "e", question, "done", 0, answer=answer))
 
-    def prove(one, models):
-        return Bundle(one.source, models[0].n, (Proof(models[0].fault, one.key, one.messages, one.steps),))
+    def prove(text, models):
+        if text in unprovable:
+            raise InputError("it is not verified")
+        one = found(text, models[0].n, models[0].fault)
+        return Bundle(text, models[0].n, (Proof(models[0].fault, one.key, one.messages, one.steps),))
 
-    def roll(lines, name="ring", live="confirmed", doubted=False, key=KEY, renew=()):
+    def roll(lines, name="ring", live="confirmed", trust=(), key=KEY, renew=(), is_reported=True):
+        """`trust` gives the ledger's word on known protocols, for four nodes and one crash."""
         groups = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
         results = [result(group, name, live) for group in groups]
-        changes = Rollout(tmp_path / "out", key, prove, lambda _: doubted).write(results, renew)
+        words = {found(source(one), 4, "crash:1").key: word for one, word in dict(trust).items()}
+        rollout = Rollout(tmp_path / "out", key, prove, lambda asked: words.get(asked, "verified"))
+        changes = rollout.write(results, renew)
+        if is_reported:
+            rollout.mark_reported()
         return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in changes}
 
+    unprovable = roll.unprovable = set()
     return roll
 
 
@@ -99,7 +110,7 @@ def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
         (rows("North", 3), {}, "moved n1, n2, n3, n4"),
         (rows("North", 1, kind="2 crashes"), {}, "its fault model is now crash:2"),
         (rows("North", 1, budget=6), {}, "its budget is now 6"),
-        (NORTH, {"doubted": True}, "its protocol was disputed or withdrawn"),
+        (NORTH, {"trust": {"eager": "doubted"}}, "its protocol was disputed or withdrawn"),
         (NORTH, {"renew": ["NORTH"]}, "it was renewed"),
     ],
 )
@@ -125,6 +136,147 @@ def test_a_group_that_cannot_move_keeps_its_folders(roll, lines, options, why):
     state, folder, reason = roll(lines, **options)["North"]
     assert (state, folder) == ("blocked", "epoch-1")
     assert why in reason
+
+
+def test_what_a_run_wrote_before_it_was_cut_short_is_reported_by_the_next(roll, monkeypatch):
+    roll(NORTH + SOUTH)
+    lines, write = rows("West", 3) + NORTH[:3] + SOUTH[:3], epochs.write_epoch
+
+    def until_south(folder, roster, *rest):
+        if roster.name == "south":
+            raise KeyboardInterrupt
+        return write(folder, roster, *rest)
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(epochs, "write_epoch", until_south)
+        roll(lines)
+    expected = {
+        "West": ("new", "epoch-1", ""),
+        "North": ("changed", "epoch-2", "removed n4"),
+        "South": ("changed", "epoch-2", "removed s4"),
+    }
+    assert roll(lines, is_reported=False) == expected
+    assert roll([*NORTH[:2], "North,N3,1 crash,30,TBD"])["North"][0] == "blocked"
+    assert roll(lines) == expected
+    assert {state for state, _, _ in roll(lines).values()} == {"unchanged"}
+
+
+def test_a_change_must_be_safe_from_the_epoch_that_was_last_reported(roll):
+    roll(NORTH)
+    roll(NORTH[:3], is_reported=False)
+    state, folder, why = roll(NORTH[:2])["North"]
+    assert (state, folder) == ("blocked", "epoch-2")
+    assert "Copy it out, and then run again" in why
+    roll(NORTH[:2], is_reported=False)
+    assert roll(NORTH[:2], renew=["North"])["North"] == ("changed", "epoch-4", "removed n3; it was renewed")
+
+
+@pytest.mark.parametrize(
+    ("standing", "withdrawn", "trust"),
+    [
+        ("verified", True, "verified"),  # A later build has re-checked it.
+        ("unconfirmed", True, "doubted"),
+        ("inconclusive", True, "doubted"),
+        ("disputed", False, "doubted"),
+        ("unconfirmed", False, "unknown"),
+    ],
+)
+def test_a_withdrawn_recheck_casts_doubt(standing, withdrawn, trust):
+    recheck = api.SavedRecheck("verified", "", "build", withdrawn)
+    assert trust_in(api.KeyReport("key", 4, "crash:1", "", standing, (), (recheck,))) == trust
+
+
+@pytest.mark.parametrize("word", ["doubted", "unknown"])
+def test_a_winner_that_the_ledger_no_longer_vouches_for_is_not_signed(roll, word):
+    assert roll(NORTH, trust={"ring": word})["North"][:2] == ("blocked", None)
+
+
+def test_a_protocol_that_the_ledger_lacks_is_proved_again(roll):
+    roll(NORTH, "eager")
+    state, _, why = roll(NORTH, trust={"eager": "unknown"})["North"]
+    assert (state, "so it was proved again" in why) == ("unchanged", True)
+    roll.unprovable.add(source("eager"))
+    assert roll(NORTH, trust={"eager": "unknown"})["North"][:2] == ("changed", "epoch-2")
+
+
+def test_no_group_gets_an_address_that_another_still_uses(roll):
+    west = rows("West", 3)
+    roll(NORTH + SOUTH + west)
+    # South would take an address from North, and West one from South.
+    south, west = [*SOUTH[:3], "South,S4,1 crash,30,127.9.1.4"], [*west, "West,W5,1 crash,30,127.9.2.4"]
+    for north in (NORTH[:2], []):
+        got = roll(west + south + north)
+        assert (got["South"][:2], got["West"][:2]) == (("blocked", "epoch-1"),) * 2
+        assert "127.9.1.4:7600 is still the address" in got["South"][2]
+    got = roll(west + south + NORTH[:3])
+    assert {change[:2] for change in got.values()} == {("changed", "epoch-2")}
+    assert "127.9.1.4:7600 is free only once north has" in got["South"][2]
+
+
+def test_a_folder_that_was_renamed_is_not_continued(tmp_path, roll):
+    roll(NORTH)
+    (tmp_path / "out/north").rename(tmp_path / "out/nord")
+    lines = [line.replace("North", "Nord") for line in NORTH]
+    assert roll(lines, renew=["Nord"])["Nord"][:2] == ("blocked", "epoch-1")
+
+
+def test_a_folder_keeps_to_its_one_signing_key(tmp_path, roll):
+    out, company, other = tmp_path / "out", tmp_path / "company.key", tmp_path / "other.key"
+    with epochs.opened(out, company) as key:
+        roll(NORTH, key=key)
+        with pytest.raises(InputError, match="another run"), epochs.opened(out, company):
+            pass
+    signing_key(other)
+    before = files(tmp_path)
+    for wrong in (None, tmp_path / "compnay.key", other):
+        with pytest.raises(InputError, match="--key"), epochs.opened(out, wrong):
+            pass
+    assert files(tmp_path) == before
+
+
+def test_renewing_moves_a_group_to_the_key_of_the_others(roll):
+    roll(NORTH, key=Ed25519PrivateKey.generate())
+    assert roll(NORTH, renew=["North"])["North"][:2] == ("changed", "epoch-2")
+    assert roll(NORTH)["North"][0] == "unchanged"
+
+
+def test_half_a_key_from_a_first_run_stops_no_other(tmp_path):
+    (tmp_path / "foundry.key.pub").write_text("00" * 32)
+    with epochs.opened(tmp_path, None) as key:
+        assert (tmp_path / "foundry.key.pub").read_text().strip() == epochs.public_hex(key)
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *(
+            "0.0.0.0",
+            "255.255.255.0",
+            "224.0.0.9",
+            "10.0.0.0/24",
+            "10.0.0.255/24",
+            "::",
+            "fe80::1",
+            "127.0.0.1",
+        ),
+        *("DHCP", "on-order", "10.0.2.x", "10.0.2.tbd", "xx.xx.xx.xx", "t.b.d", "a..example", "localhost"),
+    ],
+)
+def test_a_placeholder_is_no_address(tmp_path, cell):
+    lines = [
+        f"North,N{number},1 crash,30,{text}" for number, text in enumerate([cell, "10.0.0.1", "10.0.0.2"])
+    ]
+    (group,) = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
+    assert "row 2" in group.problem
+
+
+def test_host_names_are_addresses_and_two_port_columns_are_a_question(tmp_path):
+    lines = [f"North,{host},1 crash,30,{host},11,7700" for host in ("alpha", "rtu2", "3.sub.example")]
+    path = tmp_path / "fleet.csv"
+    path.write_text("\n".join(["Group,Controller,Failure kind,Budget,Host,Port,TCP port", *lines]))
+    assert "--column port=F or G" in read_inventory(path, ReadOptions(rosters=True)).groups[0].problem
+    (group,) = read_inventory(path, ReadOptions(rosters=True, columns={"port": "G"})).groups
+    assert [member.address for member in group.roster] == ["alpha:7700", "rtu2:7700", "3.sub.example:7700"]
 
 
 def test_addresses_as_people_write_them(tmp_path):

@@ -18,7 +18,12 @@ class Unproven(InputError):
 
 
 def prove_bundle(path: Path, models: Sequence[Model], seconds: float = DEFAULT_SECONDS) -> Bundle:
-    source = read_source(path)
+    return prove_text(read_source(path), models, seconds, str(path))
+
+
+def prove_text(
+    source: str, models: Sequence[Model], seconds: float = DEFAULT_SECONDS, name: str = "the protocol"
+) -> Bundle:
     runnable(source, list(models))
     proofs = []
     for model in models:
@@ -26,7 +31,7 @@ def prove_bundle(path: Path, models: Sequence[Model], seconds: float = DEFAULT_S
         if verdict.outcome is not Outcome.VERIFIED or not verdict.rechecked:
             why = f"it violates {verdict.violation}" if verdict.violation else verdict.detail
             raise Unproven(
-                f"{path} is not verified for n={model.n} with {model.fault}: {why}", verdict.outcome
+                f"{name} is not verified for n={model.n} with {model.fault}: {why}", verdict.outcome
             )
         proofs.append(Proof(model.fault, verdict.key, verdict.messages, verdict.steps))
     return Bundle(source, models[0].n, tuple(proofs))

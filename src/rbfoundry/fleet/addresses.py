@@ -2,10 +2,11 @@
 
 import re
 import unicodedata
+from contextlib import suppress
 from hashlib import sha256
-from ipaddress import ip_interface
+from ipaddress import ip_address, ip_interface
 
-from rbfoundry.controller.group import MAX_NAME, Member
+from rbfoundry.controller.group import MAX_NAME, Member, split_address
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.cells import Unreadable, whole_number
 from rbfoundry.fleet.columns import letter
@@ -13,7 +14,12 @@ from rbfoundry.fleet.entries import NO_NAME, Entry, Unsettled
 from rbfoundry.fleet.sheets import fold
 
 DEFAULT_PORT = 7600
-_HOST_NAME = re.compile(r"(?=.*[a-z])[a-z0-9]([a-z0-9.-]*[a-z0-9])?")
+_LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+_HOST_NAME = re.compile(rf"({_LABEL}\.)*(?=[^.]*[a-z]){_LABEL}")
+_UNFINISHED = re.compile(r"\d+\.\d+(\.[^.]*){1,2}|(.*\.)?x+|.*\.[a-z]")  # 10.0.2.tbd, xx.xx.xx.xx, t.b.d
+_NO_HOST = re.compile(
+    r"dhcp|auto(matic)?|dynamic|static|pending|reserved|spare|planned|later|todo|tb[acd]|na"
+)
 
 
 def file_name(name: str) -> str:
@@ -27,21 +33,62 @@ def file_name(name: str) -> str:
 
 def read_roster(entries: list[Entry], n: int) -> tuple[Member, ...]:
     """Raises Unsettled unless each of the `n` controllers has a row and an address of its own."""
-    layout, members = entries[0].layout, dict[str, Member]()
-    columns = layout.candidates.get("address", [])
+    members, rows = dict[str, Member](), dict[str, Entry]()
     if not entries[0].has_column("controller"):
         raise Unsettled("a rollout needs a row for each controller, with its name and its address")
-    if len(columns) != 1:
-        choices = " or ".join(letter(column) for column in columns) or "NAME"
-        raise Unsettled(f"say which column has the controllers' addresses, with --column address={choices}")
+    for role, plural in (("address", "addresses"), ("port", "ports")):
+        for layout in dict.fromkeys(entry.layout for entry in entries):
+            columns = layout.candidates.get(role, [])
+            if len(columns) > 1 or (role == "address" and not columns and layout is entries[0].layout):
+                choices = " or ".join(letter(column) for column in columns) or "NAME"
+                raise Unsettled(
+                    f"say which column has the controllers' {plural}, with --column {role}={choices}"
+                )
     for entry in entries:
         if entry["controller"] and not entry.is_heading:
             member = _member(entry)
             if members.setdefault(member.name, member) != member:
                 raise Unsettled(f'{entry.place} gives "{entry["controller"]}" a second address')
+            rows[member.address] = entry
     if len(members) != n:
         raise Unsettled(f"{entries[0].place}: each of the {n} controllers needs a row with a name of its own")
+    _require_reachable({split_address(address)[0]: entry for address, entry in rows.items()})
     return tuple(members.values())
+
+
+def _require_reachable(hosts: dict[str, Entry]) -> None:
+    """What may be an address by itself can be none beside those of the other controllers."""
+    is_local = {host: host == "localhost" for host in hosts}
+    numeric = set()
+    for host in hosts:
+        with suppress(ValueError):
+            is_local[host] = ip_address(host).is_loopback
+            numeric.add(host)
+    for host, entry in hosts.items():
+        if is_local[host] and not all(is_local.values()):
+            raise Unsettled(f'{entry.place}: the other controllers cannot reach this one at "{host}"')
+        title = entry.layout.chosen["address"].lower()
+        wants_ip = re.search(r"\bip(v[46])?(\b|_|addr)", title) and not re.search("host|name|dns", title)
+        is_word = not is_local[host] and re.fullmatch("[a-z-]+", host)
+        if is_word and (numeric or wants_ip or _NO_HOST.fullmatch(host)):
+            raise Unsettled(
+                f'{entry.place}: "{entry["address"][:60]}" reads like a remark, and not like an address. '
+                "If it is a host's name, give it with its domain"
+            )
+
+
+def _usable_ip(text: str) -> str:
+    """Raises ValueError for an address that no single machine can be called at."""
+    interface = ip_interface(text)
+    address, network = interface.ip, interface.network
+    ends = (network.network_address, network.broadcast_address) if network.num_addresses > 2 else ()
+    if address.version == 4:
+        unusable = address.packed[0] == 0 or address.is_reserved
+    else:
+        unusable = address.is_unspecified or address.is_link_local  # It would need each caller's interface.
+    if unusable or address.is_multicast or address in ends:
+        raise ValueError(text)
+    return f"[{address}]" if address.version == 6 else str(address)
 
 
 def _member(entry: Entry) -> Member:
@@ -52,9 +99,8 @@ def _member(entry: Entry) -> Member:
     host = (match[1] if match else text).strip("[]")
     try:
         ports = {whole_number(port) for port in (match and match[2], entry["port"]) if port}
-        if not _HOST_NAME.fullmatch(host):
-            address = ip_interface(host).ip
-            host = f"[{address}]" if address.version == 6 else str(address)
+        if not _HOST_NAME.fullmatch(host) or _UNFINISHED.fullmatch(host):
+            host = _usable_ip(host)
         (port,) = ports or {DEFAULT_PORT}
         if port:
             return Member(file_name(entry["controller"]), f"{host}:{port}")

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.textbook import Textbook, textbook
 from rbfoundry.fleet.inventory import Inventory
+from rbfoundry.fleet.rollout import Change
 from rbfoundry.fleet.solve import Result
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import write_file
@@ -24,6 +26,7 @@ Cell = str | int | None
 
 _FORMULA_STARTS = ("=", "+", "-", "@")
 _WIDEST_COLUMN = 60
+_PROTOCOL_ID = re.compile("[0-9a-f]{12}(-[0-9a-f]{12})*")
 
 
 @dataclass
@@ -72,10 +75,15 @@ def _cheapest_published(question: Question) -> Textbook | None:
 
 
 def write_report(
-    folder: Path, source: str, inventory: Inventory, results: Sequence[Result]
+    folder: Path, source: str, inventory: Inventory, results: Sequence[Result], changes: Sequence[Change] = ()
 ) -> list[dict[str, Cell]]:
-    """Replaces the files of an earlier report in `folder`, each in one step. Returns the table's rows."""
+    """Replaces the files of an earlier report in `folder`, each in one step. Returns the table's rows.
+
+    `changes` are those of a rollout: one for each result, and then those of unlisted groups.
+    """
     rows = [row(result) for result in results]
+    for cells, (_, state, epoch, why) in zip(rows, changes, strict=False):
+        cells |= {"Rollout": state, "Folder": _text(epoch), "Rollout note": _text(why)}
     deployments = _deployments(results)
     for name, deployment in deployments.items():
         write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
@@ -91,12 +99,21 @@ def write_report(
             inventory=inventory,
             results=results,
             rows=rows,
+            changes=changes,
             deployments=deployments,
             protocol_id=protocol_id,
         )
     )
     write_file(folder / "report.html", html.encode(errors="replace"))
+    for path in (folder / "protocols").glob("*.rbp"):
+        if _PROTOCOL_ID.fullmatch(path.stem) and path.stem not in deployments:
+            path.unlink()
     return rows
+
+
+def _text(value: Path | str | None) -> str | None:
+    """A folder's name may hold bytes that are no text."""
+    return str(value).encode(errors="replace").decode() if value else None
 
 
 def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:

@@ -1,36 +1,39 @@
-"""Writes the folder that each controller starts from, and a new epoch for each group that has changed.
+"""Decides which groups get a new epoch, and has their controllers' folders written.
 
-The folders are the only state: GROUP/epoch-N/CONTROLLER. An epoch appears whole or not at all, and is never
-written again, so a run that is cut short loses no key.
+Every group is decided before any is written, since one that cannot move keeps its addresses from the rest.
 """
 
-from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from jinja2 import Environment, PackageLoader, StrictUndefined
 
-from rbfoundry.api import Found
-from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
-from rbfoundry.controller.files import write_json
+from rbfoundry.api import KeyReport
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Roster
-from rbfoundry.controller.group import bound_to, check_change, make_group
+from rbfoundry.controller.group import Keys, bound_to, check_change, make_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import live_result
+from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import Result
-from rbfoundry.system.durable import new_folder
 
-BUNDLE, GROUP_FILE, KEYS = "protocol.bundle", "group.json", "member.keys"
+Trust = Literal["verified", "doubted", "unknown"]
 
-_templates = Environment(  # Only names from `file_name` go into these.
-    loader=PackageLoader("rbfoundry.fleet"), undefined=StrictUndefined, keep_trailing_newline=True
-)
+
+def trust_in(report: KeyReport | None) -> Trust:
+    """A key is unknown if it is from another ledger, or a restore has left it unproven."""
+    if report is None:
+        return "unknown"
+    if report.standing == "verified":
+        return "verified"
+    withdrawn = any(one.withdrawn for one in report.verdicts) or any(one.withdrawn for one in report.rechecks)
+    return "unknown" if report.standing in ("unconfirmed", "inconclusive") and not withdrawn else "doubted"
 
 
 class Change(NamedTuple):
@@ -42,37 +45,43 @@ class Change(NamedTuple):
     why: str = ""
 
 
-def _require_continuity(before: Roster, group: Group, folder: Path) -> None:
-    try:
-        check_change(before, [member.name for member in group.roster], group.faults)
-    except InputError as error:
-        raise InputError(
-            f"{error}. If controllers were only renamed, restore the names. "
-            f"Or move {folder} away to start a new group on empty data folders"
-        ) from None
+class _Plan(NamedTuple):
+    """An epoch that is ready to be signed."""
+
+    roster: Roster
+    keys: list[Keys]
+    bundle: Bundle
+    why: str
+
+
+class _MustFollow(InputError):
+    """The next epoch is safe only after one that no run has reported yet."""
 
 
 class Rollout:
-    """`prove` checks a protocol again before it is signed. `is_doubted` asks the ledger about a key."""
+    """`prove` checks a protocol's text again. `trust` asks the ledger about a key, as it stands now."""
 
     def __init__(
         self,
         folder: Path,
         key: Ed25519PrivateKey,
-        prove: Callable[[Found, list[Model]], Bundle],
-        is_doubted: Callable[[str], bool],
+        prove: Callable[[str, tuple[Model, ...]], Bundle],
+        trust: Callable[[str], Trust],
     ) -> None:
-        self._folder, self._key, self._prove, self._is_doubted = folder, key, prove, is_doubted
-        self._foundry = key.public_key().public_bytes_raw().hex()
+        self._folder, self._key, self._prove, self._trust = folder, key, prove, trust
+        self._foundry = epochs.public_hex(key)
+        self._told: list[Path] = []
 
     def write(self, results: Sequence[Result], renew: Collection[str] = ()) -> list[Change]:
-        """`renew` names groups that get a new epoch whether or not they have changed."""
+        """`renew` names groups that get a new epoch whether or not they have changed.
+
+        Later runs report the same epochs as `new` or `changed`, until `mark_reported` is called.
+        """
         names = Counter(file_name(result.group.name) for result in results)
         addresses = Counter(member.address for result in results for member in result.group.roster)
-        changes = []
+        plans, changes = dict[Group, _Plan](), dict[Group, Change]()
         for result in results:
             group, name = result.group, file_name(result.group.name)
-            last = self._latest(name)
             try:
                 if group.problem:
                     raise InputError(group.problem)
@@ -80,41 +89,92 @@ class Rollout:
                     raise InputError(f"another group would also have the folder {name}; rename one")
                 if shared := [member.address for member in group.roster if addresses[member.address] > 1]:
                     raise InputError(f"two controllers have the address {shared[0]}; give each its own port")
-                changes.append(self._update(result, last, name in map(file_name, renew)))
+                decided = self._decide(result, name in map(file_name, renew))
+                if isinstance(decided, _Plan):
+                    plans[group] = decided
+                else:
+                    changes[group] = decided
             except InputError as error:
-                changes.append(Change(group.name, "blocked", last, str(error)))
-        gone = sorted({path.parent.name for path in self._folder.glob("*/epoch-*")} - names.keys())
-        return changes + [Change(name, "unlisted", self._latest(name)) for name in gone]
+                changes[group] = self._blocked(group, error)
+        users = self._users()
+        for group, why in self._held_back(plans, users, changes.values()).items():
+            del plans[group]
+            changes[group] = self._blocked(group, InputError(why))
+        # Those that give up an address go first, so that a run that is cut short leaves none shared.
+        for group in _givers_first(plans, users):
+            plan = plans[group]
+            notes = [
+                f"{address} is free only once {user} has moved or stopped its controller there"
+                for address, user in _taken(plan.roster, users)
+            ]
+            news = _joined([plan.why, *notes])
+            epochs.write_epoch(self._folder, plan.roster, plan.keys, plan.bundle, self._key, news)
+            changes[group] = self._standing(group)
+        gone = [name for name in epochs.groups_in(self._folder) if name not in names]
+        unlisted = [Change(name, "unlisted", epochs.epochs_of(self._folder, name)[-1]) for name in gone]
+        return [changes[result.group] for result in results] + unlisted
 
-    def _latest(self, name: str) -> Path | None:
-        epochs = [path for path in (self._folder / name).glob("epoch-*") if path.name[6:].isdecimal()]
-        return max(epochs, key=lambda path: int(path.name[6:]), default=None)
+    def mark_reported(self) -> None:
+        """Call it once the changes have been printed and saved."""
+        for epoch in self._told:
+            epochs.mark_reported(epoch)
 
-    def _update(self, result: Result, last: Path | None, renew: bool) -> Change:
+    def _standing(self, group: Group, *hints: str) -> Change:
+        """For a group whose latest epoch is the right one."""
+        running = epochs.in_service(self._folder, file_name(group.name))
+        news = [text for text in map(epochs.news_of, running) if text is not None]
+        if not news:
+            return Change(group.name, "unchanged", running[-1], _joined(hints))
+        self._told.append(running[-1])
+        return Change(
+            group.name, "new" if len(news) == len(running) else "changed", running[-1], _joined(news)
+        )
+
+    def _blocked(self, group: Group, error: InputError) -> Change:
+        last = next(reversed(epochs.epochs_of(self._folder, file_name(group.name))), None)
+        if last and isinstance(error, _MustFollow):
+            self._told.append(last)
+        return Change(group.name, "blocked", last, str(error))
+
+    def _decide(self, result: Result, renew: bool) -> Change | _Plan:
         group, winner, before, why = result.group, result.winner, None, ""
-        if last is not None:
-            before, bundle = self._read(last)
-            why = "; ".join([*self._differences(group, before, bundle), *["it was renewed"] * renew])
+        name = file_name(group.name)
+        if running := epochs.in_service(self._folder, name):
+            before, bundle = self._read(running[-1], renew)
+            trusts = {self._trust(proof.key) for proof in bundle.proofs}
+            why = _joined([*self._differences(group, before, bundle, trusts), "it was renewed" * renew])
             if not why:
-                cheaper = winner and winner.messages < bundle.proofs[0].messages
-                hint = f"--renew would move it to {winner.messages} messages" if winner and cheaper else ""
-                return Change(group.name, "unchanged", last, hint)
-            _require_continuity(before, group, last.parent)
+                hints = ["this ledger has no proof of its protocol, so it was proved again"] * (
+                    "unknown" in trusts
+                )
+                if winner and winner.messages < bundle.proofs[0].messages:
+                    hints.append(f"--renew would move it to {winner.messages} messages")
+                return self._standing(group, *hints)
+            _require_continuity(running, group)
         if winner is None or live_result(winner) != "confirmed":
             lack = f"its live run is {live_result(winner)}" if winner else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
-        return Change(group.name, "changed" if last else "new", self._write_epoch(group, winner, before), why)
+        old = before.names if before else []
+        members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
+        roster, keys = make_group(name, members, group.faults, foundry=self._foundry, after=before)
+        bundle = self._prove(winner.source, tuple(roster.models))
+        return _Plan(bound_to(bundle.protocol_for(roster.models), roster), keys, bundle, why)
 
-    def _read(self, epoch: Path) -> tuple[Roster, Bundle]:
-        files = sorted(epoch.glob(f"*/{GROUP_FILE}"))
-        if not files:
-            raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
-        roster = Roster.load(files[0])
-        if roster.foundry != self._foundry:
-            raise InputError(f"{epoch} was signed with another key; name that one with --key")
-        return roster, load_bundle(files[0].with_name(BUNDLE), roster)
+    def _read(self, epoch: Path, renew: bool) -> tuple[Roster, Bundle]:
+        roster = epochs.roster_of(epoch)
+        if (roster.name, f"epoch-{roster.epoch}") != (epoch.parent.name, epoch.name):
+            raise InputError(
+                f"{epoch} holds epoch {roster.epoch} of the group {roster.name}, and running controllers "
+                "keep their group's name and its epochs' numbers; restore the names"
+            )
+        if roster.foundry != self._foundry and not renew:
+            raise InputError(
+                f"{epoch} was signed with another key; "
+                "name that one with --key, or move to this one with --renew"
+            )
+        return roster, epochs.bundle_of(epoch, roster)
 
-    def _differences(self, group: Group, before: Roster, bundle: Bundle) -> Iterator[str]:
+    def _differences(self, group: Group, before: Roster, bundle: Bundle, trusts: set[Trust]) -> Iterator[str]:
         old, new = ({one.name: one.address for one in some} for some in (before.members, group.roster))
         for what, names in (
             ("added", new.keys() - old.keys()),
@@ -129,30 +189,82 @@ class Rollout:
             yield f"its budget is now {group.budget}"
         if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):
             yield f"its limit on steps is now {group.max_steps}"
-        if any(self._is_doubted(proof.key) for proof in bundle.proofs):
+        if "doubted" in trusts:
             yield "its protocol was disputed or withdrawn"
+        elif "unknown" in trusts:
+            try:
+                self._prove(bundle.source, tuple(before.models))
+            except InputError:
+                yield "its protocol could not be proved again"
 
-    def _write_epoch(self, group: Group, winner: Found, before: Roster | None) -> Path:
-        name, old = file_name(group.name), before.names if before else []
-        members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
-        roster, keys = make_group(name, members, group.faults, foundry=self._foundry, after=before)
-        bundle = self._prove(winner, roster.models)
-        roster = bound_to(bundle.protocol_for(roster.models), roster)
-        folder = self._folder / name / f"epoch-{roster.epoch}"
-        with new_folder(folder) as draft:  # It syncs all at the end, which is quicker than file by file.
-            save_bundle(draft / BUNDLE, bundle, self._key)
-            write_json(draft / GROUP_FILE, roster)
-            shared = {file: file.read_bytes() for file in draft.iterdir()}
-            for own in keys:
-                home = draft / own.member
-                home.mkdir(0o700)
-                for path, data in shared.items():
-                    (home / path.name).write_bytes(data)
-                    path.unlink(missing_ok=True)
-                (home / KEYS).touch(0o600)
-                (home / KEYS).write_bytes(msgspec.json.encode(own))
-                (home / "start").touch(0o755)
-                for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{name}.service")):
-                    text = _templates.get_template(f"{template}.j2").render(group=name, member=own.member)
-                    (home / file).write_text(text)
-        return folder
+    def _users(self) -> dict[str, set[str]]:
+        """For each address, the groups whose controllers may be listening on it."""
+        users = defaultdict(set)
+        for name in epochs.groups_in(self._folder):
+            for epoch in epochs.in_service(self._folder, name):
+                with suppress(InputError):  # Its own group is told so.
+                    for member in epochs.roster_of(epoch).members:
+                        users[member.address].add(name)
+        return dict(users)
+
+    def _held_back(
+        self, plans: dict[Group, _Plan], users: dict[str, set[str]], others: Iterable[Change]
+    ) -> dict[Group, str]:
+        """The plans that must not be signed, and why. Proofs take time, so the ledger is asked after them."""
+        held = {
+            group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
+            for group, plan in plans.items()
+            if any(self._trust(proof.key) != "verified" for proof in plan.bundle.proofs)
+        }
+        settled = {file_name(change.group) for change in others if change.state != "blocked"}
+        while True:
+            moving = settled | {plan.roster.name for group, plan in plans.items() if group not in held}
+            more = {
+                group: f"{address} is still the address of a controller in {self._folder / user}; "
+                "give it another, or first change that group, or stop it and delete its folder"
+                for group, plan in plans.items()
+                for address, user in _taken(plan.roster, users)
+                if group not in held and user not in moving
+            }
+            if not more:
+                return held
+            held |= more
+
+
+def _require_continuity(running: list[Path], group: Group) -> None:
+    """The controllers may come to the new epoch from any of those that they may be running."""
+    for epoch in reversed(running):
+        before = epochs.roster_of(epoch)
+        try:
+            check_change(before, [member.name for member in group.roster], group.faults)
+        except InputError as error:
+            if epoch != running[-1]:
+                raise _MustFollow(
+                    f"a run that was cut short wrote {running[-1]}, which the controllers need before "
+                    "their next change. Copy it out, and then run again"
+                ) from None
+            raise InputError(
+                f"{error}. If controllers were only renamed, restore the names. "
+                f"Or move {epoch.parent} away to start a new group, and empty every controller's data folder"
+            ) from None
+
+
+def _taken(roster: Roster, users: dict[str, set[str]]) -> Iterator[tuple[str, str]]:
+    """Each address that the group gains from another, with the other's name."""
+    for member in roster.members:
+        if roster.name not in (names := users.get(member.address, set())):
+            yield from ((member.address, name) for name in sorted(names))
+
+
+def _givers_first(plans: dict[Group, _Plan], users: dict[str, set[str]]) -> Iterator[Group]:
+    """Groups that trade addresses in a circle come in the inventory's order."""
+    left = {plan.roster.name: group for group, plan in plans.items()}
+    givers = {name: {user for _, user in _taken(plans[group].roster, users)} for name, group in left.items()}
+    while left:
+        yield left.pop(
+            next((name for name in left if left.keys().isdisjoint(givers[name])), next(iter(left)))
+        )
+
+
+def _joined(reasons: Iterable[str]) -> str:
+    return "; ".join(filter(None, reasons))

@@ -51,6 +51,10 @@ class Result:
         return next(iter(self.front), None)
 
     @property
+    def is_confirmed(self) -> bool:
+        return self.winner is not None and answers.live_result(self.winner) == "confirmed"
+
+    @property
     def outcome(self) -> str:
         if self.answer is None:
             return "unreadable"
@@ -75,7 +79,7 @@ def solve(
     groups: Sequence[Group],
     seconds: float | None = None,
     seed: int | None = None,
-    on_progress: Callable[[int], None] = lambda waiting_groups: None,
+    on_progress: Callable[[int, str | None], None] = lambda waiting_groups, delay: None,
 ) -> list[Result]:
     """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
     results = {group: Result(group, None) for group in groups}
@@ -93,8 +97,11 @@ def solve(
             shapes.setdefault(replace(question, budget=0), []).append(group)
     members = {_question(shape, some): some for shape, some in shapes.items()}
 
+    def progress(left: list[api.Question], delay: str | None) -> None:
+        on_progress(sum(len(members[question]) for question in left), delay)
+
     def ask(questions: Iterable[api.Question], seconds: float) -> dict[api.Question, str]:
-        return _ask(client, questions, seconds, lambda left: on_progress(sum(len(members[q]) for q in left)))
+        return _ask(client, questions, seconds, progress)
 
     ids, stale = ask(members, seconds * _SURVEY), list(members) if seconds else []
     if seconds:
@@ -138,25 +145,24 @@ def _ask(
     client: Client,
     questions: Iterable[api.Question],
     seconds: float,
-    on_progress: Callable[[list[api.Question]], None],
+    on_progress: Callable[[list[api.Question], str | None], None],
 ) -> dict[api.Question, str]:
     """Returns the id of a closed request for each."""
     # Small groups go first, since what is proven for them is carried to larger ones.
     waiting = sorted(questions, key=lambda question: -question.n)
     ids = {question: api.new_id() for question in waiting}
     pending: list[api.Question] = []
+    delay = None
     try:
         while waiting or pending:
             while waiting and len(pending) < MOST_OPEN:
                 pending.append(question := waiting.pop())
                 if client.submit(replace(question, seconds=seconds), ids[question]).closed:
                     pending.pop()
-            on_progress(waiting + pending)
-            pending = [
-                question
-                for index, question in enumerate(pending)
-                if not client.request(ids[question], 0 if index else _SWEEP_SECONDS).closed
-            ]
+            on_progress(waiting + pending, delay)
+            seen = [client.request(ids[q], 0 if index else _SWEEP_SECONDS) for index, q in enumerate(pending)]
+            pending = [q for q, request in zip(pending, seen, strict=True) if not request.closed]
+            delay = next((request.delay for request in seen if request.delay), None)
     except KeyboardInterrupt:
         client.patience = 0
         with suppress(api.NotFound, api.Unavailable):

@@ -77,15 +77,16 @@ def new_folder(folder: Path) -> Iterator[Path]:
     for left in folder.parent.glob(f".*{_DRAFT}"):
         with suppress(OSError):
             if any(left.iterdir()):
-                with _locked(left):
+                with locked(left):
                     shutil.rmtree(left)
     draft = Path(tempfile.mkdtemp(_DRAFT, f".{folder.name[:100]}-", folder.parent))
-    with _locked(draft):
+    with locked(draft):
         yield from _filled(draft, folder)
 
 
 @contextmanager
-def _locked(folder: Path) -> Iterator[None]:
+def locked(folder: Path) -> Iterator[None]:
+    """Raises `BlockingIOError` if another holds the folder's lock."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

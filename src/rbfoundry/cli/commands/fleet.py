@@ -3,34 +3,42 @@
 import sys
 import tempfile
 from collections import Counter
+from contextlib import ExitStack
 from functools import cache
 from pathlib import Path
 from typing import Any
 
 import click
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import asdict
 
-from rbfoundry.api import Found, NotFound
+from rbfoundry.api import NotFound
 from rbfoundry.cli.asking import EXIT_CODES, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
-from rbfoundry.cli.proofs import prove_bundle
+from rbfoundry.cli.proofs import prove_text
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
 from rbfoundry.client import Client
-from rbfoundry.controller.bundle import Bundle, signing_key
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import live_result
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.epochs import opened
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
-from rbfoundry.fleet.report import Cell, protocol_id, write_report
-from rbfoundry.fleet.rollout import Change, Rollout
+from rbfoundry.fleet.report import Cell, write_report
+from rbfoundry.fleet.rollout import Change, Rollout, Trust, trust_in
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, Result, solve
 from rbfoundry.language.theorems import lower_bound
-from rbfoundry.system.durable import make_folder
 
 _NOTES_SHOWN = 12
-_ONLY_IN_THE_REPORT = ("Textbook protocol", "Proof", "Protocol file", "Keys", "Why not", "Most steps")
+_ONLY_IN_THE_REPORT = (
+    "Textbook protocol",
+    "Proof",
+    "Protocol file",
+    "Keys",
+    "Why not",
+    "Most steps",
+    "Rollout note",
+)
 
 
 def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, str]:
@@ -113,7 +121,7 @@ def command(
     """Answer every group of a CSV or xlsx inventory.
 
     FILE has one row for each controller or for each group. Writes a table, an HTML report and the protocols.
-    Exits with 0 if every group got a protocol (and its folders), and with 20 if some did not.
+    Exits with 0 if every group got a confirmed protocol (and its folders), and with 20 if some did not.
     """
     inventory = read_inventory(file, ReadOptions(rosters=bool(rollout), **choices))
     reading = {"columns": inventory.columns, "sheets": inventory.sheets, "notes": inventory.notes}
@@ -132,54 +140,57 @@ def command(
         return
 
     folder = _writable(out or Path(f"{file.stem}-report"), file)
-    with connected(cluster, data, workers) as client, status_line() as show:
-        results = solve(
-            client,
-            inventory.groups,
-            seconds,
-            seed,
-            lambda waiting: show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer"),
-        )
+    with ExitStack() as stack:
+        key = stack.enter_context(opened(rollout, key_file)) if rollout else None
+        client = stack.enter_context(connected(cluster, data, workers))
+        writer = _rollout(client, rollout, key) if rollout and key else None
+        results = _solve(client, inventory, seconds, seed)
         try:
-            answers = write_report(folder, printable(file.name), inventory, results)
-            changes = _rollout(client, folder, rollout, key_file).write(results, renew) if rollout else []
+            changes = writer.write(results, renew) if writer else []
+            answers = write_report(folder, printable(file.name), inventory, results, changes)
         except OSError as error:
             raise InputError(
-                f"cannot write {error.filename}: {error.strerror}. The answers are saved in the ledger"
+                f"cannot write {error.filename or 'the report or the rollout'}: {error.strerror}. "
+                "The answers are saved in the ledger, and the next run reports what this one wrote"
             ) from error
-    if as_json:
-        print_json(
-            {
-                "groups": [_to_json(result) for result in results],
-                "report": str(folder / "report.html"),
-                "rollout": [one._asdict() | {"folder": one.folder and str(one.folder)} for one in changes],
-                **reading,
-            }
-        )
-    else:
-        _print_results(results, answers, folder)
-        _print_changes(changes, {result.why_not for result in results})
-    complete = all(result.winner for result in results) and all(one.state != "blocked" for one in changes)
+        if as_json:
+            print_json(
+                {
+                    "groups": [_to_json(result) for result in results],
+                    "report": str(folder / "report.html"),
+                    "rollout": [
+                        one._asdict() | {"folder": one.folder and str(one.folder)} for one in changes
+                    ],
+                    **reading,
+                }
+            )
+        else:
+            _print_results(results, answers, folder)
+            _print_changes(changes, {result.why_not for result in results})
+        if writer:
+            writer.mark_reported()
+    complete = all(result.is_confirmed for result in results) and all(c.state != "blocked" for c in changes)
     sys.exit(EXIT_CODES["found" if complete else "none-found"])
 
 
-def _rollout(client: Client, report: Path, folder: Path, key_file: Path | None) -> Rollout:
-    bundles: dict[str, Bundle] = {}
+def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: int | None) -> list[Result]:
+    with status_line() as show:
 
-    def prove(found: Found, models: list[Model]) -> Bundle:
-        if (name := protocol_id(found)) not in bundles:
-            bundles[name] = prove_bundle(report / "protocols" / f"{name}.rbp", models)
-        return bundles[name]
+        def progress(waiting: int, delay: str | None) -> None:
+            why = f"; {delay}" if delay else ""
+            show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer{why}")
 
-    @cache
-    def is_doubted(key: str) -> bool:
+        return solve(client, inventory.groups, seconds, seed, progress)
+
+
+def _rollout(client: Client, folder: Path, key: Ed25519PrivateKey) -> Rollout:
+    def trust(proof_key: str) -> Trust:
         try:
-            return client.show(key).standing in ("disputed", "withdrawn", "failed")
-        except NotFound:  # It came from another ledger.
-            return False
+            return trust_in(client.show(proof_key))
+        except NotFound:
+            return trust_in(None)
 
-    make_folder(folder, secret=True)
-    return Rollout(folder, signing_key(key_file or folder / "foundry.key"), prove, is_doubted)
+    return Rollout(folder, key, cache(prove_text), trust)
 
 
 def _print_changes(changes: list[Change], said: set[str | None]) -> None:
@@ -234,6 +245,10 @@ def _print_results(results: list[Result], rows: list[dict[str, Cell]], folder: P
     for result in results:
         if result.why_not:
             paragraph(f"{result.group.name}: {result.why_not}", "- ")
+        elif result.winner and not result.is_confirmed:
+            live = live_result(result.winner)
+            advice = "run again with a --time above 0" if live == "not run" else "run again"
+            paragraph(f"{result.group.name} is not confirmed, since its live run is {live}: {advice}.", "- ")
     outcomes = Counter(result.outcome for result in results)
     counts = ", ".join(f"{count:,} {outcome}" for outcome, count in outcomes.most_common())
     click.echo(f"Groups: {counts}. The report is {printable(str(folder / 'report.html'))}")

@@ -1,0 +1,133 @@
+"""A rollout's folder, which is its only state: GROUP/epoch-N/CONTROLLER. Decides nothing.
+
+An epoch appears whole or not at all, and is never written again, so a run that is cut short loses no key.
+It carries the reason for it until a run has reported it, so such a run loses no news either.
+"""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from jinja2 import Environment, PackageLoader, StrictUndefined
+
+from rbfoundry.controller.bundle import Bundle, load_bundle, public_path, save_bundle, signing_key
+from rbfoundry.controller.files import write_json
+from rbfoundry.controller.group import Group as Roster
+from rbfoundry.controller.group import Keys
+from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import locked, make_folder, new_folder
+
+BUNDLE, GROUP_FILE, KEYS = "protocol.bundle", "group.json", "member.keys"
+_NEWS = ".unreported"
+
+_templates = Environment(  # Only names from `file_name` go into these.
+    loader=PackageLoader("rbfoundry.fleet"), undefined=StrictUndefined, keep_trailing_newline=True
+)
+
+
+@contextmanager
+def opened(folder: Path, key_file: Path | None) -> Iterator[Ed25519PrivateKey]:
+    """Keeps other runs out of `folder`, and yields the key that signs for it."""
+    with ExitStack() as stack:
+        try:
+            make_folder(folder, secret=True)
+            stack.enter_context(locked(folder))
+        except BlockingIOError:
+            raise InputError(f"another run is writing {folder}: try again when it has finished") from None
+        except OSError as error:
+            raise InputError(f"cannot write in {folder}: {error.strerror}") from error
+        yield _key_for(folder, key_file)
+
+
+def _key_for(folder: Path, key_file: Path | None) -> Ed25519PrivateKey:
+    path, groups = key_file or folder / "foundry.key", groups_in(folder)
+    if not path.exists():
+        if groups:
+            raise InputError(f"{path} does not exist: name the key that signed {folder} with --key")
+        if key_file is None:  # A run that was cut short may have left this half, which no group trusts.
+            public_path(path).unlink(missing_ok=True)
+    key, signers = signing_key(path), set()
+    for name in groups:
+        with suppress(InputError):  # That group will be blocked.
+            signers.add(roster_of(epochs_of(folder, name)[-1]).foundry)
+    if signers and public_hex(key) not in signers:
+        raise InputError(f"{folder} was signed with another key than {path}: name that one with --key")
+    return key
+
+
+def public_hex(key: Ed25519PrivateKey) -> str:
+    return key.public_key().public_bytes_raw().hex()
+
+
+def groups_in(folder: Path) -> list[str]:
+    names = {path.parent.name for path in folder.glob("*/epoch-*")}
+    return sorted(name for name in names if epochs_of(folder, name))
+
+
+def epochs_of(folder: Path, name: str) -> list[Path]:
+    """Oldest first."""
+    epochs = [path for path in (folder / name).glob("epoch-*") if path.name[6:].isdecimal()]
+    return sorted(epochs, key=lambda path: int(path.name[6:]))
+
+
+def in_service(folder: Path, name: str) -> list[Path]:
+    """The epochs that a group may be running: the last that was reported, and all after it."""
+    epochs = epochs_of(folder, name)
+    return epochs[max((at for at, epoch in enumerate(epochs) if news_of(epoch) is None), default=0) :]
+
+
+def news_of(epoch: Path) -> str | None:
+    """Why the epoch was written, unless a run has reported it."""
+    try:
+        return (epoch / _NEWS).read_text(encoding="utf-8", errors="replace")
+    except FileNotFoundError:
+        return None
+
+
+def mark_reported(epoch: Path) -> None:
+    """With the epochs before it. If a power cut undoes this, they are only reported again."""
+    for earlier in epochs_of(epoch.parent.parent, epoch.parent.name):
+        if news_of(earlier) is not None:
+            (earlier / _NEWS).unlink()
+        if earlier == epoch:
+            return
+
+
+def roster_of(epoch: Path) -> Roster:
+    return Roster.load(_a_home_in(epoch) / GROUP_FILE)
+
+
+def bundle_of(epoch: Path, roster: Roster) -> Bundle:
+    return load_bundle(_a_home_in(epoch) / BUNDLE, roster)
+
+
+def _a_home_in(epoch: Path) -> Path:
+    if not (files := sorted(epoch.glob(f"*/{GROUP_FILE}"))):
+        raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
+    return files[0].parent
+
+
+def write_epoch(
+    folder: Path, roster: Roster, keys: list[Keys], bundle: Bundle, key: Ed25519PrivateKey, news: str
+) -> Path:
+    epoch = folder / roster.name / f"epoch-{roster.epoch}"
+    with new_folder(epoch) as draft:  # It syncs all at the end, which is quicker than file by file.
+        save_bundle(draft / BUNDLE, bundle, key)
+        write_json(draft / GROUP_FILE, roster)
+        shared = {file: file.read_bytes() for file in draft.iterdir()}
+        (draft / _NEWS).write_text(news, encoding="utf-8")
+        for own in keys:
+            home = draft / own.member
+            home.mkdir(0o700)
+            for path, data in shared.items():
+                (home / path.name).write_bytes(data)
+                path.unlink(missing_ok=True)
+            (home / KEYS).touch(0o600)
+            (home / KEYS).write_bytes(msgspec.json.encode(own))
+            (home / "start").touch(0o755)
+            for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{roster.name}.service")):
+                text = _templates.get_template(f"{template}.j2").render(group=roster.name, member=own.member)
+                (home / file).write_text(text)
+    return epoch

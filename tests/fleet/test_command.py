@@ -1,0 +1,72 @@
+"""What `fleet` prints, saves and exits with, given a cluster's answers."""
+
+import csv
+from contextlib import nullcontext
+from unittest.mock import Mock
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.cli.commands import fleet
+from testbed.known import source
+from tests.web.staged import found
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    lines = [f"North,N{host},1 crash,30,10.0.0.{host}\n" for host in range(1, 5)]
+    (tmp_path / "fleet.csv").write_text("".join(["Group,Controller,Failure kind,Budget,Address\n", *lines]))
+
+    def run(*options, name="ring", live="confirmed", delay=None):
+        protocol, saved = found(source(name), 4, "crash:1"), {}
+        proofs = tuple(replace(p, live=live and api.LiveRun(live, "", "", 0, {})) for p in protocol.proofs)
+        answer = api.Answer("found", (replace(protocol, proofs=proofs),))
+
+        def submit(question, request_id):
+            waiting = api.Request(request_id, "e", question, "queued", 0, delay=delay)
+            saved[request_id] = [replace(waiting, state="done", answer=answer), waiting]
+            return waiting
+
+        def request(request_id, wait=0):
+            return saved[request_id].pop() if saved[request_id][1:] else saved[request_id][0]
+
+        client = Mock(submit=submit, request=request, show=lambda key: Mock(standing="verified"))
+        monkeypatch.setattr(fleet, "connected", lambda *_: nullcontext(client))
+        return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", *options])
+
+    return run
+
+
+@pytest.mark.parametrize(("live", "code"), [("confirmed", 0), ("inconclusive", 20), (None, 20)])
+def test_only_confirmed_groups_exit_0(run, live, code):
+    done = run(live=live)
+    assert (done.exit_code, "North is not confirmed" in done.output) == (code, bool(code))
+
+
+def test_progress_says_what_holds_the_requests_up(run, monkeypatch):
+    shown = []
+    monkeypatch.setattr(fleet, "status_line", lambda: nullcontext(shown.append))
+    run(delay="the workers' disks are full")
+    assert "1 of 1 groups wait for an answer; the workers' disks are full" in shown
+
+
+def test_a_report_keeps_no_protocol_of_an_earlier_one(run, tmp_path):
+    run(name="eager")
+    (tmp_path / "report/protocols/mine.rbp").touch()
+    run(name="ring")
+    names = {path.stem for path in (tmp_path / "report/protocols").iterdir()}
+    assert names == {"mine", found(source("ring"), 4, "crash:1").key[:12]}
+
+
+def test_a_rollout_whose_output_was_lost_is_reported_again(run, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(fleet, "print_json", Mock(side_effect=BrokenPipeError))
+        assert run("--rollout", "out", "--json").exit_code
+    assert "out/north/epoch-1" in run("--rollout", "out").output
+    (row,) = csv.DictReader((tmp_path / "report/answers.csv").read_text().splitlines())
+    assert (row["Rollout"], row["Folder"]) == ("new", "out/north/epoch-1")
+    assert "out/north/epoch-1" in (tmp_path / "report/report.html").read_text()
+    assert "1 unchanged" in run("--rollout", "out").output
