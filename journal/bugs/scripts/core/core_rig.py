@@ -38,6 +38,23 @@ EAGER = """protocol eager
 on broadcast: send A to others, deliver
 at others on A from all: deliver, send A to others
 """
+AT_THE_LIMIT = r"""
+/* What a full pids cgroup does, while the file $NO_TASKS exists. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <unistd.h>
+static int full(void) { return !access(getenv("NO_TASKS"), F_OK); }
+int pthread_create(void *a, void *b, void *c, void *d) {
+    int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return full() ? EAGAIN : real(a, b, c, d);
+}
+pid_t fork(void) {
+    if (full()) return errno = EAGAIN, -1;
+    return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
+}
+"""
 _started, _ports = [], set()
 
 
@@ -121,7 +138,8 @@ def shim(name, source):
 class Cluster:
     """Five replicas and two coordinators. Workers are added with `worker`."""
 
-    def __init__(self):
+    def __init__(self, replica_env=lambda number: {}):
+        self._replica_env = replica_env
         self.folder, self.processes, self.tokens, self._commands = (
             Path(tempfile.mkdtemp(dir=WORK)),
             {},
@@ -141,7 +159,8 @@ class Cluster:
 
     def up(self):
         for number in range(1, 6):
-            self.start(f"replica-{number}", "replica", number, "--folder", self.data / f"replica-{number}")
+            name = f"replica-{number}"
+            self.start(name, "replica", number, "--folder", self.data / name, env=self._replica_env(number))
         for number, web in enumerate(self.web, 1):
             self.start(f"coordinator-{number}", "coordinator", number, "--web", f"127.0.0.1:{web}")
         need(lambda: (self.call("GET", "status")[1] or {}).get("writable", True), 60, "ledger")

@@ -6,25 +6,7 @@ By default, easy requests never get a search. With --proofs, they are answered `
 import itertools
 import sys
 
-from core_rig import CONTROL, WORK, Cluster, ended, run, shim
-
-AT_THE_LIMIT = r"""
-/* What a full pids cgroup does, while the file $NO_TASKS exists. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <errno.h>
-#include <stdlib.h>
-#include <unistd.h>
-static int full(void) { return !access(getenv("NO_TASKS"), F_OK); }
-int pthread_create(void *a, void *b, void *c, void *d) {
-    int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
-    return full() ? EAGAIN : real(a, b, c, d);
-}
-pid_t fork(void) {
-    if (full()) return errno = EAGAIN, -1;
-    return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
-}
-"""
+from core_rig import AT_THE_LIMIT, CONTROL, WORK, Cluster, ended, run, shim
 
 
 def main():
