@@ -1,12 +1,12 @@
 # A greyed-out row is counted, if the grey is the theme's or the table has other greys
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
 
 **Promise.** A row that is greyed out while others of its group are not gives the group a problem.
 
-**How it shows.** One of seven rows is greyed out, so the group has 6 controllers and cannot survive its 2 liars. It is read as n=7, with no problem and no note, if:
+**How it showed.** One of seven rows is greyed out, so the group has 6 controllers and cannot survive its 2 liars. It is read as n=7, with no problem and no note, if:
 
 - the colour is "Gray, Accent 3" of Office's default theme from 2013 to 2022;
 - every other row has a pale band, and the row has a dark fill in place of its band;
@@ -14,5 +14,12 @@ Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
 
 **Cause.** `fleet/marks.py` knows three theme colours and does not read the workbook's theme. `_styles` keeps one mark for a cell, with no shade, and lets a grey
 font hide the fill. `_greyed_out` in `fleet/inactive.py` then sees rows that are all alike, or plain bands.
+
+**Fix.** The theme is read, and a cell's text and fill are judged apart, each with its lightness. Only the lightest fill of a table or band, and its darkest
+text, are a style.
+
+**Tests.**
+
+- `test_a_grey_row_among_other_greys` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
 
 **Script.** [grey_rows_unseen.py](scripts/clients/grey_rows_unseen.py). Control: the same row in a table with no other grey.

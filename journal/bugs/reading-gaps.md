@@ -1,12 +1,12 @@
 # Four more files that `fleet` reads to a wrong size or a weaker model
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of clients and connectors, on commit ff48d2e.
 
 **Promise.** A value given on only some rows applies to the group. A file that does not settle a group's size or model gives it a problem.
 
-**How it shows.** None of these has a problem, in release 0.4.0 either.
+**How it showed.** None of these has a problem, in release 0.4.0 either.
 
 | The file | Is read as | Where |
 |---|---|---|
@@ -16,5 +16,15 @@ Rank 1. Found by the testing of clients and connectors, on commit ff48d2e.
 | `Failure kind` is "3 crashes or 2 liars", and `Must survive` is "2 liars plus 1 crash" | the first alone | `Reading.covers` in `fleet/unread.py` takes each count from whichever model has the most |
 
 **Cause.** The table gives each.
+
+**Fix.** A retired row's kind is kept unless every live row gives one. Words retire a row only if their subject is the controller. A list of unlike names in one
+cell is a problem. A mixture must be covered by one model.
+
+**Tests.**
+
+- `test_a_kind_that_stands_only_on_a_retired_row` in [test_columns.py](../../tests/fleet/test_columns.py)
+- `test_what_is_no_status_of_the_controller` in [test_columns.py](../../tests/fleet/test_columns.py)
+- `test_a_name_and_a_serial_in_each_cell_are_not_two_controllers` in [test_rows.py](../../tests/fleet/test_rows.py)
+- `test_a_mixture_is_not_covered_by_each_kind_alone` in [test_columns.py](../../tests/fleet/test_columns.py)
 
 **Script.** [reading_gaps.py](scripts/clients/reading_gaps.py). Control: the same files without that detail.

@@ -1,12 +1,12 @@
 # Rows that `fleet` leaves out as "a remark or total" hold a requirement, a unit or a status
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
 
 **Promise.** Merged cells apply to each row that they span, also after saving as CSV. A rate is not taken for the budget. Retired controllers are a problem. Every group is answered, or the exit code is 20.
 
-**How it shows.** In each case there is a note, and no problem.
+**How it showed.** In each case there is a note, and no problem.
 
 | The file | Is read as |
 |---|---|
@@ -18,5 +18,15 @@ Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
 
 **Cause.** `_not_data` in `fleet/entries.py` drops every row that has no kind, group or controller, whatever else it holds. It takes a blank `kind` as a sign
 of a total even where there is no such column. `_names_each_group_once` fills names down only in files with a column of controllers.
+
+**Fix.** A row with a number of failures is data, a row of units or lower titles joins the header, and a name with "Total" is a total only of something that the
+file names. Rows below a heading such as "Retired" get a problem.
+
+**Tests.**
+
+- `test_a_requirement_on_a_groups_second_row_is_not_a_remark` in [test_rows.py](../../tests/fleet/test_rows.py)
+- `test_rows_below_a_heading_that_retires_them` in [test_rows.py](../../tests/fleet/test_rows.py)
+- `test_a_header_of_two_rows` in [test_columns.py](../../tests/fleet/test_columns.py)
+- `test_a_group_that_is_named_like_a_total` in [test_rows.py](../../tests/fleet/test_rows.py)
 
 **Script.** [rows_left_out_hold_meaning.py](scripts/clients/rows_left_out_hold_meaning.py). Control: the same facts on the row itself, or in the header.

@@ -199,6 +199,10 @@ def test_a_status_under_another_title(tmp_path, title, usual, odd):
         ("Phase", "In service", "Design"),
         ("Telnet", "On", "Disabled"),
         ("Notes", "", "Old modem removed"),
+        ("Notes", "", "Battery 2 was removed"),
+        ("In service", "x", ""),
+        ("In service", "2020-01-01", "2099-01-01"),
+        ("Retired on", "", "2099-01-01"),
         ("Status,Notes", "Active,", "Active,retired"),
     ],
 )
@@ -220,6 +224,8 @@ def test_skip_drops_no_row_that_may_be_in_service(tmp_path, title, usual, odd):
         ("Status,Telnet", "Active,On", "Active,Disabled"),
         ("Notes", "Spare fuse in cabinet", "firmware upgrade planned"),
         ("Qty", "1", "1"),
+        ("Notes", "Port 3 disabled", "Telnet is disabled"),
+        ("Notes", "", "eth0 disabled"),
     ],
 )
 @pytest.mark.parametrize("inactive", [None, "skip"])
@@ -292,3 +298,17 @@ def test_a_quantity_on_each_row_is_not_the_groups_size(tmp_path, title):
 @pytest.mark.parametrize(("kind", "steps"), [("Crash\xb9", "3"), ("2 crashes", "3\xb9")])
 def test_a_footnote_mark_is_no_digit(tmp_path, kind, steps):
     assert "\xb9" in str(one_group(tmp_path, "Kind,Budget,Max steps", f"{kind},90,{steps}").problem)
+
+
+def test_a_kind_that_stands_only_on_a_retired_row(tmp_path):
+    rows = "".join(f"North,C{i},,,Active\n" for i in range(2, 11))
+    text = f"Group,Controller,Kind,Budget,Status\nNorth,C0,2 liars,90,Retired\nNorth,C1,3 crashes,90,\n{rows}"
+    (group,) = read(tmp_path, text, inactive="skip", both="separately").groups
+    assert group.fault == "byzantine:2 or crash:3"
+
+
+def test_a_mixture_is_not_covered_by_each_kind_alone(tmp_path):
+    group = one_group(
+        tmp_path, "Failure kind,Must survive,Budget", "3 crashes or 2 liars,2 liars plus 1 crash,90"
+    )
+    assert "Must survive" in str(group.problem)

@@ -307,3 +307,41 @@ def test_a_footer_that_asks_for_more(tmp_path, who, south):
 def test_a_row_that_describes_the_columns_and_a_ditto_mark_under_nothing(tmp_path):
     text = f"{HEADER},Notes\nIts name,A device,What can go wrong,Messages allowed\n{plain(FIVE)},,,,ditto\n"
     assert sizes(read(tmp_path, text)) == {"North": 5}
+
+
+def headed(*names):
+    return f"{HEADER}\n" + "".join(f"{name},,,\n{plain(FIVE, '')}" for name in names)
+
+
+@pytest.mark.parametrize("name", ["East (added 2026)", "(New) East", "*East", "East:", "Total Refinery"])
+def test_a_heading_is_not_taken_for_a_remark(tmp_path, name):
+    assert sizes(read(tmp_path, headed("North", name, "South"))) == {"North": 5, name: 5, "South": 5}
+
+
+@pytest.mark.parametrize("remark", ["-- checked in May --", "* firmware pending", "Those below were moved"])
+def test_a_remark_where_a_heading_stands_leaves_both_groups_in_doubt(tmp_path, remark):
+    assert [group.n for group in read(tmp_path, headed("North", remark, "South")).groups] == [None, None, 5]
+
+
+@pytest.mark.parametrize("between", ["Subtotal,10,,,200", "Note: see the plan,,,,"])
+def test_a_ditto_mark_reaches_over_a_row_that_is_left_out(tmp_path, between):
+    text = f"Group,Size,Max crashes,Max liars,Budget\nNorth,10,1,2,200\n{between}\nSouth,10,1,ditto,200\n"
+    assert read(tmp_path, text, both="separately").groups[1].fault == "byzantine:2 or crash:1"
+
+
+def test_a_name_and_a_serial_in_each_cell_are_not_two_controllers(tmp_path):
+    text = f"{HEADER}\n{plain([f'RTU{i}, SN100{i}' for i in range(5)])}"
+    assert "may be one controller or several" in str(sizes(read(tmp_path, text)))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing in the file tells a short remark from a group's heading")
+def test_a_remark_that_reads_like_a_heading(tmp_path):
+    assert read(tmp_path, headed("North", "Second floor")).groups[0].n in (None, 10)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="where other groups span substations, two small ones look like one such"
+)
+def test_two_small_groups_with_one_name_among_groups_that_span_substations(tmp_path):
+    spanning = by_place("Substation", "xyz", groups=("Ring B",)).partition("\n")[2]
+    assert read(tmp_path, by_place("Substation", "aaabbb") + spanning).groups[0].problem

@@ -161,6 +161,8 @@ def test_joined_sheets_in_any_order_and_with_a_column_of_only_one(tmp_path):
         ("Sheet2", [["Group", "Controller"], ["North", "C9"]], True),
         ("Addresses", [["Group", "Controller", "IP"], ["North", "C1", "10.0.0.1"]], False),
         ("Retired", [["Group", "Controller"], ["North", "C9"]], False),
+        ("Sheet2", [["North", "C9", "2 crashes", 60]], True),
+        ("Read me", [["Ask planning"]], False),
         ("Figures", [["Group", "Outages"], ["North", 4]], False),
     ],
 )
@@ -171,7 +173,7 @@ def test_another_sheet_that_adds_to_a_group_is_not_passed_over(tmp_path, name, r
             sheet.write_row(number, 0, row)
 
     path = workbook(tmp_path, seven(), decorate)
-    with pytest.raises(InputError, match="several sheets") if is_refused else nullcontext():
+    with pytest.raises(InputError, match="--sheet") if is_refused else nullcontext():
         assert sizes(read(tmp_path, path)) == {"North": 7}
     assert sizes(read(tmp_path, path, sheets=("Sheet1",))) == {"North": 7}
 

@@ -11,6 +11,7 @@ from rbfoundry.fleet.titles import ROLES
 
 _BLANK = dict.fromkeys(ROLES, "")
 NO_NAME = re.compile(r"|n/a|tb[dc]|unknown|unassigned|none|null|nan|[-?\u2013\u2014]+|#.*[!?]|#n/a")
+DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as above", "Same as above"))
 FAULT_ROLES = ("kind", "count", "liars", "crashes", "uniform")
 GROUP_ROLES = (*FAULT_ROLES, "budget", "steps")
 """What a group asks for, which any one of its rows may give."""

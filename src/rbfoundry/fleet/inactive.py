@@ -8,13 +8,14 @@ status such as "maintenance" or "offline" may well be that of a member, and need
 import re
 import shlex
 from collections.abc import Mapping
+from datetime import date
 from functools import lru_cache
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from rbfoundry.fleet.colours import RULED, set_apart
 from rbfoundry.fleet.columns import Layout, letter
-from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, UNIT, plain_name
 from rbfoundry.fleet.workbook import HIDDEN
@@ -32,14 +33,20 @@ _GONE_FOR_SURE = (
 )
 _OFTEN_OF_A_PART = r"spare|planned|inactive|obsolete|disabled"  # "spare fuse", "Telnet disabled"
 _GONE = rf"(?:to be |being )?(?:{_GONE_FOR_SURE}|{_OFTEN_OF_A_PART})\b"
-_SUBJECT = rf"(?:{UNIT}|is|was|been|be|now|hot|cold|warm|already|permanently|temporarily) "
+# The words before must speak of the controller: "Unit was removed", and not "Battery 2 was removed".
+_SUBJECT = (
+    rf"(?:(?:this |the )?{UNIT}(?: \S*\d\S*)?:? |it |status:? |\d[\d/.-]{(3,)}:? )?"
+    r"(?:(?:is|was|has|been|will|be|now|hot|cold|warm|already|permanently|temporarily) )*"
+)
 _WHEN = (
     rf" (?:{UNIT}|in|on|for|from|since|by|as|at|after|until|due|last|this|next|and|but|only|q?\d\S*"
     r"|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\w*)\b"
 )
-_SAYS_GONE = re.compile(rf"(?:^|[^\w\s] ?|\d |\b{_SUBJECT}){_GONE}(?:$| ?[^\w\s]|{_WHEN})")
+_SAYS_GONE = re.compile(rf"(?:^\W*|[;,.] |[(\[]){_SUBJECT}{_GONE}(?:$| ?[^\w\s]|{_WHEN})")
+_ENDS_GONE = re.compile(rf"\b{_GONE}\W*$")
 _MAY_SAY_GONE = re.compile(
-    rf"(?:^\W*|[(\[])(?:{_GONE_FOR_SURE}|replaced by|superseded)\b|\b(?:{_GONE_FOR_SURE})\W*$"
+    rf"(?:^\W*|[(\[:-] ?|\b(?:is|was|been|be|{UNIT}) )(?:{_GONE_FOR_SURE}|replaced by|superseded)\b"
+    rf"|\b(?:{_GONE_FOR_SURE})\W*$|(?:[:-] ?|\b(?:as|only) a )spare\W*$"
 )
 _OF_ANOTHER = re.compile(r"(?:replaces|replacement for|replaced (?!by))")
 _SETTING = re.compile(r"disabled|inactive|obsolete|planned")
@@ -57,6 +64,7 @@ _IN_SERVICE = re.compile(
     r"|yes|y|true|1|x|[\u2713\u2714]|[\d/. :-]{8,}"  # the date on which it went into service
 )
 _NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
+_TICKS = ("yes", "y", "true", "1", "x", "\u2713", "\u2714")
 _NOT_IN_SERVICE = ("no", "n", "false", "0")
 _GONE_HEADING = re.compile(
     rf"\W*(?:(?:{_GONE}|spares)(?: (?:{UNIT}s?|equipment|in|\d+))*|.*\b(?:following|below)\b.*\b{_GONE}.*)\W*"
@@ -103,6 +111,8 @@ def _leave_out(listing: Listing, gone: set[int]) -> None:
     live = [entry for entry in listing.entries if id(entry) not in gone]
     if live and any(id(entry) not in gone for entry in listing.members):
         lacking = [role for role in GROUP_ROLES if not any(entry[role] for entry in live)]
+        if not all(any(entry[role] for role in FAULT_ROLES) for entry in live):
+            lacking += FAULT_ROLES  # Each row that gives these may give a requirement of its own.
         for index, entry in enumerate(listing.members):
             if id(entry) in gone:
                 has_the_port = index == 0 and not any(one["port"] for one in live)
@@ -142,7 +152,7 @@ class _Judge:
             title = plain_name(layout.header.cell(column))
             texts = [fold(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
             if _WORKING_TITLE.fullmatch(title):
-                is_status = any(text in ("yes", "y", "true", "1", *_NOT_IN_SERVICE) for text in texts)
+                is_status = any(text in (*_TICKS, *_NOT_IN_SERVICE) for text in texts)
             elif _OTHER_STATUS.search(title) or (title and REMARKS.fullmatch(title)):
                 is_status = False
             elif _STATUS_TITLE.fullmatch(title):
@@ -176,7 +186,7 @@ class _Judge:
         cell = entry.row.cell(column)
         text = fold(self._meanings.get(fold(cell), cell))
         if _IN_SERVICE.fullmatch(text):
-            return None
+            return _Doubt(_has(entry, column), cell) if _is_to_come(text) else None
         if text in _NOT_IN_SERVICE or _wording(text) == "gone":
             return _Doubt(_has(entry, column))
         is_yes_or_no = column in entry.layout.unread and _WORKING_TITLE.fullmatch(
@@ -205,9 +215,12 @@ class _Judge:
             return _Doubt(
                 _has(entry, column), cell, f"if that is a status, pass --column status={letter(column)}"
             )
-        wording = _wording(text)
+        wording = _wording(text.removeprefix(f"{fold(entry['controller'])} "))
+        if column not in layout.unread and " " in text and _ENDS_GONE.search(text):  # beside the name
+            wording = "gone"
         if _is_gone_title(title) and not _NO.fullmatch(text):  # a tick or a date, or else a doubt
-            wording = wording or ("gone" if re.search(r"^(yes|y|true|1|x)$|\d.*\d", text) else "unclear")
+            is_ticked = re.search(r"^(yes|y|true|1|x)$|\d.*\d", text)
+            wording = wording or ("gone" if is_ticked and not _is_to_come(text) else "unclear")
         if not wording:
             return None
         name = plain_name(title)
@@ -237,7 +250,7 @@ class _Judge:
         return doubts
 
     def _by_rows_above(self, layout: Layout) -> dict[int, _Doubt | None]:
-        """By row number: for a status that was merged over several rows, and saved for the first alone."""
+        """By row number: for a blank that may continue a merged status, or be a tick that was not set."""
         doubts: dict[int, _Doubt | None] = {}
         rows = sorted(self._rows[layout], key=lambda entry: entry.row.number)
         for column in self._statuses[layout]:
@@ -247,6 +260,16 @@ class _Judge:
             is_merged = not any(one and one == below for _, one, below in pairs) and any(
                 one and not below and not self._by_status(above, column) for above, one, below in pairs
             )
+            title = layout.header.cell(column)
+            ticks = [entry for entry in rows if entry.row.cell(column) and not self._by_status(entry, column)]
+            is_asked = re.fullmatch(r"(is )?(active|in service|in use)", plain_name(title)) or (
+                ticks and all(fold(entry.row.cell(column)) in _TICKS for entry in ticks)
+            )
+            if is_asked and ticks and not is_merged:
+                blank = self._by_mark("blank", f'has a blank under "{title[:40]}"')
+                doubts |= {
+                    one.row.number: blank for one in rows if one["controller"] and not one.row.cell(column)
+                }
             why = None
             for entry in rows if is_merged else ():
                 if entry.row.cell(column):
@@ -294,6 +317,13 @@ class _Judge:
                 for cell in row.cells
             )
         return self._legends[sheet.name]
+
+
+def _is_to_come(text: str) -> bool:
+    """Whether a date lies ahead. Unless it is written year first, only its year is sure."""
+    today = date.today().isoformat()
+    when = re.search(r"\b20\d\d(-\d\d-\d\d)?\b", text)
+    return bool(when and when[0] > today[: len(when[0])])
 
 
 def _has(entry: Entry, column: int) -> str:

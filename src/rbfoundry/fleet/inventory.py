@@ -23,7 +23,7 @@ from rbfoundry.fleet.inactive import Inactive, set_aside
 from rbfoundry.fleet.listings import sort_rows
 from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
-from rbfoundry.fleet.sheets import fold, read_sheets, tidy
+from rbfoundry.fleet.sheets import Row, Sheet, fold, read_sheets, tidy
 from rbfoundry.fleet.titles import ROLES, concern
 
 T = TypeVar("T")
@@ -124,12 +124,30 @@ def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[
             choices = " ".join(f'--sheet "{layout.sheet.name}"' for layout in layouts)
             raise InputError(f"{path}: several sheets list groups; pass one or more of {choices}")
         notes += [f'sheet "{layout.sheet.name}" is not read; add it with --sheet' for layout in rivals]
+        headed = {layout.sheet.name for layout in layouts}
+        for sheet in (sheet for sheet in sheets if sheet.name not in headed and sheet.rows):
+            if row := next((row for row in sheet.rows if _continues(best, sheet, row)), None):
+                raise InputError(
+                    f'{path}: row {row.number} of sheet "{sheet.name}" looks like more of the inventory; '
+                    f'give that sheet a header, or pass --sheet "{best.sheet.name}" to leave it out'
+                )
+            notes.append(f'sheet "{sheet.name}" is not read, as it has no header with a group column')
         layouts = [best]
     for layout in layouts:
         if layout.sheet.damage:
             raise InputError(f"{path}: {layout.sheet.damage}")
         layout.require_unambiguous()
     return layouts
+
+
+def _continues(layout: Layout, sheet: Sheet, row: Row) -> bool:
+    """Whether a row of a sheet with no header fills the layout's columns as its own rows do."""
+    if _ABOUT_OTHER_TIMES.search(fold(sheet.name or "")) or not row.cell(layout.column("group")):
+        return False
+    kind = layout.column("kind")
+    if kind is None:  # Any sheet of figures has numbers, but not in just these columns.
+        return layout.holds_a_requirement(row) and len(row.cells) == len(layout.header.cells)
+    return layout.holds_a_requirement(row) and cells.reads(cells.failure_kind, row.cell(kind))
 
 
 def _adds_to(other: Layout, best: Layout) -> bool:

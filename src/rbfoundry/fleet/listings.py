@@ -5,12 +5,11 @@ from collections import Counter
 from itertools import groupby, pairwise
 
 from rbfoundry.fleet.columns import Layout
-from rbfoundry.fleet.entries import GROUP_ROLES, NO_NAME, Entry, Listing
-from rbfoundry.fleet.remarks import Table, repeats_its_groups
+from rbfoundry.fleet.entries import DITTO, GROUP_ROLES, NO_NAME, Entry, Listing
+from rbfoundry.fleet.remarks import Table, may_be_a_remark, repeats_its_groups
 from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import NUMBERS, ranks
 
-_DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as above", "Same as above"))
 _MAY_BE_BLANK = ("liars", "crashes", "uniform", "steps", "port")
 _SAYS_NONE = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|any|[-\u2013\u2014]")
 
@@ -22,8 +21,9 @@ def sort_rows(layouts: list[Layout], notes: list[str]) -> list[Listing]:
         prefix = f'sheet "{layout.sheet.name}", ' if len(layouts) > 1 else ""
         for _, rows in groupby(_entries(layout, prefix, notes), lambda entry: entry.layout.candidates):
             table = Table(entries := list(rows))
-            _fill_from_above(entries)
+            _fill_places(entries)
             entries = table.data(notes)
+            _fill_dittos(entries)
             if _describes_the_columns(entries):
                 notes.append(f"{entries.pop(0).place} is left out, as it describes the columns")
             if entries:
@@ -70,7 +70,25 @@ def _entries(best: Layout, prefix: str, notes: list[str]) -> list[Entry]:
     return strays + entries
 
 
-def _fill_from_above(entries: list[Entry]) -> None:
+def _fill_dittos(entries: list[Entry]) -> None:
+    """A ditto mark takes the last value that the group above it gave in that column."""
+    last: dict[int, str] = {}
+    group = ""
+    for entry in entries:
+        if not DITTO.isdisjoint(entry.row.cells):
+            cells = (last.get(i, "") if cell in DITTO else cell for i, cell in enumerate(entry.row.cells))
+            entry.row = entry.row._replace(cells=tuple(cells))
+            entry.update(
+                {role: entry.row.cell(entry.layout.column(role)) for role in entry if entry[role] in DITTO}
+            )
+        if entry["group"] and entry["group"] != group:
+            group, last = entry["group"], {}
+        # Only a group's values reach over a blank: a remark or a status is the row's own.
+        last = {column: last[column] for column in entry.layout.valued & last.keys()}
+        last.update((column, cell) for column, cell in enumerate(entry.row.cells) if cell)
+
+
+def _fill_places(entries: list[Entry]) -> None:
     """Ditto marks, and the blanks that a place's merged cell leaves in a CSV file."""
     pairs = list(pairwise(entries))
     repeated = {
@@ -80,17 +98,10 @@ def _fill_from_above(entries: list[Entry]) -> None:
         if place and place == above.places.get(title)
     }
     for above, entry in pairs:
-        if not _DITTO.isdisjoint(entry.row.cells):
-            entry.update({role: above[role] for role, cell in entry.items() if cell in _DITTO})
-            cells = (
-                above.row.cell(i) or cell if cell in _DITTO else cell
-                for i, cell in enumerate(entry.row.cells)
-            )
-            entry.row = entry.row._replace(cells=tuple(cells))
         region = entry.layout.chosen.get("region")
         for title, place in entry.places.items():
             is_merged = title not in repeated or (title == region and "region" in entry.layout.overrides)
-            if place in _DITTO or (not place and is_merged):
+            if place in DITTO or (not place and is_merged):
                 entry.places[title] = above.places.get(title, "")
         if region is not None:
             entry["region"] = entry.places[region]
@@ -185,9 +196,14 @@ def _find_headings(table: Table, blocks: list[tuple[Listing, list[Entry]]], fill
     for (above, before), (listing, block) in pairwise(blocks if fills_down else ()):
         # A remark in the groups' column would take the rows below it from their group.
         name, others = block[0]["group"], (before[0]["group"], blocks[0][1][0]["group"])
-        is_odd = name[:1].islower() and not any(other[:1].islower() for other in others)
+        is_odd = may_be_a_remark(name, others)
         asks_nothing = _asks(before) and not _asks(block)
-        if len(block[0].filled) == 1 < len(block) and (is_odd or asks_nothing or not all_have_one):
+        if (
+            not block[0]["controller"]
+            and not _asks(block[:1])
+            and len(block) > 1
+            and (is_odd or asks_nothing or not all_have_one)
+        ):
             doubt = f'{block[0].place}: "{name[:60]}" may be a new group or a remark'
             above.doubts.append(doubt)
             listing.doubts.append(doubt)

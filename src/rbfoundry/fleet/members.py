@@ -164,13 +164,15 @@ def _names(entry: Entry, texts: set[str], shapes: Counter[str]) -> list[str]:
         return list(dict.fromkeys(parts))
     if sum(not _WHERE.fullmatch(part) for part in parts) < 2:
         return [text]
-    if joints and is_list and " " not in "".join(parts) and len({"9" in shape(part) for part in parts}) == 1:
+    is_tight = joints and is_list and " " not in "".join(parts)
+    known = {re.sub(r"\d+", "", other) for other in texts}
+    if is_tight and (not re.search(r"\d", text) or all(re.sub(r"\d+", "", part) in known for part in parts)):
         return list(dict.fromkeys(parts))
     is_custom = (
         is_like_most or 2 * sum(all(joint in one for joint in joints) for one in texts) > len(texts) > 1
     )
     is_pair = sum(bool(re.match(rf"{UNIT}(?![a-z])", part)) for part in parts) > 1
-    if is_custom and (joints or is_like_most) and not is_pair:
+    if is_custom and (joints or is_like_most) and not is_pair and not is_tight:
         return [text]
     raise Unsettled(
         f'{entry.place}: "{entry["controller"][:60]}" may be one controller or several; '

@@ -6,11 +6,12 @@ controller or a remark, it is kept with a doubt.
 
 import re
 from collections import Counter
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import pairwise
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.entries import FAULT_ROLES, NO_NAME, Entry, shape
+from rbfoundry.fleet.entries import DITTO, FAULT_ROLES, NO_NAME, Entry, shape
 from rbfoundry.fleet.sheets import UNCALCULATED, fold
 from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, UNIT, plain_name
 
@@ -72,9 +73,10 @@ class Table:
                 what = "a remark" if self._is_footer(entry, has_begun) else None
             else:
                 what = "a remark" if self._is_remark(entry, index, is_last=index > end) else None
-            if what:
+            if what and not self._may_head_a_group(index):
                 notes.append(f'{entry.place} ("{entry.filled[0][:40]}") is left out as {what}')
             else:
+                what = None
                 kept.append(entry)
             is_footer = has_begun = bool(what) and index > end
         return kept
@@ -84,6 +86,22 @@ class Table:
         is_first_of_a_group = entry["group"] and self._has_rows_below(index)
         return self._is_sure(entry) or bool(
             is_first_of_a_group and not _is_worded_as_a_remark(fold(entry["group"]))
+        )
+
+    def _may_head_a_group(self, index: int) -> bool:
+        """Whether the controllers below would join another group if this row were left out."""
+        group = fold(self._entries[index]["group"])
+        if not (group and self._has_rows_below(index) and self._fills_down):
+            return False
+        below = self._entries[index + 1]
+        if _LABELLED.match(group) or re.search(r"\bcont(inued|'?d)?\b", group):
+            return False
+        if not (self._is_sure(below) or self._is_named_alike(fold(below["controller"]))):
+            return False
+        return (
+            self._has_headings
+            or any(below[role] for role in FAULT_ROLES)
+            or self._is_total(self._entries[index])
         )
 
     def _has_rows_below(self, index: int) -> bool:
@@ -97,6 +115,8 @@ class Table:
         if not group and not controller:
             return False
         if entry["kind"] and cells.reads(cells.failure_kind, entry["kind"]):
+            return True
+        if not DITTO.isdisjoint(entry.values()):
             return True
         is_listed = controller and not controller.isdigit() and self._rows_of[fold(group)] > 1
         has_address = controller and re.fullmatch(r"\S+[.:]\S*\d\S*", entry["address"])
@@ -195,10 +215,7 @@ class Table:
         if self._rows_of[group] or (NO_NAME.fullmatch(group) and "---" not in group):
             return False
         if self._has_rows_below(index):
-            is_marked = _MARKED.match(group) and not self._has_marked_names
-            return bool(
-                is_marked or _LABELLED.match(group) or (_REMARKS.search(group) and group.count(" ") > 1)
-            )
+            return _is_worded_as_a_remark(group)
         if _is_worded_as_a_remark(group) or not _is_short(group):
             return True
         if is_last:
@@ -276,9 +293,10 @@ class Table:
         return {_stem(fold(entry["group"])) for entry in self._entries if self._is_sure(entry)}
 
     @cached_property
-    def _has_marked_names(self) -> bool:
-        names = [entry["group"] for entry in self._entries if entry["group"]]
-        return 2 * sum(bool(_MARKED.match(name)) for name in names) > len(names)
+    def _has_headings(self) -> bool:
+        """Whether groups are named on rows of their own."""
+        first = next(entry for entry in self._entries if entry["controller"])
+        return not first["group"]
 
     @cached_property
     def _subjects(self) -> set[str]:
@@ -324,6 +342,18 @@ def repeats_its_groups(entries: list[Entry]) -> bool:
         and fold(this["group"]) == fold(following["group"])
         and this.row.cells != following.row.cells
         for this, following in pairwise(entries)
+    )
+
+
+def may_be_a_remark(heading: str, others: Sequence[str]) -> bool:
+    """For what stands where a group's name would: "*East" and "East (added 2026)" are names."""
+    core = re.sub(r"[(\[][^()\[\]]*[)\]]", "", heading).strip(" *#=_~<>!:-") or heading[1:-1]
+    is_marked = _MARKED.match(heading) and not any(map(_MARKED.match, others))
+    return bool(
+        (_REMARKS.search(fold(core)) and core.count(" ") > 1)
+        or (core[:1].islower() and not any(other[:1].islower() for other in others))
+        or (is_marked and (" " in core or core == heading[1:-1]))
+        or _ONLY_TOTAL.fullmatch(fold(core).rpartition(" ")[2])
     )
 
 

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 from rbfoundry.core.model import MAX_NODES
@@ -41,15 +41,13 @@ class Reading:
         return max((sum(map(int, re.findall(rf"{kind}:(\d+)", fault))) for fault in self.faults), default=0)
 
     def covers(self, kind: cells.Kind) -> bool:
-        asked = sum(count or 0 for _, count in kind.counts) if kind.both == "together" else 0
-        return (
-            all(
-                self.most(name if count or name != "crash" else r"\w+") >= (count or 1)
-                for name, count in kind.counts
-            )
-            and self.most() >= asked
-            and (not kind.uniform or self.is_uniform)
-        )
+        """Kinds that strike together must be in one model."""
+        if kind.both == "together" and len(self.faults) > 1:
+            return any(replace(self, faults=(fault,)).covers(kind) for fault in self.faults)
+        return all(
+            self.most(name if count or name != "crash" else r"\w+") >= (count or 1)
+            for name, count in kind.counts
+        ) and (not kind.uniform or self.is_uniform)
 
     @property
     def is_uniform(self) -> bool:
