@@ -18,6 +18,7 @@ from rbfoundry.replica import admin as ledger_admin
 FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 STORM_FAULTS, STORM_LENGTH = ("kill", "pause", "cut off", "power loss, torn writes"), 8
 SLOW_SYNC_SECONDS = (0.2, 2.0)
+SLOW_VOTE_SECONDS = (1.3, 2.0)
 REPEATS = 3
 """Of a fault that has only a moment in which to meet a write."""
 BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 140, 250_000
@@ -111,6 +112,26 @@ class _Faults(Steps):
         with self._rig.under(slow, sync_seconds=self._random.uniform(*SLOW_SYNC_SECONDS)):
             await self._outage()
             await self._stop("power loss", order)
+
+    async def slow_voters(self, order: list[str]) -> None:
+        """The next leader needs a vote that takes longer than an election, until it serves."""
+        slow = self._struck("slow disk", order[-self._random.randint(1, 2) :])
+        with self._rig.under(slow, sync_seconds=self._random.uniform(*SLOW_VOTE_SECONDS)):
+            await self._stop("kill", order[: 3 - len(slow)])
+            async with self._owed("no leader was elected while a voter's disk was slow"):
+                while not (await self._rig.ledger.health()).available:
+                    await asyncio.sleep(0.05)
+
+    async def cut_clients(self, order: list[str]) -> None:
+        """The leader keeps its followers alone. The cut holds until a coordinator has saved something."""
+        clients = [name for name in self._rig.everyone if name not in REPLICAS]
+        async with (
+            self._rig.network.cut(self._struck("cut off from its clients", order[:1]), clients),
+            self._owed("no coordinator had saved a check while the leader was cut off from them"),
+        ):
+            name, question = f"cut-{self._random.getrandbits(48):x}", samples.padded_check(self._random, 1000)
+            await self._answered(self._rig.client.submit_check, question, name)
+            await self._answered(self._rig.client.cancel_check, name)
 
     async def clock_jumps(self, order: list[str]) -> None:
         async with self._rig.suffering("clock jump", self._struck("clock jump", order[:3]), self._random):

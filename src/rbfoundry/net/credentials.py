@@ -24,6 +24,7 @@ AUTHORITY_FILE = "authority.pem"
 CURVE = "prime256v1"
 """The certificates' own. Where the system prefers P-384, a handshake costs four times as much."""
 VALID_FOR = datetime.timedelta(days=3650)
+WARNING_SECONDS = 90 * 24 * 3600
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
 _RENEWAL = (
     "make new credentials with `rbfoundry credentials`; a local cluster makes its own once you delete their "
@@ -67,6 +68,13 @@ class Credentials:
                     side.do_handshake()
         except ssl.SSLCertVerificationError as error:
             raise InputError(f"{self.certificate_file} cannot be used: {why_untrusted(error)}") from error
+
+    def expiry_warning(self) -> str | None:
+        """Once the certificates run out, no role can open a connection."""
+        for authority in self.client_context.get_ca_certs():
+            if time.time() + WARNING_SECONDS > ssl.cert_time_to_seconds(until := str(authority["notAfter"])):
+                return f"the cluster's certificates are valid only until {until}: {_RENEWAL}"
+        return None
 
     def _context(self, serves: bool) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if serves else ssl.PROTOCOL_TLS_CLIENT)

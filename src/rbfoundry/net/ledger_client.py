@@ -51,6 +51,7 @@ class LedgerClient:
             f"--replicas {shlex.quote(','.join(map(str, addresses)))} "
             f"--credentials {shlex.quote(str(credentials.folder))}"
         )
+        self._credentials = credentials
         self._name = os.urandom(16)
         self._numbers = itertools.count()
         self._open: dict[int, None] = {}
@@ -106,7 +107,9 @@ class LedgerClient:
                 hidden = statuses[follower.follows - 1]
                 statuses[hidden.number - 1] = await self._inspect_through(follower, hidden, timeout)
                 break
-        return assess(statuses, self._options)
+        health = assess(statuses, self._options)
+        health.warnings.extend(filter(None, [self._credentials.expiry_warning()]))
+        return health
 
     async def ready(self, timeout: float | None = None) -> None:
         """Wait until the ledger has a leader. If too many disks are lost for that, say so at once."""

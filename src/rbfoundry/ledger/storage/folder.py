@@ -5,8 +5,8 @@ Owns the meta and floor files, formatting and setting a disk aside.
 
 import contextlib
 import fcntl
-import fnmatch
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -18,11 +18,12 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
+LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
 _REASON_FILE = "reason.txt"
 _FORMATTING = ".formatting"
@@ -114,9 +115,12 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    patterns = (META_FILE, FLOOR_FILE, "log-[0-9]*", "state-[0-9]*")
+    return files_named(folder, META_FILE, FLOOR_FILE, LOG_FILES, STATE_FOLDERS)
+
+
+def files_named(folder: Path, *patterns: str) -> list[Path]:
     names = sorted(os.listdir(folder))  # A glob would take a folder that cannot be read for an empty one.
-    return [folder / name for pattern in patterns for name in fnmatch.filter(names, pattern)]
+    return [folder / name for pattern in patterns for name in names if re.fullmatch(pattern, name)]
 
 
 def set_aside(folder: Path, reason: str) -> Path | None:
@@ -171,8 +175,17 @@ def origin_of(data: Path) -> str:
     return max(origins, key=origins.count, default="")
 
 
+def _broken_links(data: Path) -> list[Path]:
+    return [
+        folder for folder in replica_folders(data) if os.path.islink(folder) and not os.path.exists(folder)
+    ]
+
+
 def require_data_folder(data: Path, *, restoring: bool = False) -> None:
     """A new ledger inside a backup, or in place of one that was being restored, would pass for that one."""
+    if len(broken := _broken_links(data)) > REPLICAS - QUORUM:
+        names = ", ".join(link.name for link in broken)
+        raise InputError(f"in {data}, the links {names} lead nowhere: mount their disks, or restore a backup")
     if any(map(os.path.lexists, (*replica_folders(data), data / _FORMATTING))):
         return
     if os.path.isfile(data / META_FILE):
@@ -239,7 +252,7 @@ def prepare_ledger(data: Path) -> list[Path]:
     folders = replica_folders(data)
     if not any(map(os.path.lexists, folders)):
         return format_ledger(data)
-    for impostor in filter(Path.is_file, folders):
+    for impostor in (*filter(Path.is_file, folders), *_broken_links(data)):
         impostor.rename(data / f"{ASIDE_PREFIX}{impostor.name}-{time.time_ns()}")
     return folders
 

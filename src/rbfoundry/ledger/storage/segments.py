@@ -20,6 +20,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from rbfoundry.ledger.disk import DiskUnusable, Entry, Position
+from rbfoundry.ledger.storage.folder import LOG_FILES, files_named
 from rbfoundry.system.durable import sync_path
 
 SEGMENT_BYTES = 8 << 20
@@ -137,7 +138,7 @@ class SegmentLog:
 
     def _load(self, applied: Position, floor: int) -> None:
         """Find the chain that continues the state. Nothing is changed until it has proved long enough."""
-        paths = sorted(self._folder.glob("log-*"))
+        paths = files_named(self._folder, LOG_FILES)
         chain = self._segments
         for segment in filter(None, map(_Segment.load, paths)):
             if chain and segment.base == chain[-1].last:

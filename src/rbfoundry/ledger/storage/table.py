@@ -18,6 +18,7 @@ from typing import Any
 
 import rocksdict
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import DiskUnusable
 
 CACHE_BYTES = 512 << 20
@@ -81,6 +82,8 @@ def _translating() -> Iterator[None]:
 
 class RocksTable:
     def __init__(self, folder: Path, *, read_only: bool = False) -> None:
+        if str(folder) != str(folder).encode(errors="replace").decode():
+            raise InputError(f"{str(folder)!r}: expected a path that is valid UTF-8")
         self.folder = folder
         self._flusher = ThreadPoolExecutor(1)
         self._flush: Future[None] | None = None

@@ -68,10 +68,10 @@ class Volume:
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
-        for leftover in (*folder.glob("state-[0-9]*"), *folder.glob("lent-*")):
+        for leftover in layout.files_named(folder, layout.STATE_FOLDERS, "lent-[0-9a-f]{16}", _SCRUBBED_COPY):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
-        for draft in (*folder.glob(f".{layout.META_FILE}.*"), *folder.glob(f".{layout.FLOOR_FILE}.*")):
+        for draft in layout.files_named(folder, rf"\.({layout.META_FILE}|{layout.FLOOR_FILE})\.\w+\.tmp"):
             draft.unlink()
 
     @property
