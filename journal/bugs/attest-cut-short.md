@@ -1,6 +1,8 @@
 # An attestation that is cut short strands a replica, and two can share an era
 
-Status: open. Rank 2. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** All five replicas catch up, `status` says truly whether writes wait, and a disk that an attestation leaves out is fenced for good.
 
@@ -17,3 +19,13 @@ Each repeated 2 of 2. With `--control` there is no first attestation, and both p
 **Cause.** `admin.attest` (replica/admin.py) moves the disks one by one to `era + 1`, which it draws from the running replicas alone.
 `Machine._follow_identity` (ledger/machine.py) does nothing when three others agree on an earlier era. `main_identity` (ledger/health.py) takes the
 highest era of any one disk, even when a leader and a quorum are at work in a lower one.
+
+**Fix.** Each attestation draws a random number beside its era, and a disk is fenced by three that agree on another of that era. An attested disk that
+has logged nothing is set aside once three recovered others have gone on without it for 6 s. Doing that at once was tried, and late reports then set
+good disks aside in the simulator. `status` goes by the identity of three recovered replicas.
+
+**Tests.**
+
+- `test_a_disk_that_an_unfinished_attestation_took_is_fenced_by_the_next` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_a_disk_whose_attestation_the_ledger_passed_over_rejoins` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_an_attestation_that_was_cut_short_can_be_run_again` in [test_attesting.py](../../tests/ledger/test_attesting.py)

@@ -1,6 +1,8 @@
 # `audit` with no options makes an empty ledger, and says that all holds
 
-Status: open. Rank 3. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 3. Found by the testing of the operator's tools.
 
 **Promise.** `audit`, `withdraw`, `requests` and the other commands about what is saved never make a ledger: they exit 2.
 
@@ -10,3 +12,9 @@ ledger is not audited. `rbfoundry withdraw BUILD` goes to the same empty ledger.
 and the command exits 2.
 
 **Cause.** `consulted` (cli/connect.py) calls `require_ledger` only if `--data` was given, and so never for the default folder.
+
+**Fix.** The default folder is tested like any other.
+
+**Tests.**
+
+- `test_a_command_about_saved_work_makes_no_ledger_in_the_default_folder` in [test_backups.py](../../tests/ledger/test_backups.py)

@@ -1,6 +1,8 @@
 # `status` calls cut-off replicas current, and so invites the restart that stops the ledger
 
-Status: open. Rank 2. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** `status` warns when no margin is left. docs/deploy.md allows a restart "while `rbfoundry status` gives no warning about its margin".
 
@@ -11,4 +13,9 @@ no warning. One follower is then restarted, and all writes stop. It repeated 2 o
 **Cause.** `assess` (ledger/health.py) counts every replica whose state is `follower`. That only says that it once recovered in this life
 (`Life._state_name`). Neither its view, its `matched`, nor whether it hears a leader is tested. By the code, a follower whose sync hangs counts too.
 
-**A possible fix.** Count a follower only if the leader has lately heard from it and it keeps up. The leader knows both (`Leadership.followers`).
+**Fix.** The leader names the followers that it has not heard for 2.4 s, or whose disks have saved nothing of what they lack for 12 s. They are not
+current, and give no margin.
+
+**Tests.**
+
+- `test_followers_that_are_cut_off_from_the_leader_give_no_margin` in [test_attesting.py](../../tests/ledger/test_attesting.py)

@@ -1,6 +1,8 @@
 # After a restore, engineers with no open work are refused with 429
 
-Status: open. Rank 2. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** Only an engineer's own backlog slows that engineer, and a restored ledger queues its new proofs by itself.
 
@@ -12,4 +14,8 @@ Each repeated; with `--control` the ledger is only restarted, and every request 
 **Cause.** `reopen_check` (catalog/jobs.py) counts every finished check that it queues again in `load` and `open_requests`, which `take_slot`
 tests. By the code a withdrawal does the same, and also for failed checks. The queue then has no bound, though the coordinator's plans go through all of it.
 
-**A possible fix.** Give a redone check no slot, and let `withdrawals.review` queue only a bounded number at a time.
+**Fix.** From format 5 a redone check takes no slot. The queue of such checks is still not bounded.
+
+**Tests.**
+
+- `test_checks_that_a_restore_queues_again_count_toward_no_limit` in [test_conversion.py](../../tests/catalog/test_conversion.py)

@@ -1,6 +1,8 @@
 # Two lost machines stop the ledger if their names are slow to look up
 
-Status: open. Rank 1. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 1. Found by the testing of the operator's tools.
 
 **Promise.** Writes go on with two replicas gone. `ledger status` needs no quorum and says what is true.
 
@@ -18,4 +20,8 @@ Each repeated 2 of 2. With `--control` the names fail at once, and everything wo
 runs two look-ups at a time for the whole process. A connection's timeout does not stop its look-up, and each new attempt queues another.
 So look-ups of healthy names wait behind those of dead ones until they time out too, and the queue only grows.
 
-**A possible fix.** Look each name up on a thread of its own, with at most one look-up under way for a name.
+**Fix.** Each name is looked up on a thread of its own, with one look-up under way at most (`system/names.py`).
+
+**Tests.**
+
+- `test_names_that_hang_take_one_look_up_each_and_leave_the_others_free` in [test_names.py](../../tests/system/test_names.py)

@@ -1,6 +1,8 @@
 # `up` does not start when a replica's folder is a link to a lost disk, and does not say why
 
-Status: open. Rank 3. Found by the testing of the operator's tools.
+Status: fixed
+
+Rank 3. Found by the testing of the operator's tools.
 
 **Promise.** Any two of a local cluster's replica folders that are lost are filled again at the next start.
 
@@ -10,3 +12,9 @@ With `--control` the link is deleted too, and `up` takes 1 s.
 
 **Cause.** `prepare_ledger` (ledger/storage/folder.py) sets aside a file in a folder's place, but not a dangling link. `lock` then ends the replica at each
 start, and a cold start needs all five. `_wait_until_ready` (cli/commands/up.py) reports neither the ledger's health nor the replica's error.
+
+**Fix.** One or two links that lead nowhere are set aside, and those replicas are filled again. With more, every command names them at once.
+
+**Tests.**
+
+- `test_two_links_to_lost_disks_make_way_and_three_are_named` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)

@@ -47,9 +47,8 @@ def relay(address, slow):
 
 def answers(api):
     def brief(p):
-        return (
-            p and (p["key"][:12], p["messages"], p["steps"], f"{len(p['source'].splitlines())} lines")
-        )
+        return p and (p["key"][:12], p["messages"], p["steps"], f"{len(p['source'].splitlines())} lines")
+
     requests = (api.finish(f"requests/new{i}", 20) for i in range(len(CELLS)))
     return [
         (r["state"], [brief(p) for p in r["answer"]["protocols"]], brief(r["answer"]["simplest"]))

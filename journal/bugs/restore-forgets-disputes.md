@@ -1,0 +1,16 @@
+# A restored ledger knows of no later dispute or withdrawal
+
+Status: open
+
+Rank 2. Found by the review of the project's own records, on release 0.4.0.
+
+**How it showed.** A key that was disputed after the backup is served again once it has been proved again.
+
+**Cause.** The dispute was only in what was lost.
+
+**Why it stays.** No ledger can know what its backup lacks. It proves every text and runs every winner again, so a dispute that repeats is found
+again. A build can be [withdrawn again](withdraw-after-restore.md) at once.
+
+**Tests.**
+
+- `test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
