@@ -200,6 +200,25 @@ def test_a_liar_can_carry_nothing_that_its_origin_has_not_signed_for_that_slot()
     assert not warnings(world, "abc")
 
 
+def test_a_member_that_does_not_hand_over_shows_in_health():
+    world = begin(BRACHA, ONE, "abcd")
+    turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd", seconds=30)
+    assert world["a"].machine.health().members == {"a": "up", "b": "up", "c": "up", "d": "behind"}
+
+
+def test_a_parcel_that_has_landed_lets_nobody_carry_for_long():
+    world = begin(BRACHA, ONE, "abcd")
+    liar = turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd")
+    carry(world, liar, "abc", stream("d"), world.signed(stream("d"), 0, value(1, b"its own")))
+    world.run(5)
+    liar.say("abc", Status(2, False, [], b"", 2, 2, 1))
+    carry(world, liar, "abc", stream("a"), world.signed(stream("a"), 0, value(1, b"OPEN")), slot=1)
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"its own"]] * 3
+
+
 @pytest.mark.xfail(
     strict=True, reason="it looks like a correct member that brings what only it has delivered"
 )

@@ -24,8 +24,8 @@ _MAX_STRANGERS = 128  # accepted connections that have not finished the handshak
 _UNREAD_BYTES = 4 << 20  # more than any window: a peer that leaves this much unread is disconnected
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
-# Charged besides the machine's time: for a connection, a frame, and a section that the peer asks for.
-_CONNECTION_SECONDS, _FRAME_SECONDS, _SECTION_SECONDS = 0.002, 1e-5, 6e-5
+# Charged besides the machine's time: for a connection, and for a frame.
+_CONNECTION_SECONDS, _FRAME_SECONDS = 0.002, 1e-5
 
 
 class Links(Owner):
@@ -75,9 +75,9 @@ class Links(Owner):
         if (channel := self.channels.get(name)) is not None:
             channel.send(*frames)
 
-    def charge_for(self, served: dict[str, int]) -> None:
-        for name, sections in served.items():
-            self._charge(name, sections * _SECTION_SECONDS)
+    def charge_for(self, served: dict[str, float]) -> None:
+        for name, seconds in served.items():
+            self._charge(name, seconds)
 
     def tick(self) -> None:
         silent_since = time.monotonic() - self._machine.limits.silence_seconds

@@ -194,9 +194,15 @@ class Doubt:
 
     def inspect(self, mark: bytes) -> bool:
         """Returns whether it is the first mark to prove that the disk is old. No mark proves the opposite."""
+        return bool(self._ends) and self._is_of_a_lost_life(mark)
+
+    def refutes_first_start(self, mark: bytes) -> bool:
+        return self._first_start and self._is_of_a_lost_life(mark)
+
+    def _is_of_a_lost_life(self, mark: bytes) -> bool:
         body, seal = mark[: _MARK.size], mark[_MARK.size :]
         genuine = any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.open)
-        if self._disk_is_old or not self._ends or not genuine:
+        if self._disk_is_old or not genuine:
             return False
         life, position = _MARK.unpack(body)
         if life == self._life or position <= self._ends.get(life, -1):

@@ -5,6 +5,7 @@ nobody votes in it, and its members and thresholds count for nothing. `handover`
 """
 
 from collections.abc import Callable
+from functools import cached_property
 from itertools import pairwise
 
 from msgspec import Struct
@@ -17,7 +18,7 @@ from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.controller.machine.wire import StreamName, epoch_prefix
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.core.protocol import Action, Protocol, Rule, ranks
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, ranks
 from rbfoundry.core.step import Program
 
 
@@ -36,8 +37,7 @@ class _Saved(Struct, array_like=True, frozen=True):
     types: tuple[str, ...]
     rules: tuple[Rule, ...]
     sealed: bool = False  # only 0.4.0 and earlier kept such epochs
-    handed_over: list[str] = []
-    has_carried: bool = False
+    handed_over: dict[str, int] = {}
 
 
 class Seals(Struct, array_like=True):
@@ -83,12 +83,22 @@ class Epoch(Jury):
         # Without signatures nothing can be handed over, so what needs more than one holder must be stable.
         self.delivers_at_once = bool(self.roster.signers) or not config.saves_votes
         self.programs = [Program(config.protocol, rank) for rank in range(config.n)]
-        self.handed_over: set[str] = set()  # the peers that have said that they have nothing left to carry
-        self.has_carried = False  # some parcel of this epoch has landed
+        self.landed = 0  # how many parcels have, in this epoch
+        self.handed_over: dict[str, int] = {}  # by member: after how many it last had nothing left to carry
         self._tests: dict[int, list[list[list[tuple[int, int]]]]] = {}
 
     def ignores_parcels(self, origin: str) -> bool:
-        return bool(self.liars) and origin in self.handed_over and not self.has_carried
+        return bool(self.liars) and (self.number == 1 or self.handed_over.get(origin, -1) >= self.landed)
+
+    @cached_property
+    def repeats_hearsay(self) -> bool:
+        """Whether liars alone can make a correct member vote in a correct origin's stream."""
+        liars, rules = self.config.liars, self.config.protocol.rules
+        sending = (rule for rule in rules if rule.tests and rule.action is not Action.DELIVER)
+        return any(
+            all(test.count <= min(liars, (test.senders & ~ORIGIN).bit_count()) for test in rule.tests)
+            for rule in sending
+        )
 
     def tests(self, rank: int) -> list[list[list[tuple[int, int]]]]:
         """By sender and type: the count and the senders of each of that rank's tests that counts it."""
@@ -122,7 +132,7 @@ class Epochs:
                 self.open.append(
                     epoch := Epoch(Config(protocol, each.group, each.keys, config.limits), peers)
                 )
-                epoch.handed_over, epoch.has_carried = set(each.handed_over), each.has_carried
+                epoch.handed_over = each.handed_over
         first = self.open[0].number if self.open else int(config.group.epoch == 1)
         self.seals = read_note(store, "seals", Seals, Seals(first))
         self.unchanged = self.check(config)  # the disk last ran this very epoch
@@ -214,7 +224,7 @@ class Epochs:
         earlier = self.find(group.epoch)
         replaced = earlier is not None and earlier.config.digest != config.digest
         if earlier is not None and not replaced:
-            epoch.handed_over, epoch.has_carried = earlier.handed_over, earlier.has_carried
+            epoch.handed_over = earlier.handed_over
         void = [*self._abandoned(group), *([group.epoch] if replaced else [])]
         for number in void:
             for prefix in tables.OPEN + epoch_prefix(number), tables.PART + epoch_prefix(number):
@@ -247,5 +257,4 @@ class Epochs:
 
 def _saved(epoch: Epoch) -> _Saved:
     config, protocol = epoch.config, epoch.config.protocol
-    carrying = sorted(epoch.handed_over), epoch.has_carried
-    return _Saved(config.group, config.keys, protocol.types, protocol.rules, False, *carrying)
+    return _Saved(config.group, config.keys, protocol.types, protocol.rules, False, epoch.handed_over)

@@ -10,7 +10,8 @@ carries its own. Under a uniform model, a member that is gone may have delivered
 for, so they carry that too.
 
 A liar could carry whatever it can sign with old keys. So each member says when it has nothing left to carry,
-and its parcels are then ignored, unless another's have landed, which it may have to answer.
+and its parcels are then ignored, until another's has landed, which it may have to answer. Health shows a
+member that does not say so.
 """
 
 import heapq
@@ -25,7 +26,6 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads, read_payload
-from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.signatures import Parcel, is_authentic, unpack
 from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
 from rbfoundry.controller.machine.streams import Stream, Streams
@@ -62,7 +62,6 @@ class Handover:
         origin: Origin,
         now: float,
     ) -> None:
-        self.finished = 0  # the latest epoch in which this member has said that it has nothing to carry
         self._limits, self._store, self._epochs, self._streams = limits, store, epochs, streams
         self._payloads, self._order, self._origin = payloads, order, origin
         self._epoch = epochs.open[0]
@@ -70,6 +69,7 @@ class Handover:
         self._carried: dict[Stream, int] = {}  # in this epoch, up to here
         self._on_the_way: dict[bytes, bytes | None] = {}  # by id: the key of the row, if it was kept
         self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
+        self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
         self._checked_at = self._spread_at = now
         for key, row in store.scan(tables.PARCEL):
@@ -89,20 +89,30 @@ class Handover:
         if self._epoch is not self._epochs.open[0]:
             self._epoch, self._carried, self._on_the_way = self._epochs.open[0], {}, {}
             self._origin.forget_parcels()
-        self._unheld, self._spread_at = {}, now
+        self._unheld, self._spread_at, self._lanes = {}, now, {}
         for stream in self._streams:
             self.on_taken(stream)
 
     def on_taken(self, stream: Stream) -> None:
+        """For a carry lane, or a stream of an epoch that this member does not run."""
+        if stream.name.lane == CARRY and stream.epoch is not None:
+            self._lanes[stream] = None
+            self._count_landed()
         if stream.name.epoch < self._epochs.seals.open_from and stream.taken:
             roster = self._epochs.rosters.get(stream.name.epoch)
             if roster is not None and roster.signers:
                 self._unheld.setdefault(stream, 0)
 
-    def on_finished(self, peer: Peer, number: int) -> None:
-        epoch = self._epochs.find(min(number, peer.epoch))
-        if epoch is not None and epoch.number == number > 1 and peer.name not in epoch.handed_over:
-            epoch.handed_over.add(peer.name)
+    @property
+    def finished(self) -> int | None:
+        """After how many parcels this member last had nothing to carry into its oldest open epoch."""
+        epoch = self._epochs.open[0]
+        return epoch.handed_over.get(epoch.config.name)
+
+    def on_finished(self, name: str, number: int, landed: int) -> None:
+        epoch = self._epochs.find(number)
+        if epoch is not None and number > 1 and landed > epoch.handed_over.get(name, -1):
+            epoch.handed_over[name] = landed
             self._epochs.save()
 
     def on_confirmed(self, value_id: bytes) -> None:
@@ -137,11 +147,13 @@ class Handover:
             seals.recount = False
             self._epochs.save()
         if not self._unheld and all(kept.why == _ANSWERED for kept in self._kept.values()):
-            self._spread_at = now
-            if seals.open_from == epoch.number and not self._is_carrying():
-                self.finished = epoch.number
-        elif now > self._spread_at + self._limits.timing.stall:
-            self._carry(held)
+            self._spread_at, may_finish = now, True
+        else:
+            may_finish = now > self._spread_at + self._limits.timing.stall
+            if may_finish and not epoch.ignores_parcels(epoch.config.name):
+                self._carry(held)
+        if may_finish and not self._owes(held):
+            self.on_finished(epoch.config.name, epoch.number, epoch.landed)
 
     def _held(self, epoch: Epoch, stream: Stream) -> int:
         held = epoch.held(stream.id, stream.saved)
@@ -153,11 +165,19 @@ class Handover:
             return kept.slot < kept.stream.delivered and there in (None, key[-_DIGEST_BYTES:])
         return kept.why == _ANSWERED and kept.slot < kept.stream.floor
 
-    def _is_carrying(self) -> bool:
+    def _owes(self, held: dict[Stream, int]) -> bool:
+        """What can never land, because it waits for something that nobody has, does not count."""
         own = self._streams.by_origin.get(self._epoch.config.name, ())
         lanes = (each for each in own if each.name.lane == CARRY and each.epoch is self._epoch)
-        open_slots = (instance for each in lanes for instance in each.instances.values())
-        return bool(self._on_the_way) or any(instance.broadcast for instance in open_slots)
+        return (
+            bool(self._on_the_way)
+            or any(instance.broadcast for each in lanes for instance in each.instances.values())
+            or any(count < stream.delivered for stream, count in held.items())
+            or any(
+                kept.why == _DISPUTED or (kept.why == _VOTED and kept.stream.delivered < kept.stream.stable)
+                for kept in self._kept.values()
+            )
+        )
 
     def _carry(self, held: dict[Stream, int]) -> None:
         """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
@@ -237,12 +257,14 @@ class Handover:
         if not all(map(self._may_land, layers)):
             self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
             return False
-        if lane.epoch is not None and not lane.epoch.has_carried:
-            lane.epoch.has_carried = True
-            self._epochs.save()
         fits = [self._place(parcel) for parcel in reversed(layers)]
         self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
+        self._count_landed()
         return True
+
+    def _count_landed(self) -> None:
+        for epoch in self._epochs.open:
+            epoch.landed = sum(lane.delivered for lane in self._lanes if lane.epoch is epoch)
 
     def _may_land(self, parcel: Parcel) -> bool:
         """A value that lands is delivered at once, so that none can hold up the parcels behind it."""

@@ -56,6 +56,7 @@ class Watch:
         self._stalled: dict[tuple[Stream, int], float] = {}  # the next slots of those, since when
         self._unshared = 0  # checks in a row
         self._withheld: dict[tuple[Stream, int], float] = {}  # the slots that wait to be stable, since when
+        self._carrying: dict[Peer, float] = {}  # the connected peers that have not handed over, since when
         self._outside_since: float | None = None
         self._raised: set[str] = set()
 
@@ -75,7 +76,19 @@ class Watch:
         if self._links.get(peer.name) is not peer.outbox:  # it may have come since the last check
             self._links[peer.name] = peer.outbox
             self._behind.add(peer.name)
-        return "behind" if self._lacks(peer) or self._is_missed(peer, peer.status.oldest) else "up"
+        lags = self._lacks(peer) or self._is_missed(peer, peer.status.oldest) or self._is_carrying(peer)
+        return "behind" if lags else "up"
+
+    def _is_carrying(self, peer: Peer) -> bool:
+        """Until it has handed over, a liar could bring in whatever it can sign with void keys."""
+        since = self._carrying.get(peer)
+        return (
+            since is not None and self._checked_at >= since + self._timing.overdue and self._may_carry(peer)
+        )
+
+    def _may_carry(self, peer: Peer) -> bool:
+        epoch, *later = self._epochs.open
+        return bool(epoch.liars) and not later and not epoch.ignores_parcels(peer.name)
 
     def _is_missed(self, peer: Peer, oldest: int) -> bool:
         """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
@@ -203,6 +216,9 @@ class Watch:
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
         self._note_lacking()
+        self._carrying = {
+            peer: self._carrying.get(peer, now) for peer in epoch.present() if self._may_carry(peer)
+        }
         wanted = ((stream, stream.taken) for stream in self._lacking)
         self._stalled = {turn: self._stalled.get(turn, now) for turn in wanted if self._is_offered(*turn)}
         turns = ((stream, stream.delivered) for stream in self._streams)

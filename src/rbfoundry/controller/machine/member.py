@@ -60,7 +60,7 @@ class Effects:
     """For the caller to carry out."""
 
     frames: dict[str, list[bytes]] = field(default_factory=dict)  # by peer
-    served: dict[str, int] = field(default_factory=dict)  # by peer: sections made at its request
+    served: dict[str, float] = field(default_factory=dict)  # by peer: seconds of work done at its request
     hang_up: list[str] = field(default_factory=list)  # the machine has already forgotten these connections
     sync: bool = False  # the store has been committed: sync it, and then call `synced`
     accepted: list[str] = field(default_factory=list)  # ids that are now on this member's disk
@@ -110,12 +110,13 @@ class Machine:
         self._seal_due = False  # something has been said that may let an epoch be sealed
         self.may_commit = True  # a caller may put a commit off until it is about to sync
         self._crowding_told = 0
+        self._refuted_in: int | None = None  # the commit that records that this was no first start
         self._accepted: list[str] = []  # since the last commit
         self._syncing: _Commit | None = None
         self._committed_at, self._reported_at = now, now - limits.timing.report
         self._unreported: dict[Stream, int] = {}  # how many slots each has gained
         self._oldest_open = self.saved_epoch = 0  # the oldest open epoch and the newest, as they are on disk
-        self._status_due, self._said = False, (True, 0, 0)
+        self._status_due, self._said = False, self._news
         self.catch_up.reported |= dict.fromkeys(streams)
         self._settle(now)
 
@@ -127,7 +128,7 @@ class Machine:
         So an epoch's keys are shown only once it is on disk.
         """
         running, known = self.epochs.find(epoch), self.peers.get(peer)
-        if running is None or known not in running.peers:
+        if running is None or known not in running.peers or self._refuted_in is not None:
             return False
         return known is not None and not known.convicted and known.epoch <= epoch <= self.saved_epoch
 
@@ -138,7 +139,7 @@ class Machine:
         peer = self.peers[name]
         peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
         peer.reports, peer.pruned, peer.status, peer.listed, peer.owed = {}, {}, None, False, {}
-        peer.say(wire.Hello(self.life, self.recovery.wants_answer(peer)))
+        peer.say(wire.Hello(self.life, self.recovery.wants_answer(peer), peer.mark))
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
@@ -182,7 +183,8 @@ class Machine:
                 self.catch_up.on_report(peer, section)
             case wire.Status():
                 peer.status, peer.mark = section, section.mark
-                self.handover.on_finished(peer, section.handed_over)
+                if section.handed_over is not None and section.oldest <= peer.epoch:
+                    self.handover.on_finished(peer.name, section.oldest, section.handed_over)
                 self._seal_due = True
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
@@ -202,6 +204,10 @@ class Machine:
                 self.catch_up.on_vouch(peer, section)
             case wire.Summary():
                 self.catch_up.on_summary(peer, section)
+            case wire.Hello() if self.doubt.refutes_first_start(section.mark):
+                self._refuted_in = self._commits.want()
+                for each in self.peers.values():
+                    self._hang_up(each)
             case wire.Hello():
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self.origin.on_new_life()
@@ -315,6 +321,10 @@ class Machine:
 
     def tick(self) -> None:
         now, timing = self._world.monotonic(), self.limits.timing
+        if self._refuted_in is not None and self._commits.durable >= self._refuted_in:
+            raise RuntimeError(
+                "this is not a first start: a peer remembers an earlier one. Start without that option"
+            )
         self.payloads.tick(now)
         self.catch_up.tick(now)
         self.recovery.tick(now)
@@ -329,10 +339,14 @@ class Machine:
         self._seal_due = True
         self.sealing.tick(now)
         self.handover.tick(now)
-        for name, origin in list(self.voting.crowding.items())[self._crowding_told :]:
+        for suspects in list(self.voting.crowding.values())[self._crowding_told :]:
             self._crowding_told += 1
             self.alarm(
-                f"{name} has sent too much for undecided broadcasts of {origin}: one of the two may lie"
+                "{} has sent too much for undecided broadcasts of {}: one of the two may lie".format(
+                    *suspects
+                )
+                if suspects
+                else "too much has been sent for undecided broadcasts: some member probably lies"
             )
         for text in self._watch.tick(now, self.recovering):
             self.alarm(text)
@@ -373,8 +387,8 @@ class Machine:
             outbox = peer.outbox
             if outbox and (outbox.pieces or outbox.queues) and (frames := outbox.frames(now)):
                 effects.frames[peer.name] = frames
-                if outbox.served:
-                    effects.served[peer.name], outbox.served = outbox.served, 0
+            if outbox and outbox.served:
+                effects.served[peer.name], outbox.served = outbox.served, 0.0
         if self.may_commit and self.wants_commit:
             self._commit(now)
             effects.sync = True
@@ -400,7 +414,7 @@ class Machine:
             while order.advanced:
                 stream, _ = order.advanced.popitem()
                 self.voting.resume(stream)
-                if stream.epoch is None:
+                if stream.epoch is None or stream.name.lane == wire.CARRY:
                     self.handover.on_taken(stream)
             if order.parcels:
                 self.handover.land()
@@ -462,7 +476,7 @@ class Machine:
         return wire.Status(self._oldest_open, recovering, unreachable, mark, oldest, ready, handed_over)
 
     @property
-    def _news(self) -> tuple[bool, int, int]:
+    def _news(self) -> tuple[bool, int, int | None]:
         """What the peers must be told of when it changes."""
         return self.recovering, self.sealing.ready, self.handover.finished
 

@@ -27,6 +27,7 @@ _MEMORY_SECONDS = 0.05  # a window that is not used for this long, and a round t
 _PROBE_SECONDS = 0.05  # between the pings of an idle link, while a distant peer has a backlog
 _QUEUED_PIECES = 256  # of one flow
 _JOBS = 2048
+_SECTION_SECONDS = 4e-5  # what it costs to send a section, besides making it
 
 Job = Iterator[Section]
 
@@ -36,7 +37,7 @@ class Outbox:
 
     def __init__(self, world: Surroundings, peers: int) -> None:
         self.pieces: list[Raw] = []  # what leaves with the next flush
-        self.served = 0  # sections drawn from jobs, since the caller last reset it
+        self.served = 0.0  # seconds of work on jobs, since the caller last reset it
         self._world = world
         self.window = self._smallest_window = _SHARED_WINDOW // max(peers, 2)
         # Counts of paced bytes: read <= pinged <= sent.
@@ -157,13 +158,15 @@ class Outbox:
         if isinstance(item, Raw):
             self._sent += len(item)
             self.pieces.append(item)
-        elif (section := next(self._jobs[item], None)) is None:
-            del self._jobs[item]
         else:
-            self.say(section)
-            self.served += 1
-            self._sent += len(self.pieces[-1])
-            queue.append(item)
+            began = self._world.thread_time()
+            if (section := next(self._jobs[item], None)) is None:
+                del self._jobs[item]
+            else:
+                self.say(section)
+                self._sent += len(self.pieces[-1])
+                queue.append(item)
+            self.served += self._world.thread_time() - began + (_SECTION_SECONDS if section else 0.0)
         if queue:
             self.queues[flow] = queue
 

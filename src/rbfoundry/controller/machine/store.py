@@ -33,6 +33,7 @@ class Surroundings(NamedTuple):
     monotonic: Callable[[], float]
     time_ns: Callable[[], int]
     random_bytes: Callable[[int], bytes]
+    thread_time: Callable[[], float] = float  # only to charge peers for work; by default it is free
 
 
 class Store(Protocol):

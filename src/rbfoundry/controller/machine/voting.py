@@ -63,7 +63,8 @@ class Voting:
         self.messages_sent = self.messages_received = 0  # to and from other members
         self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
         self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
-        self.crowding: dict[str, str] = {}  # the peers that have filled a quota, and the first origin's
+        # By the peer that has filled a quota: it and the origin, if the junk must have come from one of them.
+        self.crowding: dict[str, tuple[str, ...]] = {}
         self._ahead = max(limits.slots // 8, 4)  # undecided slots of one stream that are worked on at once
         self._own_recalled: list[tuple[Stream, int]] = []  # slots that may await a lost life's payload
         self._unsaved: Outgoing = {}
@@ -237,15 +238,17 @@ class Voting:
             if instance.decided is not None:
                 return False
             if introduced >= stream.running_epoch.most_values:
-                self.crowding.setdefault(peer.name, stream.name.origin)
+                self.crowding.setdefault(peer.name, (peer.name, stream.name.origin))
                 return False
         in_window = slot < stream.base + self._limits.slots
         if in_window and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes:
             return True
         if slot == stream.base or (slot < self._near(stream) and introduced < stream.program.types):
             return True
-        if in_window:
-            self.crowding.setdefault(peer.name, stream.name.origin)
+        if in_window and stream.running_epoch.repeats_hearsay:
+            self.crowding.setdefault("", ())
+        elif in_window:
+            self.crowding.setdefault(peer.name, (peer.name, stream.name.origin))
         dropped = self._dropped.setdefault(stream, {})
         start, stop = dropped.get(peer, (slot, slot))
         dropped[peer] = min(start, slot), max(stop, slot + 1)

@@ -142,7 +142,9 @@ class Status(Struct, array_like=True, tag=3):
     mark: Mark  # how far its log has got, to be handed back to its next life
     oldest: Count = 0  # the sender votes in no epoch before this one
     ready: Count = 0  # it would seal every epoch before this one
-    handed_over: Count = 0  # it has nothing left to carry into this one
+    handed_over: Count | None = (
+        None  # it had nothing to carry into `oldest` once this many parcels had landed
+    )
 
 
 class Ask(Struct, array_like=True, tag=4):
@@ -193,6 +195,7 @@ class Hello(Struct, array_like=True, tag=10):
 
     life: Life
     recall: bool
+    mark: Mark = b""  # the receiver's latest, which shows up a false first start
 
 
 class Sent(Struct, array_like=True, tag=11):
