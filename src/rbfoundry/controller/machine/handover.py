@@ -22,6 +22,7 @@ from itertools import islice
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
@@ -78,8 +79,8 @@ class Handover:
         self.on_sealed(now)
 
     def keep_votes(self, stream: Stream) -> None:
-        """Call it before a uniform epoch's stream is shed."""
-        for slot, instance in stream.instances.items():
+        """Call it before a uniform epoch's stream is shed. A parcel lands only once it is stable."""
+        for slot, instance in stream.instances.items() if stream.name.lane != CARRY else ():
             voted = dict.fromkeys(each for _, each in instance.sent) if slot >= stream.taken else {}
             for each in voted:
                 if each.held and is_authentic(self._epochs, stream.name, slot, each.raw, each.value):
@@ -273,18 +274,24 @@ class Handover:
         stream = self._streams.open(parcel.stream)
         if stream.delivered != parcel.slot:
             return stream.delivered > parcel.slot
+        if stream.taken == parcel.slot < stream.overtaken:
+            return False  # the slot's own value must be fetched, or be reported as missed
         disputed = self._digest(stream, parcel.slot) not in (None, digest(parcel.raw))
         return disputed or not self._order.awaits(stream, parcel.slot, parcel.value)
 
     def _place(self, parcel: Parcel) -> bool:
-        """Returns False if its slot holds another value."""
+        """Returns False if its slot holds another value, or none."""
         stream, slot = self._streams.by_id[parcel.stream], parcel.slot
         if stream.taken == slot:
             instance = stream.instance(slot)
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
-        fits = self._digest(stream, slot) in (None, digest(parcel.raw))
+        if (there := self._digest(stream, slot)) is not None:
+            fits = there == digest(parcel.raw)
+        else:  # it was either skipped, or had so long ago that only a liar would carry it
+            summary = summaries.read(self._store, stream, slot)
+            fits = summary is not None and summary.start <= slot < summary.stop
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)

@@ -8,6 +8,7 @@ from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.wire import CARRY
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
@@ -127,7 +128,9 @@ class Watch:
         return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
 
     def _note_lacking(self) -> None:
-        self._lacking = {each: each.witnessed for each in self._streams if each.taken < each.witnessed}
+        """A parcel that is not stable may be one that members ignore."""
+        lacking = (each for each in self._streams if each.taken < each.witnessed)
+        self._lacking = {each: each.witnessed for each in lacking if each.name.lane != CARRY}
 
     def _is_offered(self, stream: Stream, slot: int) -> bool:
         """With f members down, a value is stable only once this member has it, so it cannot go by that.
@@ -149,7 +152,7 @@ class Watch:
 
     def _is_withheld(self, stream: Stream, slot: int) -> bool:
         """Its peers see that this member has taken the value, and cannot know that its program lacks it."""
-        if not stream.stable <= slot == stream.delivered < stream.taken:
+        if stream.name.lane == CARRY or not stream.stable <= slot == stream.delivered < stream.taken:
             return False
         epoch = self._epochs.newest
         holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
