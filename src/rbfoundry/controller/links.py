@@ -17,6 +17,7 @@ from rbfoundry.controller.config import Config
 from rbfoundry.controller.group import split_address
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
+from rbfoundry.system import names
 from rbfoundry.system.gate import Entrant, Gate
 
 _FIRST_RETRY_SECONDS = 0.005
@@ -138,11 +139,16 @@ class Links(Owner):
 
     async def _connect(self, config: Config, name: str) -> bool:
         host, port = split_address(config.group.members[config.names.index(name)].address)
+        loop = asyncio.get_running_loop()
+
+        async def dial(address: str) -> Channel:
+            return (
+                await loop.create_connection(lambda: self._new_channel(name, config.digest), address, port)
+            )[1]
+
         try:
             async with asyncio.timeout(config.limits.silence_seconds):
-                _, channel = await asyncio.get_running_loop().create_connection(
-                    lambda: self._new_channel(name, config.digest), host, port
-                )
+                channel = await names.connect(host, dial)
         except (OSError, UnicodeError):
             return False
         await channel.greeted.wait()

@@ -264,7 +264,7 @@ class Log:
             )
             if size > share and (streams := self._prune_origin(origin, max(excess, 1))):
                 return streams
-        self._prunable = False
+        self._prunable = self.durable < self.position
         return []
 
     def _prune_origin(self, origin: str, excess: int) -> list[Stream]:
@@ -284,9 +284,9 @@ class Log:
         return streams
 
     def _oldest(self, stream: Stream, stop: int, limit: int) -> Iterator[_Row]:
-        """The first values below `stop`."""
+        """The first values below `stop`. One that has just been fetched stays until it can be read."""
         for key, data in self._store.scan(stream.value_key, limit=limit):
-            if (slot := int.from_bytes(key)) < stop:
+            if (slot := int.from_bytes(key)) < stop and VALUE_ROW.unpack_from(data)[0] <= self.durable:
                 raw = data[VALUE_ROW.size :]
                 yield _Row(read_value(raw).time if raw else 0, stream, slot, data)
 

@@ -1,0 +1,48 @@
+"""What a member charges a peer for, whom it blames, and what it does about a false first start."""
+
+import itertools
+import os
+
+import pytest
+
+from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.wire import Again, encode
+from testbed.controller.groups import HEARSAY
+from tests.controller.epochs_rig import BRACHA, ONE
+from tests.controller.test_scenarios import A, C, group, stream, value
+
+
+def test_a_request_that_yields_nothing_is_charged_for_its_time():
+    world = group(HEARSAY, ONE, "e", names="abcde")
+    world["e"].vote("a", stream("e"), 5, A, value(1, b"open"))
+    world.run(1)
+    machine = world["a"].machine
+    outbox = machine.peers["e"].outbox
+    outbox._world = outbox._world._replace(thread_time=itertools.count().__next__)
+    machine.receive("e", encode([Again(stream("e"), 0, 5)]))
+    assert machine.flush().served["e"] >= 1
+
+
+@pytest.mark.parametrize(("text", "names_the_sender"), [(HEARSAY, False), (BRACHA, True)])
+def test_junk_is_blamed_on_its_sender_only_where_no_correct_member_repeats_it(text, names_the_sender):
+    world = group(text, ONE, "b", names="abcde", vote_bytes=10_000)
+    for slot in range(200, 220):
+        world["b"].vote("e", stream("a"), slot, C, value(slot, os.urandom(500)))
+    world.run(2)
+    assert [alarm.startswith("b has sent") for alarm in world["e"].alarms] == [names_the_sender]
+
+
+def test_a_first_start_after_a_lost_disk_is_refused_before_anything_is_delivered_again():
+    world = group(BRACHA, ONE, names="abcd")
+    world["a"].broadcast(b"pulse")
+    world.run(2)
+    node = world["d"]
+    node.crash()
+    node.put_disk_back()
+    node.start(first_start=True)
+    with pytest.raises(RuntimeError, match="not a first start"):
+        world.run(5)
+    node.crash()
+    node.start()
+    world.run(5)
+    assert [isinstance(event, Delivery) for event in node.events] == [True, False]
