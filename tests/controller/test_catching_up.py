@@ -230,6 +230,23 @@ def test_a_summary_proves_no_list_but_the_true_one():
     assert misses(world["c"])
 
 
+def test_a_holder_that_has_skipped_into_a_block_leaves_nobody_stuck_there():
+    world = group("bracha", "byzantine:1", "abcd", SMALL, a=LARGE)
+    world["a"].stop()
+    send(world, "b", range(100))
+    world["a"].start()
+    assert world.until(has(world["a"], 99))
+    world["c"].stop()
+    send(world, "b", range(100, 1700))
+    world["d"].crash()
+    world["c"].limits = Limits()
+    world["c"].put_disk_back()
+    world["c"].events.clear()
+    world["c"].start()
+    assert world.until(has(world["c"], 1699), 40)
+    assert numbers(world["c"])[-1444:] == list(range(256, 1700))
+
+
 def test_members_prune_two_lanes_alike_in_whatever_order_they_got_them():
     world = group("bracha", "byzantine:1", "abcd", 600_000)
     world["c"].stop()

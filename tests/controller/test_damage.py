@@ -1,4 +1,4 @@
-"""A damaged data folder is noticed and never served, and only one controller can have it open."""
+"""A data folder notices damage, keeps no void keys, and can be open in only one controller."""
 
 import shutil
 import subprocess
@@ -78,3 +78,16 @@ def test_a_copy_of_an_open_folder_does_not_unlock_it(tmp_path):
             [sys.executable, "-c", script, tmp_path / "data"], capture_output=True, text=True
         )
     assert "another controller is running" in second.stderr
+
+
+@pytest.mark.parametrize("members", [4, 32])
+def test_keys_that_are_void_leave_every_file_of_the_folder(tmp_path, members):
+    with closing(Disk(tmp_path)) as disk:
+        for epoch in range(3):
+            disk.put(NOTE + b"epochs", b"key of epoch %d" % epoch * 20 * members)
+            for number in range(50):
+                disk.put(NOTE + b"%d %d" % (number, epoch), bytes(200))
+                disk.commit()
+                disk.sync()
+        files = b"".join(path.read_bytes() for path in tmp_path.iterdir())
+    assert [b"key of epoch %d" % epoch in files for epoch in range(3)] == [False, False, True]

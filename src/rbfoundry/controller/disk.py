@@ -8,6 +8,8 @@ start writes again all that the last life may have left unsynced, before anythin
 
 Each row of the database has a checksum of its key and value. A member that reads a damaged row stops.
 A damaged key could hide rows, but a search that it misleads ends beside it, so neighbours are checked too.
+
+The row that holds keys never enters the redo file, and each of its old values is wiped from the database.
 """
 
 import fcntl
@@ -21,7 +23,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.machine.store import OPEN, PART, PENDING, VALUE
+from rbfoundry.controller.machine.store import NOTE, OPEN, PARCEL, PART, PENDING, VALUE
 from rbfoundry.controller.machine.wire import Malformed, encode
 from rbfoundry.controller.migration import mend, migrate
 from rbfoundry.controller.redo import ADVICE, Redo
@@ -36,6 +38,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA wal_autocheckpoint = 512;
 PRAGMA cache_size = -8192;
+PRAGMA secure_delete = FAST;
 PRAGMA journal_size_limit = 33554432;
 """
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
@@ -51,10 +54,13 @@ ALTER TABLE large ADD COLUMN sum INTEGER;
 UPDATE small SET sum = checksum(key, value);
 UPDATE large SET sum = checksum(key, value);
 """
-_TABLES = ["large" if first in PART + PENDING + VALUE else "small" for first in range(256)]  # by a key's byte
+_TABLES = [
+    "large" if first in PARCEL + PART + PENDING + VALUE else "small" for first in range(256)
+]  # by a key's byte
 _BRIEF = frozenset(OPEN + PENDING)
 _STATEMENT_SIZES = 1024, 256, 64, 16, 4, 1
 _ROUND = b"\0"  # the key under which the database names the redo file's round
+_SECRET = NOTE + b"epochs"
 _ABOVE = b"\xff" * 256  # any key's ending
 
 Rows = dict[bytes, bytes | None]
@@ -123,9 +129,8 @@ class Disk:
         self._redo.begin(1 + secrets.randbits(63))
         self._writing = self._writer.submit(self._end_round, {}, self._redo.round)
         self._wait()
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        sync_path(Path(f"{path}-wal"))  # an old log that came back from before that would undo the new round
-        self._redo.allocate()
+        self._empty_wal()
+        self._redo.allocate(wipe=version < FORMAT)
         path.with_name("scratch.db").unlink(missing_ok=True)  # of formats 1 and 2, and needed by no restart
         sync_path(path.parent)
 
@@ -164,7 +169,8 @@ class Disk:
         raise OSError(f"{self._folder} is damaged. {ADVICE}")
 
     def put(self, key: bytes, value: bytes | None) -> None:
-        self._fresh[key] = value
+        if key != _SECRET or value != self.get(key):
+            self._fresh[key] = value
 
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
         self._wait()
@@ -177,15 +183,15 @@ class Disk:
     def commit(self) -> None:
         if not self._in_redo:
             self._wait()  # no record may follow a gap
-        record = encode(self._fresh)
+        record, has_secret = encode(self._fresh), _SECRET in self._fresh
         self._recent |= self._fresh
-        self._fresh, self._in_redo = {}, self._redo.append(record)
+        self._fresh, self._in_redo = {}, not has_secret and self._redo.append(record)
         if not self._in_redo:
             self._wait()  # the next round overwrites the last but one
             self._redo.begin(self._redo.round + 1)
             self._handed, self._recent = self._recent, {}
             self._writing = self._writer.submit(self._end_round, self._handed, self._redo.round)
-            self._in_redo = self._redo.append(record)
+            self._in_redo = not has_secret and self._redo.append(record)
 
     def sync(self) -> None:
         if self._in_redo:
@@ -204,6 +210,12 @@ class Disk:
     def _end_round(self, rows: Rows, next_round: int) -> None:
         self._write(rows | {_ROUND: next_round.to_bytes(8)})
         self._db.commit()
+        if _SECRET in rows:
+            self._empty_wal()
+
+    def _empty_wal(self) -> None:
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sync_path(self._folder / "history.db-wal")  # an old log that came back would undo later rounds
 
     def _write(self, rows: Rows) -> None:
         kept: dict[str, list[bytes | int]] = {"small": [], "large": []}  # keys, values and checksums in turn
@@ -217,6 +229,10 @@ class Disk:
             elif key[0] not in _BRIEF or key in self._stored_brief:
                 gone[table].append(key)
                 self._stored_brief.discard(key)
+        if _SECRET in rows:  # FAST spares the pages that a long row has to itself
+            self._db.execute("PRAGMA secure_delete = ON")
+            self._db.execute("DELETE FROM small WHERE key = ?", (_SECRET,))
+            self._db.execute("PRAGMA secure_delete = FAST")
         for table in kept:
             self._execute(f"DELETE FROM {table} WHERE key IN ({{}})", "?", gone[table])
             self._execute(f"INSERT OR REPLACE INTO {table} VALUES {{}}", "(?, ?, ?)", kept[table])

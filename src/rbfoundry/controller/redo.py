@@ -50,8 +50,8 @@ class Redo:
             if _record_at(data, offset, round_):
                 raise OSError(f"its redo file is damaged. {ADVICE}")
 
-    def allocate(self) -> None:
-        if (size := os.fstat(self.descriptor).st_size) < 2 * CAPACITY:
+    def allocate(self, *, wipe: bool) -> None:
+        if (size := 0 if wipe else os.fstat(self.descriptor).st_size) < 2 * CAPACITY:
             os.pwrite(self.descriptor, bytes(2 * CAPACITY - size), size)
             os.fsync(self.descriptor)
 
