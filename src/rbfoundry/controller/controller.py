@@ -19,6 +19,7 @@ from rbfoundry.controller.group import Group, Keys, split_address
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.member import Effects, Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store, Surroundings
+from rbfoundry.controller.machine.wire import TAG
 from rbfoundry.system.listening import bind
 from rbfoundry.system.syncer import Syncer
 
@@ -238,8 +239,9 @@ class Controller:
                 future.set_result(value_id)
         for value_id in effects.confirmed:
             self._room.set()
-            if value_id in self._unconfirmed:
-                self._unconfirmed.pop(value_id).set()
+            for known_as in value_id, value_id[: 2 * TAG.size]:  # version 0.3.0 gave only the tag
+                if known_as in self._unconfirmed:
+                    self._unconfirmed.pop(known_as).set()
             if self.on_confirmed is not None:
                 self._loop.call_soon(self.on_confirmed, value_id)  # after whoever waits for its acceptance
         for text in effects.alarms:

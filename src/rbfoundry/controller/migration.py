@@ -2,6 +2,8 @@
 
 The old streams become streams of epoch 0. Every member converts a value to the same bytes, so one that was
 behind can still fetch them from the others. Positions, ids and the program's bookmark stay as they were.
+
+Only in epoch 0 is an id shown in its old, short form. So unconfirmed broadcasts get open slots there too.
 """
 
 import sqlite3
@@ -26,6 +28,7 @@ from rbfoundry.controller.machine.wire import (
     TAG,
     StreamName,
     Value,
+    digest,
     encode,
     flow_of,
     read_value,
@@ -49,11 +52,18 @@ def _value(tag: bytes, payload: bytes) -> Value:
 
 
 class _Stream:
-    def __init__(self, old_id: bytes, head: bytes, origin: str, taken: int, floor: int) -> None:
-        self.old_id, self.id = old_id, _stream_id(old_id, origin)
-        self.floor, self.delivered, self.taken, self.latest = floor, taken, taken, 0
-        *_, after, self._repeats = msgspec.msgpack.decode(head)
-        self._after = tuple((_stream_id(earlier, origin), count) for earlier, count in after[-MAX_AFTER:])
+    def __init__(
+        self, stream_id: bytes, floor: int, taken: int, after: list[tuple[bytes, int]], repeats: int
+    ) -> None:
+        self.id, self._after, self._repeats = stream_id, tuple(after[-MAX_AFTER:]), repeats
+        self.floor, self.base, self.delivered, self.taken, self.latest = floor, taken, taken, taken, 0
+        self.stable = 0
+
+    @classmethod
+    def read(cls, old_id: bytes, head: bytes, origin: str, taken: int, floor: int) -> "_Stream":
+        *_, after, repeats = msgspec.msgpack.decode(head)
+        after = [(_stream_id(earlier, origin), count) for earlier, count in after]
+        return cls(_stream_id(old_id, origin), floor, taken, after, repeats)
 
     def rows(
         self, slot: int, tag: bytes, payload: bytes, position: int, has_entry: bool
@@ -73,7 +83,13 @@ def migrate(db: sqlite3.Connection, version: int, redo: Redo) -> Iterator[Rows]:
         counts = [(row, slot + 1) for _, row, slot, *_ in entries]
         db.executemany("UPDATE streams SET count = max(count, ?2) WHERE row = ?1", counts)
         db.executemany("INSERT INTO outgoing VALUES (?, ?)", outgoing)
-    streams = {row: _Stream(*rest) for row, *rest in db.execute("SELECT * FROM streams")}
+    streams, stable = dict[int, _Stream](), dict(notes.get("after", []))
+    for row, old_id, *rest in db.execute("SELECT * FROM streams"):
+        streams[row] = _Stream.read(old_id, *rest)
+        streams[row].stable = stable.get(old_id, 0)
+    member = notes["epoch"][1] if "epoch" in notes else ""
+    own = [each for each in streams.values() if StreamName.read(each.id).origin == member]
+    unplaced = {tag for tag, _ in db.execute("SELECT * FROM outgoing")}
     highest: defaultdict[bytes, Highest] = defaultdict(Highest)
     for origin, tag in notes.get("pruned", {}).items():
         highest[flow_of(_stream_id(b"", origin))] = Highest(id=tag + b"\xff" * 32, pruned=tag + b"\xff" * 32)
@@ -81,15 +97,24 @@ def migrate(db: sqlite3.Connection, version: int, redo: Redo) -> Iterator[Rows]:
     position = 0
     for position, row, slot, kind, _, tag, payload in db.execute("SELECT * FROM log ORDER BY position"):
         yield _entry(streams[row], highest, position, slot, kind, tag, payload)
+        if tag in unplaced and streams[row] in own:
+            unplaced.remove(tag)
+            streams[row].base = min(streams[row].base, slot)
     for row, slot, _, held in db.execute("SELECT * FROM held ORDER BY seq") if version > 1 else ():
         streams[row].delivered = min(streams[row].delivered, slot)
         yield streams[row].rows(slot, held[: TAG.size], held[TAG.size :], position, False)[1]
-    for tag, payload in db.execute("SELECT * FROM outgoing"):
+        unplaced -= {held[: TAG.size]} if streams[row] in own else set()
+    own.sort(key=lambda each: each.latest)
+    after = [(each.id, each.taken) for each in own if each.taken]
+    last = _Stream(_stream_id(digest(b"".join(sorted(unplaced))), member), 0, 0, after, len(unplaced))
+    for tag, payload in db.execute("SELECT * FROM outgoing ORDER BY 1"):
         yield {pending_key(ORDINARY, tag): encode((_value(tag, payload).time, payload, False))}
+        if tag in unplaced:
+            yield last.rows(last.taken, tag, payload, position, False)[1]
+            last.taken += 1
 
-    stable = dict(notes.get("after", []))
-    for each in streams.values():
-        counts_now = each.floor, each.delivered, each.delivered, each.taken, stable.get(each.old_id, 0)
+    for each in [*streams.values(), *[last] * bool(last.taken)]:
+        counts_now = each.floor, min(each.base, each.delivered), each.delivered, each.taken, each.stable
         yield {tables.STREAM + each.id: encode(StreamRow(*counts_now, each.latest, 0))}
     yield {tables.FLOW + flow: encode(marks) for flow, marks in highest.items()}
     yield {tables.NOTE + key.encode(): saved[key] for key in _KEPT_NOTES if key in saved}

@@ -181,7 +181,10 @@ class CatchUp:
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
-        if (floor := self._skipping.target(stream)) is not None:
+        if (
+            not self._awaits_digests(stream, lag, now)
+            and (floor := self._skipping.target(stream)) is not None
+        ):
             self.missed.append((stream.name.origin, floor - stream.taken))
             self._order.skip(stream, floor)
             lag.target, lag.stop, lag.skipped_to = stream.witnessed, 0, floor
@@ -200,6 +203,13 @@ class CatchUp:
                 self._ask(stream, lag, everyone=True)
         elif stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered:
             self._ask(stream, lag, everyone=lag.stalled)
+
+    def _awaits_digests(self, stream: Stream, lag: _Lag, now: float) -> bool:
+        """An origin still has what it put in a pruned slot. If it skipped that, it would send it again."""
+        instance = stream.instances.get(stream.taken) if stream.own else None
+        if instance is None or instance.broadcast is None:
+            return False
+        return now < max(lag.since, stream.moved_at) + self._limits.timing.overdue
 
     def _is_coming(self, stream: Stream, slot: int) -> bool:
         """Whether the slot's value is proven, and its payload is here or on its way."""
@@ -303,7 +313,7 @@ class CatchUp:
                 self._payloads.want(stream, slot, candidate)
 
     def _is_proven(self, stream: Stream, instance: Instance, candidate: Candidate) -> bool:
-        if not (said := candidate.witnesses):
+        if not (said := candidate.witnesses) and candidate is not instance.broadcast:
             return False
         if instance.vouched:
             own = digest(candidate.raw)

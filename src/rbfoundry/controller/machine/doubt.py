@@ -25,8 +25,8 @@ from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import LIFE_BYTES, TAG, Value
 from rbfoundry.core.errors import InputError
 
-_MARK = struct.Struct(f"!{LIFE_BYTES}sQ")  # a life, and how far its log had got
-_SEAL_BYTES = 16
+_MARK = struct.Struct(f"!{LIFE_BYTES}sQI")  # a life, how far its log had got, and its disk's era
+_SEAL_BYTES = 12
 _REMEMBERED_LIVES = 1024
 
 
@@ -64,6 +64,7 @@ class Doubt:
         write_note(store, "closing", _Closing())
         self.closed_cleanly = False  # as every peer has confirmed
         self.positioned = False  # the program has given its position
+        self._era = read_note(store, "era", int, 0)  # above that of every lost disk that it knows of
         self._recovered = self._blinded = self._disk_is_old = False
         self._lacking: dict[bytes, dict[Stream, int]] = {}  # by flow: what the peers had, and this disk not
         self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
@@ -189,23 +190,32 @@ class Doubt:
     def mark(self) -> bytes:
         if not self._commits.durable:
             return b""  # the disk does not know of this life yet
-        body = _MARK.pack(self._life, self._log.durable)
+        body = _MARK.pack(self._life, self._log.durable, self._era)
         return body + _seal(self._epochs.newest.key, body)
 
     def inspect(self, mark: bytes) -> bool:
         """Returns whether it is the first mark to prove that the disk is old. No mark proves the opposite."""
-        return bool(self._ends) and self._is_of_a_lost_life(mark)
+        return not self._first_start and self._is_of_a_lost_life(mark) and self._on_old_disk()
 
     def refutes_first_start(self, mark: bytes) -> bool:
-        return self._first_start and self._is_of_a_lost_life(mark)
+        return self._first_start and self._is_of_a_lost_life(mark) and self._on_old_disk()
 
     def _is_of_a_lost_life(self, mark: bytes) -> bool:
+        """A liar can keep a lost disk's marks, so those count only until this disk has allowed for it."""
         body, seal = mark[: _MARK.size], mark[_MARK.size :]
-        genuine = any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.open)
-        if self._disk_is_old or not genuine:
+        if not any(hmac.compare_digest(seal, _seal(epoch.key, body)) for epoch in self._epochs.open):
             return False
-        life, position = _MARK.unpack(body)
-        if life == self._life or position <= self._ends.get(life, -1):
+        life, position, era = _MARK.unpack(body)
+        if life == self._life or era < self._era or position <= self._ends.get(life, -1):
+            return False
+        self._era = era + 1
+        write_note(self._store, "era", self._era)
+        self._commits.want()
+        return True
+
+    def _on_old_disk(self) -> bool:
+        """Returns whether that is news. An empty disk is blind already, unless it claims a first start."""
+        if self._disk_is_old or not (self._ends or self._first_start):
             return False
         self._disk_is_old = True
         self._blind()

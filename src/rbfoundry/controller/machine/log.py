@@ -32,6 +32,7 @@ from rbfoundry.controller.machine.wire import (
     encode,
     flow_of,
     read_value,
+    shown_id,
 )
 
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
@@ -167,6 +168,9 @@ class Log:
         self._accepting = life, number
         write_note(self._store, "accepting", self._accepting)
 
+    def full_id(self, flow: bytes, tag: bytes) -> bytes | None:
+        return next((tag + rest for rest, _ in self._store.scan(seen_key(flow, tag), limit=1)), None)
+
     def knows_own(self, flows: list[bytes], value_id: bytes) -> bool:
         """Whether the history has this broadcast, or this very disk has accepted it and pruned it since."""
         if any(self._store.get(seen_key(flow, value_id)) is not None for flow in flows):
@@ -240,10 +244,7 @@ class Log:
         if stream.name.lane == CARRY:
             source, _, _, value, payload = unpack(payload, stream.name.epoch)[-1]
             origin = StreamName.read(source).origin
-        value_id = entry.id.hex()
-        version = f"{value.time:016x}{value_id}"
-        if not stream.name.epoch:
-            value_id = value_id[: 2 * TAG.size]  # as the program knows it from an earlier version
+        value_id, version = shown_id(stream.name, entry.id), f"{value.time:016x}{entry.id.hex()}"
         if entry.kind is Kind.NEW or (entry.kind is Kind.UNSURE and position > self.unsure_replayed):
             return Delivery(position, origin, value_id, payload, entry.late, version)
         return Replayed(position, origin, value_id, payload, version)

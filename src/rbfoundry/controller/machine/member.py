@@ -245,6 +245,10 @@ class Machine:
 
     def is_confirmed(self, broadcast_id: str) -> bool:
         value_id = bytes.fromhex(broadcast_id) if re.fullmatch("([0-9a-fA-F]{2})+", broadcast_id) else b""
+        if len(value_id) == wire.TAG.size:  # as version 0.3.0 gave it
+            value_id = (
+                self.origin.full_id(value_id) or self.log.full_id(self.origin.flows[0], value_id) or b""
+            )
         if self.origin.is_pending(value_id):
             return False
         if not self.log.knows_own(self.origin.flows, value_id):
@@ -431,7 +435,7 @@ class Machine:
                 if stream.name.lane == wire.CARRY:
                     self.handover.on_confirmed(confirmed)
                 else:
-                    self._effects.confirmed.append(confirmed.hex())
+                    self._effects.confirmed.append(wire.shown_id(stream.name, confirmed))
             self.origin.propose()
             if not (order.moved or order.closed or order.advanced or order.decided or order.parcels):
                 break

@@ -23,7 +23,7 @@ from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.receipts import own_value
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
@@ -32,6 +32,7 @@ from rbfoundry.controller.machine.wire import (
     LANES,
     LAST_TIME,
     MAX_AFTER,
+    ORDINARY,
     TAG,
     Again,
     StreamName,
@@ -96,6 +97,9 @@ class Origin:
         ]
         self._programs = self._lanes[:CARRY]
         self._number = self._parcels = 0
+        # Each peer's last life. One that is down at a start must still be greeted, or it doubts what follows.
+        self._lives = read_note(store, "lives", dict[str, bytes], {})
+        self._started_at = world.monotonic()
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
@@ -159,6 +163,9 @@ class Origin:
         self._earlier_time, self._time = max(self._earlier_time, time), max(self._time, time)
 
     def on_new_life(self) -> None:
+        if (lives := self._peers_lives()) != self._lives:
+            self._lives = lives
+            write_note(self._store, "lives", lives)
         for lane in self._lanes:
             lane.greet = True
 
@@ -210,6 +217,8 @@ class Origin:
         if not self.ready:
             if not self._voting.recovered or any(stream.quiet_below for stream in own):
                 return
+            if any(self._awaits_converted(stream) for stream in own if not stream.name.epoch):
+                return
             self.ready = True
             self._settle_versions([stream for stream in own if stream.name.lane != CARRY])
         for lane in self._lanes:
@@ -219,6 +228,23 @@ class Origin:
                 self._enter(lane, self._first_choice(lane, self._epochs.open[0], own))
             while lane.unplaced and lane.stream and self._place_one(lane, lane.stream):
                 pass
+
+    def _awaits_converted(self, stream: Stream) -> bool:
+        """A broadcast of 0.3.0 keeps its short id only in a stream of epoch 0, so it should spread there.
+
+        Among liars it can only if a peer has it too.
+        """
+        instance = stream.instances.get(stream.base)
+        if not (instance and instance.decided and self.is_pending(instance.decided.value.id(stream.flow))):
+            return False
+        epoch = self._epochs.newest
+        in_time = self._world.monotonic() < self._started_at + self._limits.timing.overdue
+        shared = any(peer.taken(stream.id) > stream.base for peer in epoch.peers)
+        return not epoch.config.liars or (shared and in_time)
+
+    def full_id(self, tag: bytes) -> bytes | None:
+        """Of a pending broadcast."""
+        return next((each for each in self._lanes[ORDINARY].pending if each.startswith(tag)), None)
 
     def _first_choice(self, lane: _Lane, epoch: Epoch, own: list[Stream]) -> StreamName:
         name = StreamName(epoch.number, int.from_bytes(self._world.random_bytes(8)), lane.number, self._name)
@@ -296,8 +322,12 @@ class Origin:
         pending.value, self._time = replace(pending.value, time=time), max(self._time, time)
         self._save(lane, pending)
 
+    def _peers_lives(self) -> dict[str, bytes]:
+        lives = {peer.name: peer.life or self._lives.get(peer.name) for peer in self._epochs.newest.peers}
+        return {name: life for name, life in lives.items() if life}
+
     def _greets(self, lane: _Lane) -> tuple[bytes, ...]:
-        lives = {peer.name: peer.life for peer in self._epochs.newest.peers if peer.life}
+        lives = self._peers_lives()
         lives[self._name] = self._life
         news = tuple(life for name, life in lives.items() if lane.greeted.get(name) != life)
         lane.greeted, lane.greet = lives, False

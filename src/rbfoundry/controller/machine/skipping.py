@@ -41,7 +41,7 @@ class Skipping:
     def note(self, stream: Stream) -> None:
         """The stream's `overtaken` has risen past what the member has."""
         gap = self._gaps.setdefault(stream, _Gap(stream.overtaken))
-        gap.growth, gap.end = gap.growth + stream.overtaken - gap.end, stream.overtaken
+        gap.growth, gap.end = max(gap.growth + stream.overtaken - gap.end, 0), stream.overtaken
 
     def forget(self, stream: Stream) -> None:
         self._gaps.pop(stream, None)

@@ -88,6 +88,10 @@ class Voting:
         instance = stream.instances[slot]
         instance.broadcast, instance.proposed, instance.disputed = candidate, True, bool(instance.recalled)
         self.act(stream, slot, instance, candidate, stream.program.on_broadcast)
+        if (
+            instance.decided is None
+        ):  # if the peers have pruned it by the next start, their digests can prove it
+            self._streams.acted[stream, slot] = None
 
     def on_votes(self, peer: Peer, section: Votes) -> None:
         if (stream := self._stream(peer, section.stream)) is None:

@@ -259,6 +259,11 @@ _decode_frame = msgspec.msgpack.Decoder(Annotated[list[Section], _Page]).decode
 _decode_value = msgspec.msgpack.Decoder(Value).decode
 
 
+def shown_id(stream: StreamName, value_id: bytes) -> str:
+    """Programs know a broadcast of version 0.3.0 by its tag alone."""
+    return (value_id if stream.epoch else value_id[: TAG.size]).hex()
+
+
 def digest(raw: bytes) -> bytes:
     return hashlib.sha256(raw).digest()[:_HASH_BYTES]
 

@@ -1,0 +1,82 @@
+"""A program that passes its position gets new broadcasts as deliveries, and old ones not at all."""
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.wire import Past, Pong, Want
+from testbed.controller.world import World
+from testbed.known import source
+from tests.controller.test_catching_up import SMALL, group, numbers, send, tamper
+
+HEARS_BACK = """protocol hears-back
+on broadcast: send A to others
+at others on A from all: send A to all, deliver
+at origin on A from others: deliver
+"""
+
+
+def test_an_origin_greets_a_member_that_is_down_when_it_starts():
+    world = World(0, source("ring"), "crash:1", "abc")
+    for node in world.nodes:
+        node.start()
+    world.run(1)
+    send(world, "a", [0])
+    for number in 1, 2:
+        for node in world.nodes:
+            node.stop()
+        for name in "ab":
+            world[name].start()
+        world.run(3)
+        send(world, "a", [number])
+        world["c"].start()
+        world.run(1)
+    assert [(type(event), event.payload) for event in world["c"].events[1:]] == [
+        (Delivery, b"1"),
+        (Delivery, b"2"),
+    ]
+
+
+@pytest.mark.parametrize("old_copy", [False, True])
+def test_a_liar_cannot_use_a_lost_disks_mark_at_later_starts(old_copy):
+    world = group("bracha", "byzantine:1", "abcd")
+    node, copy = world["c"], world["c"].copy_disk()
+    send(world, "a", [0])
+    world.run(2)
+    stale = world["d"].machine.peers["c"].mark
+    node.crash()
+    node.put_disk_back(copy if old_copy else ())
+    node.start()
+    world.run(1)
+    send(world, "a", [1])
+    assert len(node.alarms) == old_copy
+
+    def hand_back(sender, receiver, section):
+        return [replace(section, mark=stale) if sender == "d" and isinstance(section, Past) else section]
+
+    tamper(world, hand_back)
+    node.stop()
+    send(world, "a", [2])
+    node.start()
+    world.run(2)
+    assert (type(node.events[-1]), node.events[-1].payload, len(node.alarms)) == (Delivery, b"2", old_copy)
+
+
+@pytest.mark.parametrize(("text", "fault"), [(source("bracha"), "byzantine:1"), (HEARS_BACK, "crash:1")])
+@pytest.mark.parametrize("size", [0, 600])
+def test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned(text, fault, size):
+    world = World(0, text, fault, "abcd")
+    for name in "bcd":
+        world[name].limits = Limits(history_bytes=SMALL)
+    assert world.start().settle()
+    send(world, "a", [0])
+    tamper(world, lambda _, to, section: [section] * (to != "a" or isinstance(section, Want | Pong)))
+    send(world, "a", range(1, 100), size)
+    assert numbers(world["b"]) == list(range(100))
+    world["a"].crash()
+    del world.send
+    world["a"].start()
+    world.run(15)
+    assert [numbers(node) for node in world.nodes] == [list(range(100))] * 4
+    assert len(world["a"].confirmed) == 100
