@@ -1,17 +1,19 @@
-# An origin's restart makes every member hand over old broadcasts a second time
+# An origin's restart makes members hand over old broadcasts again
 
-Status: open
+Status: fixed
 
-Rank 2: duplicates, out of order, with a small `--history` and one restart on the member's own disk. Found by the testing of the core, from a lead.
+Rank 2. Found by the testing of the core, from a lead.
 
-**Promise.** Each broadcast is delivered once, in its origin's order. A restart is only a pause. With `--after`, nothing comes as `replayed`.
+**How it showed.** An origin was killed with 500 lines in flight, and its peers delivered and pruned some. After its restart they got those
+again as `replayed`, and its own came out of order ([restart_repeats_pruned.py](scripts/core/restart_repeats_pruned.py)).
 
-**How it shows.** `scripts/core/restart_repeats_pruned.py`: four members, Bracha, `--history 1`, all with `--after`. An origin is killed with 500 lines
-in flight, and the others deliver some of them and go on broadcasting. When it starts again, the three members that never stopped
-each get 10 to 130 of its lines a second time, as `replayed` and after later ones. The origin gets its own lines out of order.
-Most trials show it, and the script makes up to five. The control has the default history.
+**Cause.** The origin skipped its own pruned slots, so their broadcasts stayed pending and were sent again. The peers had pruned the ids
+too.
 
-**Cause.** The peers have pruned the first slots, so the origin skips its own stream (`Order.skip`, controller/machine/order.py). That closes
-those instances with no value, and `Origin.on_closed` (origin.py) leaves their broadcasts pending, so they are placed in new slots, although
-a pruned slot is stable and the origin's disk says what it had put there. The peers have pruned the ids too, so `Log.deliver` (log.py) cannot
-drop the repeats, and marks them `replayed`. It needs an origin's unconfirmed broadcasts to exceed its share of the history.
+**Fix.** The origin still has what it put in each slot, and the peers' digests prove that the slot holds it. It waits ten seconds for them
+before it skips such a slot.
+
+**Cost.** Without liars, an origin now saves each slot that it has not decided at once.
+
+**Test.** In [test_needless_replays.py](../../tests/controller/test_needless_replays.py):
+`test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned`.

@@ -1,13 +1,18 @@
 # The keys of a sealed epoch stay in the data folder
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the core, from a lead.
 
-**Promise.** The data folder's files "contain the keys of epochs that are not sealed" (docs/controller.md).
+**How it showed.** After the seal and a restart, a member's old pair keys could be read from `history.db-redo`
+([void_keys_stay.py](scripts/core/void_keys_stay.py)).
 
-**How it shows.** `scripts/core/void_keys_stay.py`. Twelve seconds after the seal, and after a clean restart, all of a member's pair keys of
-epoch 1 can be read from `history.db-redo`. Links have no forward secrecy, so those keys open any recorded traffic of that epoch.
+**Cause.** Old records stayed in the redo file until later ones happened to overwrite them.
 
-**Cause.** `_saved` (controller/machine/epochs.py) blanks the keys in the new row, but `Redo` (controller/redo.py) leaves earlier records in
-the file until later ones happen to overwrite them.
+**Fix.** The row that holds keys never enters the redo file. Its old value is overwritten in the database, whose log is then emptied.
+Converting a folder wipes the redo file.
+
+**Cost.** A commit that changes the epochs waits for the database. What the file system or the drive keeps of overwritten blocks is out of
+reach.
+
+**Test.** In [test_damage.py](../../tests/controller/test_damage.py): `test_keys_that_are_void_leave_every_file_of_the_folder`.

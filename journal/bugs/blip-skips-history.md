@@ -1,0 +1,16 @@
+# Four seconds of silence turn held broadcasts into `missed`
+
+Status: fixed
+
+Rank 1. Found by the testing of controllers under crashes and restarts.
+
+**How it showed.** A member's inbound links stalled for 4 s while it caught up. It missed over 2,000 of 5,000 broadcasts that five peers
+held.
+
+**Cause.** After two unanswered seconds it jumped to the highest floor of any peer, whatever the others reported.
+
+**Fix.** Without liars, nothing is skipped that a connected peer holds. A holder that is away, or that may lie, has ten seconds, counted
+only while this member hears its group ([never-skips](never-skips.md)).
+
+**Tests.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+`test_silent_links_make_a_member_skip_nothing_that_a_peer_holds`, `test_the_only_holder_may_restart_while_a_member_fetches_from_it`.

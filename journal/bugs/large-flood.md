@@ -1,0 +1,20 @@
+# A liar's files hold up other origins' alarms
+
+Status: fixed
+
+Rank 2. Found by the testing of controllers against liars.
+
+**How it showed.** The liar broadcast 1 MiB values in all its 16 streams. Urgent alarms were printed after 1 to 6 s, against 10 ms when
+calm.
+
+**Cause.** A member took payloads in faster than its program could be given them, and the log is one queue. Origins were paced by slots, not
+by bytes.
+
+**Fix.** In a group with liars, each lane's new payloads are fetched at 8 MiB a second at most, after a burst of 4 MiB, and its streams take
+turns. Catching up is not paced. The alarms now take 6 to 19 ms.
+
+**Cost.** A correct origin in such a group is held to the same rate. The limit ignores how far the reader is, since a slow reader must hold
+up nobody.
+
+**Test.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+`test_a_liars_files_come_no_faster_for_being_in_many_streams_and_each_stream_has_its_turn`.
