@@ -3,10 +3,12 @@
 import shutil
 import subprocess
 import sys
+import threading
 from contextlib import closing
 
 import pytest
 
+from rbfoundry.controller.config import Timing
 from rbfoundry.controller.controller import ControllerStopped
 from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.machine.store import NOTE, PENDING, STREAM, VALUE
@@ -91,3 +93,30 @@ def test_keys_that_are_void_leave_every_file_of_the_folder(tmp_path, members):
                 disk.sync()
         files = b"".join(path.read_bytes() for path in tmp_path.iterdir())
     assert [b"key of epoch %d" % epoch in files for epoch in range(3)] == [False, False, True]
+
+
+async def test_a_member_whose_disk_hangs_keeps_running_and_says_so(tmp_path, monkeypatch):
+    timing = Timing(ask_again=0.2, stall=0.3, overdue=0.6)
+    sync, hangs, released = Disk.sync, threading.Event(), threading.Event()
+
+    def hanging_sync(disk):
+        if hangs.is_set():
+            assert threading.current_thread() is not threading.main_thread()
+            released.wait()
+            sync(disk)
+
+    monkeypatch.setattr(Disk, "sync", hanging_sync)
+    async with Rig(tmp_path, "eager", "a", "crash:0", timing=timing) as rig:
+        node = rig.nodes["a"]
+        for _ in range(40):  # so that the disk counts as quick
+            await node.broadcast(b"")
+        hangs.set()
+        try:
+            saved = await node.submit(b"alarm")
+            await until(lambda: saved.done() or any("disk" in text for text in rig.alarms["a"]))
+            assert node.health().members == {"a": "behind"}
+        finally:
+            released.set()
+        await saved
+        await until(lambda: node.health().members == {"a": "up"} and not node.health().warnings)
+        hangs.clear()

@@ -24,7 +24,7 @@ from rbfoundry.system.listening import bind
 from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
-# A quicker disk is waited for in the event loop, since handing over to a thread would cost as much.
+# The commits of a quicker disk are put off for a turn of the event loop, so that more can share them.
 _QUICK_SYNC_SECONDS = 0.003
 
 
@@ -182,15 +182,11 @@ class Controller:
         self._flush_due = False
         is_quick = self._syncer is not None and self._sync_seconds <= _QUICK_SYNC_SECONDS
         if self._carry_out(may_commit=not is_quick):
-            self._synced.clear()
-            if self._syncer is None:
-                self._loop.call_soon(self._on_synced, None)
-            else:
-                self._syncer.start(self._sync, self._on_synced)
+            self._start_sync()
         elif is_quick and self.machine.wants_commit and not self._sync_due:
             # First the program gets its events, and all that came during the last sync joins this one.
             self._sync_due = True
-            self._loop.call_soon(self._sync_in_the_loop)
+            self._loop.call_soon(self._commit)
 
     def _carry_out(self, *, may_commit: bool) -> bool:
         """Returns whether the store has been committed."""
@@ -216,14 +212,18 @@ class Controller:
         self._store.sync()
         self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
 
-    def _sync_in_the_loop(self) -> None:
-        self._sync_due, failure = False, None
+    def _commit(self) -> None:
+        self._sync_due = False
         if self._carry_out(may_commit=True):
-            try:
-                self._sync()
-            except Exception as error:
-                failure = error
-            self._on_synced(failure)
+            self._start_sync()
+
+    def _start_sync(self) -> None:
+        """Never in the event loop: a disk that has always been quick can still hang."""
+        self._synced.clear()
+        if self._syncer is None:
+            self._loop.call_soon(self._on_synced, None)
+        else:
+            self._syncer.start(self._sync, self._on_synced)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._synced.set()

@@ -15,6 +15,7 @@ OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it
 UNSHARED = "this member has delivered a broadcast that n - f members still lack"
 WITHHELD = "this member holds a broadcast that it cannot deliver, as it hears from too few that have it"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
+HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
 CHANGING = "a change of epoch is under way: the old keys still serve"
 HISTORY = "a change of epoch waits until n - f members of the new one have fetched the history"
@@ -49,7 +50,8 @@ class Watch:
     ) -> None:
         self.missed, self._log, self._sealing = False, log, sealing
         self._timing, self._epochs, self._streams, self._origin = timing, epochs, streams, origin
-        self._checked_at = now
+        self.syncing_since: float | None = None
+        self._checked_at = self._ticked_at = now
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
         self._behind: set[str] = set()  # members that still lacked what was stable a check earlier
         self._links: dict[str, Outbox] = {}  # by peer: the connection on which it was last compared
@@ -63,9 +65,18 @@ class Watch:
 
     def members(self, recovering: bool) -> dict[str, str]:
         config = self._epochs.newest.config
-        own = "recovering" if recovering else "behind" if self._lacks(None) else "up"
+        own = (
+            "recovering"
+            if recovering
+            else "behind"
+            if self._lacks(None) or self._hangs(self._timing.stall)
+            else "up"
+        )
         states = {peer.name: self._state(peer) for peer in self._epochs.newest.peers}
         return {name: states.get(name, own) for name in config.names}
+
+    def _hangs(self, seconds: float) -> bool:
+        return self.syncing_since is not None and self._ticked_at > self.syncing_since + seconds
 
     def _state(self, peer: Peer) -> str:
         if peer.convicted:
@@ -195,6 +206,7 @@ class Watch:
                 and self._is_offered(stream, slot)
                 for (stream, slot), began in self._stalled.items()
             ),
+            HUNG: self._hangs(self._timing.overdue),
             STUCK: self._origin.stuck,
             MISSED: self.missed,
             CHANGING: len(self._epochs.open) > 1,
@@ -204,6 +216,7 @@ class Watch:
 
     def tick(self, now: float, recovering: bool) -> list[str]:
         """Returns the warnings that have become alarms. Being outside the proof must last a while."""
+        self._ticked_at = now
         if recovering:  # it will not be level just because it gives up waiting
             self._behind.add(self._epochs.newest.config.name)
             self._note_lacking()

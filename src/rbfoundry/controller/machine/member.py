@@ -362,7 +362,7 @@ class Machine:
             self._report(now)
 
     def synced(self) -> None:
-        commit, self._syncing = self._syncing, None
+        commit, self._syncing, self._watch.syncing_since = self._syncing, None, None
         if commit is None:
             raise RuntimeError("a sync has ended that was never begun")
         self._commits.durable, self.log.durable = commit.number, commit.position
@@ -468,6 +468,7 @@ class Machine:
         self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open, newest)
         self.order.taken, self._accepted, self._committed_at = {}, [], now
         commits.next, commits.wanted = commits.next + 1, False
+        self._watch.syncing_since = now
         self.streams.write()
         self.log.write()
         self.voting.on_commit()
