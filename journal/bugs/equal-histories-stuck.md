@@ -13,5 +13,7 @@ smaller one far ahead of its peers, and past the reach of its digests.
 **Fix.** Lanes are pruned by their values' times, which are the same everywhere. Pruners also stay witnesses for far longer
 ([unequal-histories](unequal-histories.md)).
 
+**Cost.** An old value could now be pruned as soon as it was fetched, so an unread entry is safe for a quarter of a second.
+
 **Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
 `test_members_prune_two_lanes_alike_in_whatever_order_they_got_them`.

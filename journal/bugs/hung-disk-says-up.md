@@ -1,14 +1,20 @@
-# A member whose disk hangs delivers nothing, and its own health says that all is well
+# A member whose disk hangs says that all is well
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the core, from a lead.
 
-**Promise.** A member is `up` only if it is level with the group, and health warns after 10 s of a broadcast that cannot be delivered.
+**How it showed.** One member's `fdatasync` never returned. After 25 s it lacked an alarm, and its last health showed it `up` with no
+warning ([hung_disk_says_up.py](scripts/core/hung_disk_says_up.py)).
 
-**How it shows.** `scripts/core/hung_disk_says_up.py`. One member's `fdatasync` never returns. After 25 s its program still lacks an alarm that a peer has
-delivered, and its last health has every member `up`, `faults_left` 1, and no warning or alarm. Its peers do see it: as `unreachable`, or with `--slow` as `behind`.
+**Cause.** A disk that had been quick was synced in the event loop, so the member stood still. And health never looked at how long a sync
+had taken.
 
-**Cause.** `Controller._sync_in_the_loop` (controller/controller.py) syncs a quick disk in the event loop, so the whole member stands still, and an
-embedding program with it. With `--slow` the loop runs, but `Watch` (controller/machine/health.py) judges the member by what it has taken in memory,
-and nothing looks at how long a sync has been under way.
+**Fix.** Every sync runs in a thread, and the loop waits 20 ms at most for a quick disk. A member is `behind` once a sync has taken three
+seconds, and warns after ten. A disk that also hangs in a read, or in a write to the page cache, still stops the loop. Its peers then show
+it as `unreachable`.
+
+**Cost.** About 0.1 ms for each sync: a lone member accepted in 0.85 to 1.03 ms, against 0.85 to 0.91, on a loaded machine. The highest rate
+was not measured.
+
+**Test.** In [test_damage.py](../../tests/controller/test_damage.py): `test_a_member_whose_disk_hangs_keeps_running_and_says_so`.

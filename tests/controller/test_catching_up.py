@@ -377,3 +377,17 @@ def test_a_new_member_is_up_nowhere_until_it_has_the_history(phase):
         world[name].move()
     assert world.until(lambda: any(node.machine.health().members.get("d") == "up" for node in world.nodes))
     assert len(payloads(world["d"])) == 200
+
+
+def test_a_reader_that_is_a_moment_late_loses_nothing_that_was_just_fetched():
+    world = group("ring", "crash:1", "abc", c=SMALL)
+    send(world, "a", [0])
+    world["c"].stop()
+    send(world, "a", range(1, 200))
+    world["c"].reading = False
+    world["c"].start()
+    world.run(0.2)
+    assert world["c"].machine.log.durable == 200
+    world["c"].reading = True
+    world.run(1)
+    assert numbers(world["c"]) == list(range(200))

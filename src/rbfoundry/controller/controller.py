@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import socket
+import threading
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
@@ -24,8 +25,8 @@ from rbfoundry.system.listening import bind
 from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
-# The commits of a quicker disk are put off for a turn of the event loop, so that more can share them.
-_QUICK_SYNC_SECONDS = 0.003
+# The event loop waits for a quicker disk, since more inputs then share each sync. But any disk can hang.
+_QUICK_SYNC_SECONDS, _LONGEST_WAIT_SECONDS = 0.003, 0.02
 
 
 class ControllerStopped(RuntimeError):
@@ -44,7 +45,7 @@ class Controller:
     """
 
     machine_class = Machine
-    surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
+    surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes, time.thread_time)
 
     def __init__(
         self,
@@ -73,6 +74,7 @@ class Controller:
         self._timer: asyncio.TimerHandle | None = None
         self._tick_at = 0.0
         self._sync_seconds = 1.5 * _QUICK_SYNC_SECONDS  # a running mean
+        self._sync_ended = threading.Event()
         self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
         self._room, self._news, self._synced = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._told: object = None  # what those who wait for `_news` have last been told
@@ -211,15 +213,17 @@ class Controller:
         began = time.monotonic()
         self._store.sync()
         self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
+        self._sync_ended.set()
 
     def _commit(self) -> None:
         self._sync_due = False
         if self._carry_out(may_commit=True):
             self._start_sync()
+            self._sync_ended.wait(_LONGEST_WAIT_SECONDS)
 
     def _start_sync(self) -> None:
-        """Never in the event loop: a disk that has always been quick can still hang."""
         self._synced.clear()
+        self._sync_ended.clear()
         if self._syncer is None:
             self._loop.call_soon(self._on_synced, None)
         else:

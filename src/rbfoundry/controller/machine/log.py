@@ -9,7 +9,7 @@ from bisect import insort
 from collections import Counter
 from collections.abc import Iterator
 from enum import IntEnum
-from itertools import islice
+from itertools import islice, takewhile
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -41,6 +41,7 @@ _KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of
 _KEPT_LIVES = 1024
 _AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
+_READ_SECONDS = 0.25  # for which an entry that has not been read is safe from pruning
 _PRUNE_BYTES, _PRUNE_ROWS, _PRUNE_STREAMS = 256 << 10, 512, 8  # the same
 
 
@@ -97,6 +98,8 @@ class Log:
         self._store, self._streams, self._keep_bytes = store, streams, keep_bytes
         self.position = self._written = read_note(store, "position", int, 0)
         self.durable = self.position
+        self._offered = self.position  # the program has read the entries up to here, or has had its chance
+        self._last_look = 0.0, self.position  # when, and what was durable then
         self.unsure_replayed = read_note(store, "unsure", int, 0)  # UNSURE entries up to here are replayed
         self.highest = {
             flow: msgspec.msgpack.decode(data, type=Highest) for flow, data in store.scan(tables.FLOW)
@@ -232,6 +235,7 @@ class Log:
             if (entry := _decode_entry(data)).kind is not Kind.BLANK:
                 events.append(event := self._event(position, entry))
                 size += 0 if isinstance(event, Missed) else len(event.payload)
+        self._offered = max(self._offered, position)
         return events, position
 
     def _event(self, position: int, entry: Entry) -> Event:
@@ -253,6 +257,10 @@ class Log:
     def too_large(self) -> bool:
         return self._prunable and self._sizes.total() > self._keep_bytes
 
+    def tick(self, now: float) -> None:
+        if now > self._last_look[0] + _READ_SECONDS:
+            self._offered, self._last_look = max(self._offered, self._last_look[1]), (now, self.durable)
+
     def prune(self) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
         if not self.too_large:
@@ -265,7 +273,7 @@ class Log:
             )
             if size > share and (streams := self._prune_origin(origin, max(excess, 1))):
                 return streams
-        self._prunable = self.durable < self.position
+        self._prunable = self._offered < self.position
         return []
 
     def _prune_origin(self, origin: str, excess: int) -> list[Stream]:
@@ -273,9 +281,9 @@ class Log:
         streams = sorted(self._streams.by_origin[origin], key=lambda stream: (stream.latest, stream.id))
         newest = {stream.flow: stream for stream in streams if stream.base}
         stops = {stream: stream.base - (newest[stream.flow] is stream) for stream in streams if stream.size}
-        firsts = [row for stream, stop in stops.items() for row in self._oldest(stream, stop, 1)]
+        firsts = [row for stream, stop in stops.items() for row in self._spare(stream, stop, 1)]
         streams = [row.stream for row in sorted(firsts, key=attrgetter("time"))[:_PRUNE_STREAMS]]
-        rows = (self._oldest(stream, stops[stream], _PRUNE_ROWS) for stream in streams)
+        rows = (self._spare(stream, stops[stream], _PRUNE_ROWS) for stream in streams)
         for row in islice(heapq.merge(*rows, key=attrgetter("time")), _PRUNE_ROWS):
             if excess <= 0:
                 break
@@ -284,10 +292,15 @@ class Log:
             summaries.fold(self._store, stream)
         return streams
 
+    def _spare(self, stream: Stream, stop: int, limit: int) -> Iterator[_Row]:
+        """An old value that has just been fetched stays for a prompt reader."""
+        rows = self._oldest(stream, stop, limit)
+        return takewhile(lambda row: VALUE_ROW.unpack_from(row.data)[0] <= self._offered, rows)
+
     def _oldest(self, stream: Stream, stop: int, limit: int) -> Iterator[_Row]:
-        """The first values below `stop`. One that has just been fetched stays until it can be read."""
+        """The first values below `stop`."""
         for key, data in self._store.scan(stream.value_key, limit=limit):
-            if (slot := int.from_bytes(key)) < stop and VALUE_ROW.unpack_from(data)[0] <= self.durable:
+            if (slot := int.from_bytes(key)) < stop:
                 raw = data[VALUE_ROW.size :]
                 yield _Row(read_value(raw).time if raw else 0, stream, slot, data)
 

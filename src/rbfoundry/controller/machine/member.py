@@ -338,6 +338,7 @@ class Machine:
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
+        self.log.tick(now)
         for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
         self._seal_due = True
