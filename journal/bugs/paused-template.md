@@ -1,6 +1,6 @@
 # A paused `live-template` process holds a request for ever, beside idle healthy workers
 
-Status: open
+Status: fixed
 
 Rank 2: a hang. Found by the testing of the core.
 
@@ -15,3 +15,8 @@ of another machine are idle, and `status` has no warning about it. The control e
 deadline, but `Forker.close` waits with no limit for the other end to close. The worker goes on polling, so
 `Scheduler._running_jobs` counts on the job, and no limit on a job's time exists anywhere. By the code, a paused forker, or a
 paused child that holds a check, a resize or an audit (`Offload.in_child`), holds its job in the same way.
+
+**Fix.** A job whose processes get no CPU time for 4 s goes to another worker as well, and after 30 s it is started again ([stranded-job.md](stranded-job.md)).
+So the move takes 4 s here, where that of a paused worker takes 1.5 s.
+
+**Test.** `test_a_job_advances_only_while_its_child_computes` in [test_setbacks.py](../../tests/worker/test_setbacks.py).

@@ -1,6 +1,6 @@
 # A restore turns a verified check into `inconclusive` for good, if one worker starts before the rest
 
-Status: open. Rank 2. Found by the testing of the operator's tools.
+Status: fixed. Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** A restored ledger keeps its answers, and proves its passes again by itself. Roles may start in any order, and proofs to redo stay queued.
 
@@ -13,4 +13,9 @@ It repeated 2 of 2. With `--control` the workers start together, and it is verif
 withdrawal does the same. `_offer` (catalog/application.py) also takes a `reprove/` job out of the queue when its evidence is inconclusive, which
 would leave a protocol out of its old answers.
 
-**A possible fix.** Keep a redone pass queued until it is decided, and try it again when the workers have changed or after a rest.
+**Fix.** The job of a check that had been decided is marked as redone. Its re-check has no limit on time, and if it runs out of memory it is handed back, with
+that reason in `status`. A proof to redo is offered only once it is decided ([pause-loses-redone-proof.md](pause-loses-redone-proof.md)).
+
+**Test.** `test_a_check_to_redo_that_has_too_few_shards_stays_queued` in [test_setbacks.py](../../tests/worker/test_setbacks.py).
+
+**Cost.** On a cluster that stays too small, the check is tried again and again until it is cancelled.

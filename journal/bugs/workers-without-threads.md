@@ -1,6 +1,6 @@
 # Workers that cannot start a thread hold a search for ever, and get sound protocols rejected
 
-Status: open
+Status: fixed
 
 Rank 2: a hang, or a wrong `none-found`, after a machine reaches its limit of tasks (`TasksMax`, a container's pid limit).
 Found by the testing of the core, from a lead.
@@ -26,3 +26,9 @@ The control finds each in under 0.1 s of search.
   `Candidates.prune` rejects the text. The same holds for a resize, which then counts as tried.
 
 By the code, `Offload.in_child` also needs a new thread to reap its child, and leaves a zombie without one.
+
+**Fix.** A thread that cannot start is the worker's own trouble, so the job is handed back at no cost. A worker whose search fails that way says so in its polls, and
+others get its work. Children are reaped without a thread.
+
+**Tests.** `test_a_worker_that_cannot_start_a_thread_says_so` in [test_setbacks.py](../../tests/worker/test_setbacks.py), and `test_a_resizing_that_failed_is_not_taken_as_tried` in
+[test_proving.py](../../tests/worker/test_proving.py).

@@ -74,3 +74,12 @@ def test_a_leader_that_no_worker_can_reach_is_replaced(active_has_workers):
 
     expected = None if active_has_workers else pytest.approx(timing.STRANDED, abs=0.5)
     assert seconds_to_lead(standby, 0, pulsing) == expected
+
+
+def test_of_two_processes_with_one_number_only_the_newer_takes_the_lead_at_once():
+    first = Succession(1, 0)
+    assert first.is_due(0)
+    assert first.won(Leader(), Leader(1, 1))
+    assert seconds_to_lead(first, 0, lambda now: Leader(1, 2, 1 + int(now / 0.15))) is None
+    assert not first.won(Leader(1, 2, 5), Leader(1, 2, 6))
+    assert seconds_to_lead(first, 100, lambda now: Leader(1, 2, 999)) < timing.WARY_TAKEOVER

@@ -7,11 +7,14 @@ import signal
 import time
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import AuditJob, LiveJob, ReproveJob, encode, text_digest
+from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ReproveJob, ResizeJob, encode, text_digest
+from rbfoundry.core.verdict import Reason
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled, SearchOrder
 from rbfoundry.search.searcher import Searcher
@@ -68,6 +71,27 @@ def test_a_proof_to_redo_that_is_not_decided_stays_queued(monkeypatch):
     monkeypatch.setattr(proving, "recheck", lambda *given, **_: recheck(*given, seconds=0))
     assert isinstance(job, ReproveJob)
     assert (catalog.work(job).setback, catalog.jobs) == ("unable", [job])
+
+
+def test_a_check_to_redo_that_has_too_few_shards_stays_queued(monkeypatch):
+    catalog, own = Catalog(), evidence("bracha", note=None)
+    catalog.do(c.SubmitCheck(CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1"))))
+    catalog.do(c.SaveCheck(catalog.stamp, "k", own.verdict.body, own))
+    catalog.do(c.Restored("origin"), "operator")
+    (job,) = catalog.jobs
+    full = proving.evidence_of(
+        own.verdict.source, own.verdict.result().doubted(Reason.MEMORY_LIMIT, ""), None
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(proving.Prover, "evidence", AsyncMock(return_value=full))
+        assert (catalog.work(job).setback, catalog.ask(c.GetCheck("k")).state) == ("unable", "queued")
+    catalog.work(job)
+    assert catalog.ask(c.GetCheck("k")).result().outcome == "verified"
+
+
+def test_a_child_that_fails_before_it_computes_does_not_count_against_its_job(monkeypatch):
+    monkeypatch.setattr("rbfoundry.system.processes._become", lambda _: os.close(-1))
+    assert Catalog().work(ResizeJob("resize/x", (), (LIAR,))).setback == "unable"
 
 
 def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypatch, tmp_path):
@@ -138,6 +162,20 @@ def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():
     worker = shift(Catalog(), Deposed(), epoch=2)
     asyncio.run(worker._poll())
     assert worker._orders == Orders()
+
+
+def test_a_worker_that_cannot_start_a_thread_says_so(monkeypatch):
+    monkeypatch.setattr("threading.Thread.start", Mock(side_effect=RuntimeError("can't start new thread")))
+
+    async def run():
+        worker = shift(Catalog())
+        async with worker._tasks:
+            worker._orders = Orders(SearchOrder(1, "crash:1/04", 1, 0, Advice()))
+            worker._direct_searches()
+        monkeypatch.undo()
+        return worker._heartbeat().stalled
+
+    assert "thread" in asyncio.run(run())
 
 
 def test_a_search_that_is_dropped_gives_up_its_memory():

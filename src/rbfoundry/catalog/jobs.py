@@ -105,7 +105,8 @@ def reopen_check(tables: Tables, record: CheckRecord) -> None:
         tables.load.put(record.job.engineer, tables.load[record.job.engineer] + 1)
         tables.counts.open_requests += 1
     tables.checks.put(record.job.id, CheckRecord(record.job, "queued", has_slot=has_slot))
-    enqueue(tables, record.job)
+    redone = tables.format >= 5 and unpack_verdict(record.body).outcome is not Outcome.INCONCLUSIVE
+    enqueue(tables, replace(record.job, redone=redone))
 
 
 def is_doubted(tables: Tables, record: CheckRecord) -> bool:

@@ -220,10 +220,11 @@ class LiveJob(Job, frozen=True):
 
 
 class CheckJob(Job, frozen=True):
-    """Check an engineer's file."""
+    """Check an engineer's file. It is `redone` after a restore or withdrawal, if it had been decided."""
 
     engineer: str
     question: CheckQuestion
+    redone: bool = False
 
 
 class ReproveJob(Job, frozen=True):

@@ -131,8 +131,8 @@ class Coordinator:
 
     async def _take_lead(self) -> None:
         while await self._due.wait():
-            leader = await self.catalog.submit(TakeLead(self.number, self.leader))
-            self._won = leader if leader.number == self.number else None
+            leader = await self.catalog.submit(TakeLead(self.number, seen := self.leader))
+            self._won = leader if self._succession.won(seen, leader) else None
             self._due.clear()
             self._tried.set()
 

@@ -16,6 +16,13 @@ class Succession:
         self._number, self._quiet_since = number, now
         self._deposed_at = self._misled_at = self._polled_at = self._greeted_at = -math.inf
         self._stranded_since = self._missed_at = math.inf
+        self._has_led = False
+
+    def won(self, seen: Leader, leader: Leader) -> bool:
+        """Whether `leader` came of this one's bid to replace `seen`. Another process may have its number."""
+        won = leader == Leader(self._number, seen.epoch + 1)
+        self._has_led |= won
+        return won
 
     def saw(self, leader: Leader, asked: float, now: float) -> None:
         """While the ledger is slow, the leader may be unable to write, and its beacon will do."""
@@ -53,14 +60,17 @@ class Succession:
         return timing.LOOK / 3 if self._quiet_since < self._missed_at < math.inf else timing.LOOK
 
     def is_due(self, now: float) -> bool:
-        """The first coordinator leads a new ledger, and one that has restarted resumes its own lead."""
+        """The first coordinator leads a new ledger, and one that has restarted resumes its own lead.
+
+        It does so once, or two processes with one number would take turns for ever.
+        """
         wary = now - self._deposed_at < timing.WARY or not self.leader.pulse
         stopped = timing.CONFIRMED <= now - self._missed_at < timing.QUICK_FOR
         usual = (
             timing.QUICK_TAKEOVER if stopped and now - self._misled_at > timing.MISLED else timing.TAKEOVER
         )
         return (
-            (self.leader.number or 1) == self._number
+            ((self.leader.number or 1) == self._number and not self._has_led)
             or now - self._quiet_since > (timing.WARY_TAKEOVER if wary else usual)
             or now - self._stranded_since > timing.STRANDED
         )

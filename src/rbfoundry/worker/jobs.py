@@ -46,7 +46,7 @@ from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
 from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
-from rbfoundry.worker.proving import Prover, is_decided, recheck_within
+from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
 
 AUDIT_SECONDS = 60.0
@@ -177,7 +177,11 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
         nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
         await session.write(c.SaveCheck(session.stamp, job.id, pack_body(nothing.to_json()), None))
         return
-    evidence = await prover.evidence(source, model, None, reduce, question.max_states, question.shards)
+    limits = reduce, question.max_states, question.shards
+    seconds = None if job.redone else RECHECK_SECONDS
+    evidence = await prover.evidence(source, model, None, *limits, recheck_seconds=seconds)
+    if job.redone and (verdict := evidence.verdict.result()).reason is Reason.MEMORY_LIMIT:
+        raise Unable(f"it was decided once, but needs more workers than it now had: {verdict.detail}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
     await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
 

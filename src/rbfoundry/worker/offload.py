@@ -38,13 +38,17 @@ class Killed(ChildFailed):
     """A signal from outside ended it, as the kernel's does when the machine is out of memory."""
 
 
+_SHORTAGES = Unable, OSError, MemoryError, ImportError
+"""A library that cannot be loaded, for lack of files or memory, raises the last."""
+
+
 def setback_of(error: Exception) -> Setback:
     """Only what the computation itself did counts against a job."""
     if isinstance(error, Killed):
         return "killed"
     # Python has no error of its own for a thread that cannot start.
     no_thread = isinstance(error, RuntimeError) and "thread" in str(error)
-    return "unable" if no_thread or isinstance(error, Unable | OSError | MemoryError) else "crashed"
+    return "unable" if no_thread or isinstance(error, _SHORTAGES) else "crashed"
 
 
 class Offload:
@@ -99,6 +103,8 @@ class Offload:
                 raise OutOfTime(f"the {name} used up its {cpu_seconds:g} s of CPU time") from None
             if code < 0 and -code not in _OWN_SIGNALS:
                 raise Killed(f"the {name} was killed, perhaps for lack of memory") from None
+            if code >= 0:  # The computation's own errors are reported, so it was never reached.
+                raise Unable(f"the {name} ended without a result: it may lack files or memory") from None
             raise ChildFailed(f"the {name} crashed, and ended without a result") from None
         if problem is not None:
             raise Unable(problem) if local else ChildFailed(problem)
