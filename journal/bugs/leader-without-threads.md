@@ -1,6 +1,6 @@
 # A leader that cannot start a thread rejects every larger command, and goes on leading
 
-Status: open
+Status: fixed
 
 Rank 2: one replica at its limit of tasks or memory stops all proofs and checks. Found by the testing of the core, under load with limits on memory.
 
@@ -15,3 +15,11 @@ seconds, the active coordinator also exited with a traceback, when its report go
 (net/transport.py) turns the error into a refusal, and `LedgerClient._call` takes every refusal for the application's final rejection. Small commands
 still pass, so nothing unseats the leader. `Coordinator._report` (coordinator/process.py) survives only `Fenced`. By the code, `vet`
 (ledger/state.py) also turns a `MemoryError` into a rejection, where `apply` treats it as the machine's failure.
+
+**Fix.** A leader that cannot start a thread vets the command, or reads the snapshot, on its loop. A lack of memory while vetting ends its life, as it does
+while applying, and the client tries the next leader.
+
+**Tests.**
+
+- `test_a_leader_that_cannot_start_a_thread_vets_all_the_same` in [test_vetting.py](../../tests/ledger/test_vetting.py)
+- `test_a_lack_of_memory_ends_the_leaders_life_and_rejects_no_command` in [test_vetting.py](../../tests/ledger/test_vetting.py)

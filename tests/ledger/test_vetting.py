@@ -8,7 +8,7 @@ import threading
 import time
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -86,6 +86,26 @@ def test_processes_take_over_when_bulk_is_heavy_and_may_die_or_hang(monkeypatch,
                 await asyncio.sleep(0.01)
 
     uvloop.run(main())
+
+
+def test_a_leader_that_cannot_start_a_thread_vets_all_the_same(monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    async def main():
+        with monkeypatch.context() as limited:
+            limited.setattr(threading.Thread, "start", refuse)
+            assert (await Intake(Measuring()).vet(bytes(897), bulk=False)).answer.startswith(b"897 ")
+
+    uvloop.run(main())
+
+
+def test_a_lack_of_memory_ends_the_leaders_life_and_rejects_no_command():
+    leader = leading(AsyncMock())
+    leader.fail = Mock()
+    intake = Intake(SimpleNamespace(vet=Mock(side_effect=MemoryError)))
+    answer = uvloop.run(intake.submit(leader, wire.Submit(b"", 0, 0, bytes(897)), "worker"))
+    assert (answer, leader.fail.call_count) == (wire.Redirect(None), 1)
 
 
 def test_the_event_loop_goes_on_while_a_command_is_vetted():

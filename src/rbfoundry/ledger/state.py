@@ -215,6 +215,8 @@ def _slots(table: Reader, session: bytes, numbers: range) -> list[bytes]:
 def vet(application: Vetting | None, command: bytes) -> Outcome:
     try:
         return Outcome(b"" if application is None else application.vet(command))
+    except MACHINE_FAILURES:
+        raise
     except Exception as error:
         return _rejection(error)
 

@@ -9,15 +9,17 @@ import logging
 import multiprocessing
 import os
 import time
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from rbfoundry.ledger.application import Application, Vetting
 from rbfoundry.ledger.space import Room
-from rbfoundry.ledger.state import Command, Outcome, vet
+from rbfoundry.ledger.state import MACHINE_FAILURES, Command, Outcome, vet
 from rbfoundry.ledger.timing import HOLD_SECONDS, VET_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.replica.life import Life
+from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
 BULK_AT_ONCE = 24
@@ -57,6 +59,9 @@ class Intake:
                 if life.machine.leadership is None or not life.has_room(Room.BULK):
                     return await life.locate()
                 return await self._save(life, request, role)
+        except MACHINE_FAILURES as error:  # It says nothing of the command, which another leader will take.
+            life.fail(error)
+            return wire.Redirect(None)
         finally:
             self._waiting_bytes[bulk] -= size
 
@@ -83,10 +88,10 @@ class Intake:
                 )
                 async with asyncio.timeout(VET_SECONDS):  # A pool cannot fail cleanly with a cancelled job.
                     return await asyncio.shield(asyncio.wrap_future(pool.submit(vet, self._vetting, command)))
-            except (BrokenExecutor, OSError) as error:
+            except (RuntimeError, OSError) as error:
                 if pool is self._pool:
                     _log.warning("a vetting process failed, and all will be replaced: %r", error)
                     for process in multiprocessing.active_children():
                         process.kill()
                     self.close()
-        return await asyncio.to_thread(vet, self._vetting, command)
+        return await off_the_loop(partial(vet, self._vetting, command))

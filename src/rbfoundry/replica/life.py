@@ -151,7 +151,7 @@ class Life:
                 raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
             await self._flush()
         except (OSError, DiskUnusable) as error:
-            self._fail(error)
+            self.fail(error)
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
@@ -206,10 +206,10 @@ class Life:
         try:
             yield
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
         self._ask_for_turn()
 
-    def _fail(self, error: Exception) -> None:
+    def fail(self, error: Exception) -> None:
         """After an error nothing more leaves this life, since its memory and its disk may disagree."""
         self._ended = True
         if not self.failure.done():
@@ -243,7 +243,7 @@ class Life:
             else:
                 self._apply()
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
         in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
         if (leader := machine.leader if in_touch else None) != self._leader:
             self._leader = leader
@@ -265,7 +265,7 @@ class Life:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
 
     async def _serve(self, begin: Callable[[Callable[[Outcome | None], None]], None]) -> wire.Answer:
         answer: asyncio.Future[Outcome | None] = self._loop.create_future()
@@ -283,7 +283,7 @@ class Life:
 
     def _synced(self, job: SyncJob, error: Exception | None) -> None:
         if error is not None:
-            self._fail(error)
+            self.fail(error)
             return
         self._syncing = False
         self._volume.log.end_sync(job)
@@ -398,7 +398,7 @@ class Life:
         def finished(task: asyncio.Task[None]) -> None:
             self._tasks.discard(task)
             if not task.cancelled() and isinstance(error := task.exception(), Exception):
-                self._fail(error)
+                self.fail(error)
 
         task = self._loop.create_task(work)
         self._tasks.add(task)

@@ -8,6 +8,7 @@ import os
 import shutil
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from rbfoundry.ledger.disk import Identity, Position
@@ -15,6 +16,7 @@ from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, TRANSFER_SECONDS
 from rbfoundry.net.ledger_wire import Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused
+from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.durable import sync_path
 
 CHUNK_BYTES = 4 << 20
@@ -48,8 +50,8 @@ class Lender:
             raise Refused("that snapshot is no longer on loan")
         lent.used_at = time.monotonic()
         try:
-            return await asyncio.to_thread(
-                _chunk, self._volume.folder / fetch.loan / fetch.file, fetch.offset
+            return await off_the_loop(
+                partial(_chunk, self._volume.folder / fetch.loan / fetch.file, fetch.offset)
             )
         except OSError as error:
             raise Refused(f"cannot read the snapshot: {error}") from error
