@@ -1,10 +1,13 @@
 /* The controller's rules for lives and epochs, around one slot of Bracha's protocol.
  *
  * Three correct members run it, and the fourth is the origin and a liar. Until the run turns calm, the liar
- * may add its word to any count, members restart, lose their disks, seal the epoch and drop it. After that
- * the liar is silent, and a vote counts only while its sender still has the instance and so repeats it.
+ * may add its word to any count and carry a value into the next epoch, and members restart, lose their
+ * disks and seal the epoch. After that the liar is silent, a vote counts only while its sender still has the
+ * instance and so repeats it, and once one member has sealed, all do. The next epoch's protocol is taken to
+ * work: a parcel reaches every member that has sealed.
  *
- * Checked: no two members take different values, and when nothing is left to do, all or none have delivered.
+ * Checked: no two members take different values unless the liar has carried one, and when nothing is left to
+ * do, all have delivered the same values.
  * With EPOCHS no disk is lost, and without it no epoch is sealed, which keeps each run to a few seconds.
  * Each PLANT_ macro takes one rule out, and must lead to a violation.
  *
@@ -20,28 +23,23 @@ byte lock[2 * N];   /* by member and type: the value voted for, 1 or 2 */
 byte ever[2 * N];   /* the same as a set: votes that may still arrive */
 bit counted[2 * N]; /* a peer has acted on the vote, and holds its receipt */
 byte taken[N];
-bit proven[N], delivered[N], closed[N], sealed[N], taken_when_sealed[N];
-bit calm;
+byte delivered[N];  /* a set of values */
+byte parcels;       /* the same, of those that have been carried */
+bit proven[N], closed[N], sealed[N], handed_over[N];
+bit calm, liar_carried;
 
 #define AT(i, type) (2 * (i) + (type))
 #define LIAR (!calm)
 #define HAS(j, type, v) ((calm -> (lock[AT(j, type)] == v && !closed[j]) : (ever[AT(j, type)] & v) != 0))
 #define VOTES(type, v) (HAS(0, type, v) + HAS(1, type, v) + HAS(2, type, v) + LIAR)
 #define HOLDERS(v) ((taken[0] == v) + (taken[1] == v) + (taken[2] == v) + LIAR)
-#define STABLE(i) (taken[i] && HOLDERS(taken[i]) >= 3)
+#define STABLE(i) (taken[i] && (taken[0] > 0) + (taken[1] > 0) + (taken[2] > 0) + LIAR >= 3) /* reports hold only counts */
 #define MAY(i, v) (!closed[i] && (taken[i] == 0 || taken[i] == v))
-#define LEVEL(i, j) (sealed[j] && (taken[i] -> (taken[j] != 0) : !taken_when_sealed[j]))
 
 #ifdef PLANT_ONE_WITNESS
 #define WITNESSES 1
 #else
 #define WITNESSES 2
-#endif
-
-#ifdef PLANT_DELIVER_WHEN_SEALED
-#define SURE(i) (proven[i])
-#else
-#define SURE(i) (proven[i] && !sealed[i])
 #endif
 
 #ifdef PLANT_CLOSE_ON_DELIVERY
@@ -50,10 +48,10 @@ bit calm;
 #define MAY_CLOSE(i) (delivered[i] && STABLE(i))
 #endif
 
-#ifdef PLANT_DROP_WHEN_SEALED
-#define MAY_DROP(i) (sealed[i])
+#ifdef PLANT_NO_CARRY_WHEN_SEALED
+#define MAY_CARRY(i) false
 #else
-#define MAY_DROP(i) (LEVEL(i, 0) && LEVEL(i, 1) && LEVEL(i, 2) && (!taken[i] || delivered[i]))
+#define MAY_CARRY(i) (sealed[i] && taken[i] && !handed_over[i] && !(parcels & taken[i]))
 #endif
 
 inline count(type, v) {
@@ -73,7 +71,24 @@ inline vote(i, type, v) {
 
 inline take(i, v) {
     taken[i] = v;
-    assert((taken[0] | taken[1] | taken[2]) == v)
+    assert(liar_carried || (taken[0] | taken[1] | taken[2]) == v)
+}
+
+/* Its votes may still arrive, but it casts and repeats none. */
+inline seal(i) {
+    sealed[i] = 1;
+    lock[AT(i, ECHO)] = 0;
+    lock[AT(i, READY)] = 0;
+    closed[i] = 1
+}
+
+/* A parcel fills the slot. A member that has another value there delivers both, and carries its own. */
+inline land(i, v) {
+    taken[i] = (taken[i] -> taken[i] : v);
+    delivered[i] = delivered[i] | taken[i] | v;
+#ifndef PLANT_NO_ANSWER_WHEN_SEALED
+    parcels = parcels | taken[i]
+#endif
 }
 
 /* A vote that no peer has acted on goes with the old connections. */
@@ -96,18 +111,21 @@ inline forget(i, type, recalled) {
     :: d_step { MAY(i, v) && !lock[AT(i, READY)] && VOTES(ECHO, v) >= 3 -> count(ECHO, v); vote(i, READY, v) } \
     :: d_step { MAY(i, v) && !lock[AT(i, READY)] && VOTES(READY, v) >= 2 -> count(READY, v); vote(i, READY, v) } \
     :: d_step { MAY(i, v) && !proven[i] && VOTES(READY, v) >= 3 -> count(READY, v); take(i, v); proven[i] = 1 } \
-    :: d_step { !taken[i] && HOLDERS(v) >= WITNESSES -> take(i, v) }
+    :: d_step { !taken[i] && HOLDERS(v) >= WITNESSES -> take(i, v) } \
+    :: d_step { sealed[i] && (parcels & v) && !(delivered[i] & v) -> land(i, v) }
 
 active [N] proctype member() {
 end:
     do
     STEPS(_pid, 1)
     STEPS(_pid, 2)
-    :: d_step { taken[_pid] && !delivered[_pid] && (SURE(_pid) || STABLE(_pid)) -> delivered[_pid] = 1 }
+    :: d_step { taken[_pid] && !delivered[_pid] && (proven[_pid] || STABLE(_pid)) -> delivered[_pid] = taken[_pid] }
     :: d_step { !closed[_pid] && MAY_CLOSE(_pid) -> closed[_pid] = 1 }
 #ifdef EPOCHS
-    :: d_step { !calm && !sealed[_pid] -> sealed[_pid] = 1; taken_when_sealed[_pid] = taken[_pid] != 0 }
-    :: d_step { !calm && MAY_DROP(_pid) -> closed[_pid] = 1 }
+    :: d_step { !sealed[_pid] && (!calm || sealed[0] || sealed[1] || sealed[2]) -> seal(_pid) }
+    :: d_step { sealed[_pid] && !handed_over[_pid] && (!taken[_pid] || STABLE(_pid)) -> handed_over[_pid] = 1 }
+    :: d_step { MAY_CARRY(_pid) -> parcels = parcels | taken[_pid] }
+    :: d_step { LIAR && sealed[_pid] && !(parcels & 2) -> parcels = parcels | 2; liar_carried = 1 }
 #else
     /* A restart on an empty disk. */
     :: d_step {

@@ -262,3 +262,21 @@ def test_nothing_is_added_to_an_epoch_without_signers_once_all_have_had_the_same
     world["c"].move()
     world.run(30)
     assert [payloads(node) for node in world.nodes] == [[b"old"]] * 3
+
+
+def test_members_with_new_disks_do_not_wait_to_answer_a_parcel_that_was_answered_long_ago():
+    world = begin(BRACHA, ONE, "abcd")
+    liar = turn(world, "d", 1, 2)
+    world.run(1)
+    liar.vote("abc", stream("d"), 0, A, value(1, b"open"))
+    change(world, BRACHA, ONE, "abcd")
+    carry(world, liar, "abc", stream("d"), world.signed(stream("d"), 0, value(2, b"closed")))
+    world.run(20)
+    for name in "ab":
+        world[name].crash()
+        world[name].put_disk_back()
+        world[name].start()
+        world.run(30)
+    for node in world.nodes:
+        assert set(payloads(node)) == {b"open", b"closed"}
+        assert [node.machine.health().members[name] for name in "abc"] == ["up"] * 3

@@ -14,7 +14,7 @@ MODEL = DATA.parent / "controller/lives.pml"
 PLANTS = sorted(set(re.findall(r"\bPLANT_[A-Z_]+", MODEL.read_text())))
 
 
-@pytest.mark.parametrize(("macros", "states"), [([], 98_861), (["EPOCHS"], 967_791)])
+@pytest.mark.parametrize(("macros", "states"), [([], 98_861), (["EPOCHS"], 2_568_291)])
 def test_the_rules_hold(macros, states):
     assert run_spin(MODEL, macros) == ("holds", states)
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Sequence
 from itertools import combinations_with_replacement
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -89,7 +90,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     faults: tuple[str, ...]
     members: tuple[Member, ...]
     key_set: str  # names the keys that were made with this file
-    issued: int  # when they were made, in seconds since 1970
+    issued: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]  # when they were made, in seconds since 1970
     foundry: str | None = None  # the public key, in hex, that signs this group's bundles
     protocol: str | None = None  # the fingerprint of the only protocol that this epoch may run
     signers: dict[str, str] = {}  # as in `Roster`

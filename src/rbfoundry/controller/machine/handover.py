@@ -27,6 +27,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads, read_payload
+from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.signatures import Parcel, is_authentic, unpack
 from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
 from rbfoundry.controller.machine.streams import Stream, Streams
@@ -116,6 +117,22 @@ class Handover:
             epoch.handed_over[name] = landed
             self._epochs.save()
 
+    def last_word(self, peer: Peer) -> tuple[int, int]:
+        said = [
+            (each.number, each.handed_over[peer.name])
+            for each in self._epochs.open
+            if peer.name in each.handed_over
+        ]
+        return max(said, default=(0, 0))
+
+    def _keep_its_word(self) -> None:
+        """Peers hold a member to what it said with a disk that it has lost, so it would carry in vain."""
+        epoch = self._epochs.open[0]
+        if said := epoch.vouched(
+            lambda peer: peer.handed_over[1] + 1 if peer.handed_over[0] == epoch.number else 0
+        ):
+            self.on_finished(epoch.config.name, epoch.number, said - 1)
+
     def on_confirmed(self, value_id: bytes) -> None:
         if (key := self._on_the_way.pop(value_id, None)) is not None and key in self._kept:
             if self._kept[key].why == _VOTED:
@@ -132,6 +149,7 @@ class Handover:
         if now < self._checked_at + self._limits.timing.lag:
             return
         self._checked_at = now
+        self._keep_its_word()
         if not self._origin.ready or 1 + len(epoch.present()) < epoch.quorum:
             self._spread_at = now
             return
@@ -276,7 +294,7 @@ class Handover:
             return stream.delivered > parcel.slot
         if stream.taken == parcel.slot < stream.overtaken:
             return False  # the slot's own value must be fetched, or be reported as missed
-        disputed = self._digest(stream, parcel.slot) not in (None, digest(parcel.raw))
+        disputed = bool(parcel.rival) or self._digest(stream, parcel.slot) not in (None, digest(parcel.raw))
         return disputed or not self._order.awaits(stream, parcel.slot, parcel.value)
 
     def _place(self, parcel: Parcel) -> bool:
@@ -294,7 +312,8 @@ class Handover:
             fits = summary is not None and summary.start <= slot < summary.stop
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
-            self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
+            own = self._parcel(stream, slot, self._streams.value(stream, slot))
+            self._keep(own._replace(rival=parcel.raw), _DISPUTED)
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits

@@ -246,7 +246,7 @@ class Log:
         value = read_value(self._streams.value(stream, entry.slot))
         payload = read_payload(self._store, stream.id, entry.slot, value)
         if stream.name.lane == CARRY:
-            source, _, _, value, payload = unpack(payload, stream.name.epoch)[-1]
+            source, _, _, value, payload, _ = unpack(payload, stream.name.epoch)[-1]
             origin = StreamName.read(source).origin
         value_id, version = shown_id(stream.name, entry.id), f"{value.time:016x}{entry.id.hex()}"
         if entry.kind is Kind.NEW or (entry.kind is Kind.UNSURE and position > self.unsure_replayed):

@@ -139,7 +139,9 @@ class Machine:
         peer = self.peers[name]
         peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
         peer.reports, peer.pruned, peer.status, peer.listed, peer.owed = {}, {}, None, False, {}
-        peer.say(wire.Hello(self.life, self.recovery.wants_answer(peer), peer.mark))
+        peer.say(
+            wire.Hello(self.life, self.recovery.wants_answer(peer), peer.mark, self.handover.last_word(peer))
+        )
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
@@ -209,6 +211,7 @@ class Machine:
                 for each in self.peers.values():
                     self._hang_up(each)
             case wire.Hello():
+                peer.handed_over = max(peer.handed_over, section.handed_over)
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self.origin.on_new_life()
             case wire.Sent():

@@ -27,6 +27,7 @@ class Peer:
         self.past: Past | None = None
         self.answered = 0  # the epoch of the keys under which it last did
         self.sent: dict[bytes, int] = {}
+        self.handed_over = 0, 0  # in which epoch, and after how many parcels
         self.recalled = 0  # how many votes
 
         # What this member can say about the peer's earlier lives.

@@ -29,7 +29,7 @@ from rbfoundry.controller.machine.wire import (
     read_value,
 )
 
-_decode_parcel = msgspec.msgpack.Decoder(tuple[StreamId, Count, RawValue, bytes]).decode
+_decode_parcel = msgspec.msgpack.Decoder(tuple[StreamId, Count, RawValue, bytes, RawValue]).decode
 
 
 class Parcel(NamedTuple):
@@ -40,10 +40,13 @@ class Parcel(NamedTuple):
     raw: bytes
     value: Value
     payload: bytes
+    rival: bytes = b""  # another value that the origin has signed for the slot, which voids its order
 
     def packed(self) -> bytes:
         """As the payload of a value in a carry lane."""
-        return encode((self.stream, self.slot, self.raw, self.payload if self.value.size else b""))
+        return encode(
+            (self.stream, self.slot, self.raw, self.payload if self.value.size else b"", self.rival)
+        )
 
 
 def unpack(packed: bytes, epoch: int) -> list[Parcel]:
@@ -51,14 +54,14 @@ def unpack(packed: bytes, epoch: int) -> list[Parcel]:
     layers: list[Parcel] = []
     while True:
         try:
-            stream, slot, raw, payload = _decode_parcel(packed)
+            stream, slot, raw, payload, rival = _decode_parcel(packed)
         except (ValueError, msgspec.DecodeError):
             raise Malformed("a parcel that cannot be read") from None
         name, value = StreamName.read(stream), read_value(raw)
         if name.epoch >= epoch or len(payload) != value.size:
             raise Malformed("a parcel of no earlier epoch, or without its payload")
         packed, epoch = payload or value.body, name.epoch
-        layers.append(Parcel(stream, slot, raw, value, packed))
+        layers.append(Parcel(stream, slot, raw, value, packed, rival))
         if name.lane != CARRY:
             return layers
 
@@ -97,13 +100,14 @@ def is_sound(epochs: Epochs, packed: bytes, epoch: int) -> bool:
         layers = unpack(packed, epoch)
     except Malformed:
         return False
-    for stream, slot, raw, value, payload in layers:
+    for stream, slot, raw, value, payload, rival in layers:
         name = StreamName.read(stream)
         roster = epochs.rosters.get(name.epoch)
         if (
             not (roster and roster.signers and is_authentic(epochs, name, slot, raw, value))
             or (roster.liars and name.generation >= GENERATIONS)
             or (value.size and hashlib.sha256(payload).digest() != value.body)
+            or (rival and (rival == raw or not is_signed(roster.signers[name.origin], stream, slot, rival)))
         ):
             return False
     return True

@@ -196,6 +196,7 @@ class Hello(Struct, array_like=True, tag=10):
     life: Life
     recall: bool
     mark: Mark = b""  # the receiver's latest, which shows up a false first start
+    handed_over: tuple[Count, Count] = (0, 0)  # the receiver's last word on that: epoch and parcels
 
 
 class Sent(Struct, array_like=True, tag=11):

@@ -1,0 +1,56 @@
+# Ending an epoch, and handing over what it has left
+
+## The problem
+
+Release 0.4.0 kept a sealed epoch running, because a member that had not sealed it might deliver on its protocol alone.
+That gave two families of faults. While the epoch ran, its keys, votes and thresholds counted, so one liar could forge.
+When it was dropped, by a timer or a count, whatever rested on too few members split the set.
+
+## Why waiting is not enough
+
+The first design tried on paper was to wait: seal only once the old epoch has drained, and believe nothing past an end that
+each origin states. It cannot work in one case that is inside the promises. Under `crash:3` an origin reaches one member and dies.
+That member delivers and is switched off. The rest move to `byzantine:2`, and cannot wait, since two silent members look the same
+whether they are dead or asleep. When the sleeper returns, its word is one witness, and the origin cannot speak. Either the rest believe
+one witness, and a liar forges, or they do not, and the set splits. Only evidence that can be passed on tells the two apart.
+
+An end stated by the origin fails as well: a lying origin states one below what it has made a sleeper deliver.
+
+## The design
+
+**Origins sign** each value with its stream and slot, and no member takes one without that (`signatures.py`). The key is derived from the member's
+own entry in its key file, so key files are unchanged. `group.json` lists the public keys, and those of every earlier epoch.
+Votes are not filtered by signature, so live runs still test the protocol itself against forgeries.
+
+**A seal ends the epoch at once** (`sealing.py`). It takes two steps, *ready* and *sealed*, each of which also follows from more peers than there
+are liars. With one step, a liar that shows new keys to one member alone would make it stop voting while the rest wait for five minutes.
+Ready needs a quorum that is connected now and holds the history. A member that never ran the old epoch only follows.
+
+**New members fetch the history by the old threshold** while a quorum says that the old epoch is open, and only from its members.
+This is what lets 2 members grow to 7 with two liars, even with a pruned history.
+
+**Holders carry the rest** (`handover.py`). A slot that n - f members do not get by themselves is broadcast in the new epoch as a parcel, and fills
+its own slot at every member. Filling, and not delivering the parcel as a broadcast of its own, keeps counts, `after` and catching up as they were.
+A lying origin may have signed two values for the slot. Both are then delivered everywhere, which users cannot tell from two broadcasts.
+
+**Each member says when it has nothing left to carry**, and is then ignored as a carrier. Otherwise any later liar could use any old key.
+
+## What was tried and left
+
+| Idea | Why not |
+|---|---|
+| Deliver unsigned values once stable | Old liars' scripts would run unchanged. But a stable value can lose its holders to a removal, and could then not be carried. |
+| Take a signed value on one witness | A lying origin then puts different values in one slot, and reports hold only counts. |
+| A running hash in reports | The signature stops the forgery that it would notice, and a sealed slot may rightly differ. |
+| Let the origin deny a parcel | A lying origin denies what it has made a sleeper deliver. |
+| Require liars + 1 members to have voted for a parcel | They exist only if no member has been removed, no disk lost and no liar added since. |
+| Reopen carrying for the whole epoch once any parcel has landed | One harmless parcel then opened it for every later liar. Members now say it again after each. |
+| Prune parcels before broadcasts | A member that lags would get `missed` at once, for nothing. |
+
+A throwaway liar that carried its own equivocations, with histories of a few values, found four faults of the first version in 10,000 seeds:
+a parcel filled a slot whose real value had been pruned, a skipped slot swallowed a parcel, an answer waited for an `after` that its origin had made up,
+and a member with a new disk carried while its peers ignored it.
+
+## Costs
+
+Each value is 56 bytes longer. An origin signs it in about 30 microseconds, and every other member checks it in about 100.

@@ -1,0 +1,73 @@
+"""What a liar, or a lost disk beside a wrong clock, can still do to ids and versions."""
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.controller.events import Delivery, Missed
+from rbfoundry.controller.machine.wire import LAST_TIME, read_value
+from testbed.controller.judge import settings_of
+from tests.controller.epochs_rig import BRACHA, ONE, TWO
+from tests.controller.test_scenarios import A, group, stream, value
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("an id is given out before its version is final, so it cannot cover the version")
+def test_a_liars_id_comes_once_with_one_version():
+    world = group(BRACHA, ONE, "d", names="abcd")
+    for generation in range(2):
+        world["d"].vote(
+            "abc", stream("d", generation), 0, A, replace(read_value(value(1, b"")), time=generation)
+        )
+        world.run(1)
+    assert len(world["a"].events) == 1
+
+
+@open_bug("members have no agreed time to hold a liar's clock against")
+def test_a_liars_version_does_not_outrank_every_later_one():
+    world = group(BRACHA, ONE, "d", names="abcd")
+    world["d"].vote("abc", stream("d"), 0, A, replace(read_value(value(1, b"k=liar")), time=LAST_TIME))
+    world.run(3600)
+    world["a"].broadcast(b"k=later")
+    world.run(1)
+    assert max(world["b"].events, key=lambda event: event.version).origin == "a"
+
+
+@open_bug("two broadcasts that share no disk and no peer have only the clock to order them")
+def test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back():
+    world = group(BRACHA, ONE, names="abcd")
+    origin = world["a"]
+    world.isolate("a")
+    origin.broadcast(b"k=old")
+    world.run(1)
+    copy, origin.clock_offset = origin.copy_disk(), -300
+    origin.crash()
+    world.partition([])
+    origin.put_disk_back()
+    origin.start()
+    origin.broadcast(b"k=new")
+    world.run(5)
+    origin.crash()
+    origin.put_disk_back(copy)
+    origin.start()
+    world.run(30)
+    assert settings_of(world["b"].events) == {("a", b"k"): b"new"}
+
+
+@open_bug("the member has lost the id with its disk, and its peers have pruned it")
+def test_a_liars_old_id_is_no_second_delivery_after_a_lost_disk():
+    world = group(BRACHA, TWO, "g", history_bytes=20_000)
+    liar, node, pulse = world["g"], world["f"], replace(read_value(value(1, b"pulse")), tag=b"\xff" * 24)
+    for slot in range(200):
+        liar.vote("abcdef", stream("g"), slot, A, value(slot, bytes(500)) if slot else pulse)
+        world.run(0.02)
+    node.crash()
+    node.put_disk_back()
+    node.start()
+    world.run(30)
+    liar.vote("abcdef", stream("g"), 200, A, replace(pulse, greets=(node.machine.life,)))
+    world.run(5)
+    pulses = [event for event in node.events if not isinstance(event, Missed) and event.payload == b"pulse"]
+    assert [isinstance(event, Delivery) for event in pulses] != [True, True]
