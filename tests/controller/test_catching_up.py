@@ -391,3 +391,21 @@ def test_a_reader_that_is_a_moment_late_loses_nothing_that_was_just_fetched():
     world["c"].reading = True
     world.run(1)
     assert numbers(world["c"]) == list(range(200))
+
+
+def test_a_peer_whose_report_is_a_moment_late_is_not_passed_over():
+    world = group("ring", "crash:1", "abc", a=SMALL)
+    send(world, "a", [0])
+    world["c"].stop()
+    send(world, "a", range(1, 200))
+
+    def report_late(sender, receiver, section):
+        if (sender, receiver) == ("b", "c") and isinstance(section, Report):
+            world.at(world.now + 0.1, World.send, world, sender, receiver, encode([section]))
+            return []
+        return [section]
+
+    tamper(world, report_late)
+    world["c"].start()
+    assert world.until(has(world["c"], 199))
+    assert not misses(world["c"])

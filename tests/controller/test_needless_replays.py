@@ -80,3 +80,20 @@ def test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned(
     world.run(15)
     assert [numbers(node) for node in world.nodes] == [list(range(100))] * 4
     assert len(world["a"].confirmed) == 100
+
+
+@pytest.mark.xfail(strict=True, reason="an origin that lags at a seal sends again what its peers have pruned")
+def test_nor_does_one_that_learns_of_a_seal_before_it_has_caught_up():
+    world = group("bracha", "byzantine:1", "abcd", **dict.fromkeys("bcd", SMALL))
+    send(world, "a", [0])
+    tamper(world, lambda _, to, section: [section] * (to != "a" or isinstance(section, Pong)))
+    send(world, "a", range(1, 100))
+    world["a"].crash()
+    del world.send
+    world.add_epoch(source("bracha"), "byzantine:1", "abcd")
+    for node in world.nodes:
+        node.move()
+    world.run(10)
+    world["a"].start()
+    world.run(30)
+    assert numbers(world["b"]) == list(range(100))

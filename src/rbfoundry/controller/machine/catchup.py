@@ -156,7 +156,7 @@ class CatchUp:
             if stream.delivered < stream.overtaken:
                 self._order.note_overtaken(stream)
             if stream.taken < stream.overtaken:
-                self._skipping.note(stream)
+                self._skipping.note(stream, now)
             if stream.stable > was_stable:
                 steadied.append(stream)
             if stream.witnessed > stream.taken and stream not in self._lags:
@@ -183,7 +183,7 @@ class CatchUp:
         timing = self._limits.timing
         if (
             not self._awaits_digests(stream, lag, now)
-            and (floor := self._skipping.target(stream)) is not None
+            and (floor := self._skipping.target(stream, now)) is not None
         ):
             self.missed.append((stream.name.origin, floor - stream.taken))
             self._order.skip(stream, floor)

@@ -26,6 +26,7 @@ _RECOVERY = 0.1  # seconds that each peer gets back for a second in which nobody
 @dataclass
 class _Gap:
     end: int
+    since: float
     growth: int = 0  # by how many slots its end has outrun the member
     stops: Counter[Peer] = field(default_factory=Counter)
     landings: int = 0  # skips in a row that ended where a correct peer's values began
@@ -38,9 +39,9 @@ class Skipping:
         self._spent: defaultdict[Peer, float] = defaultdict(float)  # seconds
         self._ticked_at = self._pinged_at = 0.0
 
-    def note(self, stream: Stream) -> None:
+    def note(self, stream: Stream, now: float) -> None:
         """The stream's `overtaken` has risen past what the member has."""
-        gap = self._gaps.setdefault(stream, _Gap(stream.overtaken))
+        gap = self._gaps.setdefault(stream, _Gap(stream.overtaken, now))
         gap.growth, gap.end = max(gap.growth + stream.overtaken - gap.end, 0), stream.overtaken
 
     def forget(self, stream: Stream) -> None:
@@ -83,11 +84,14 @@ class Skipping:
         for peer in charged:  # one that has not said what it holds gets less
             self._spent[peer] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
 
-    def target(self, stream: Stream) -> int | None:
+    def target(self, stream: Stream, now: float) -> int | None:
         """The slot to skip to now, if any."""
         if not self.is_waiting(stream) or any(self._has_time(peer, stream) for peer in self._holders(stream)):
             return None
         gap, floor, stopper = self._gaps[stream], stream.overtaken, None
+        unpruned = (peer.outbox and peer.floor(stream.id) <= stream.taken for peer in self._peers(stream))
+        if now < gap.since + self._timing.lag and any(unpruned):
+            return None  # its report of the value may be on its way
         liars = self._liars(stream)
         for peer in self._peers(stream):
             trusted = self._has_time(peer, stream) and not (liars and gap.stops[peer] >= _STOPS)
