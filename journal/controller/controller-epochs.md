@@ -49,8 +49,23 @@ A lying origin may have signed two values for the slot. Both are then delivered 
 
 A throwaway liar that carried its own equivocations, with histories of a few values, found four faults of the first version in 10,000 seeds:
 a parcel filled a slot whose real value had been pruned, a skipped slot swallowed a parcel, an answer waited for an `after` that its origin had made up,
-and a member with a new disk carried while its peers ignored it.
+and a member with a new disk carried while its peers ignored it. The simulator with changes of model found two more: a member that learnt of two seals
+apart never counted its holders again, and each seal or start gave removed members another minute.
 
 ## Costs
 
 Each value is 56 bytes longer. An origin signs it in about 30 microseconds, and every other member checks it in about 100.
+Sixteen members on one quiet 32-core machine, three runs each of `python -m benchmarks.live_load`. The later build also has the checksums in the data folder.
+
+| | Release 0.4.0 | With signatures |
+|---|---|---|
+| `--rate 500 --seconds 6`: median delay | 5.5 to 6.0 ms | 9.0 to 10.0 ms |
+| Its p99, against a target of 20 ms | 16.0 to 17.8 ms | 21.3 to 24.0 ms |
+| Its busiest member | 0.50 of a core | 0.61 |
+| `--rate 0 --alarms 15000`: alarms a second | 7,100 to 7,700 | 2,200 to 2,700 |
+
+At the highest rate the busiest member uses only 0.8 to 0.9 of a core. The likely reason is that a check is charged to the peer whose vote
+completed the slot, which is then read more slowly. One signature for a batch of values would save most of the cost. Neither was tried.
+
+The wire version is 4. An epoch from 0.4.0 has no signers, so under liars or a uniform model it delivers only what is stable.
+A member that lacks an epoch's files cannot check its signatures, so it gets a new member's broadcasts only with the files.

@@ -280,3 +280,22 @@ def test_members_with_new_disks_do_not_wait_to_answer_a_parcel_that_was_answered
     for node in world.nodes:
         assert set(payloads(node)) == {b"open", b"closed"}
         assert [node.machine.health().members[name] for name in "abc"] == ["up"] * 3
+
+
+def test_what_was_stable_on_one_disk_is_carried_though_the_member_learns_of_two_seals_apart():
+    world = begin(RING, "crash:3", "abcd")
+    world.isolate("a")
+    world["a"].broadcast(b"alarm")
+    world.run(1)
+    world["a"].crash()
+    change(world, RING, "crash:3", "abcd")
+    change(world, BRACHA, ONE, "abcd", movers="bc", seconds=1)
+    world.partition([])
+    come_back(world["a"])
+    assert world.until(lambda: is_sealed(world, "a"), step=0.005)
+    world["a"].stop()
+    world["d"].move()
+    assert world.until(lambda: is_sealed(world, "bcd"))
+    world["a"].start()
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"alarm"]] * 4

@@ -152,14 +152,20 @@ def test_what_a_removed_member_tells_one_that_boots_with_old_files_does_not_spre
 @pytest.mark.parametrize(("seconds", "kind"), [(15, Delivery), (100, Replayed)])
 def test_what_a_removed_member_made_one_cut_off_member_deliver_is_no_fresh_command_long_after(seconds, kind):
     world = begin(EAGER, "crash:2", "abcdef")
+    world["b"].broadcast(b"first")
+    world.run(1)
     world.partition([("a", name) for name in "bcde"])
     change(world, EAGER, "crash:2", "abcde", movers="bcde", seconds=seconds)
+    for name in "bcde":
+        world[name].stop()
+        world[name].start()
+    change(world, EAGER, "crash:2", "abcde", movers="bcde", seconds=5)
     world["f"].broadcast(b"pulse")
     world.run(1)
     world.partition([])
     world["a"].move()
     world.run(10)
-    assert [[type(event) for event in world[name].events] for name in "bcde"] == [[kind]] * 4
+    assert [[type(event) for event in world[name].events[1:]] for name in "bcde"] == [[kind]] * 4
 
 
 def test_a_liar_cannot_leave_a_value_for_another_origin_to_set_off():

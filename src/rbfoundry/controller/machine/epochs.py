@@ -45,6 +45,7 @@ class Seals(Struct, array_like=True):
     stale_before: int = 0  # and those before this one were sealed long ago
     recount: bool = False  # what was stable before a seal may have too few holders now
     unsigned_ended: bool = False  # every member has had the same of the epochs without signatures
+    recent: list[tuple[int, int]] = []  # `open_from` and the clock at each seal that is not stale yet
 
 
 class Jury:
@@ -134,7 +135,7 @@ class Epochs:
                 )
                 epoch.handed_over = each.handed_over
         first = self.open[0].number if self.open else int(config.group.epoch == 1)
-        self.seals = read_note(store, "seals", Seals, Seals(first))
+        self.seals = read_note(store, "seals", Seals, Seals(first, first))
         self.unchanged = self.check(config)  # the disk last ran this very epoch
         self.add(config)
 
@@ -239,13 +240,13 @@ class Epochs:
 
     def seal(self, open_from: int) -> None:
         """End every epoch before that one."""
-        passed = [self.rosters.get(number) for number in range(self.open[0].number, open_from + 1)]
+        first, self.open = self.open[0], [epoch for epoch in self.open if epoch.number >= open_from]
+        passed = (self.rosters.get(number) for number in range(first.number, self.open[0].number + 1))
         self.seals.recount |= not all(
             old and new and set(old.names) <= set(new.names) and new.liars <= old.liars
             for old, new in pairwise(passed)
         )
         self.seals.open_from = open_from
-        self.open = [epoch for epoch in self.open if epoch.number >= open_from]
         self._bridges = [jury for jury in self._bridges if jury.roster.epoch >= open_from]
         self.save()
 

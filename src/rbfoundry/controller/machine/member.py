@@ -102,7 +102,7 @@ class Machine:
         self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
         self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
-        self.sealing = Sealing(limits, epochs, streams, now)
+        self.sealing = Sealing(limits, epochs, streams, world)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace = Pace(epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)

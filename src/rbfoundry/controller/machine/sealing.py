@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Surroundings
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import Status, epoch_prefix
 
@@ -26,12 +27,14 @@ class _Wait:
 
 
 class Sealing:
-    def __init__(self, limits: Limits, epochs: Epochs, streams: Streams, now: float) -> None:
+    def __init__(self, limits: Limits, epochs: Epochs, streams: Streams, world: Surroundings) -> None:
         self.ready = 0  # the latest epoch that this member is ready for
         self.busy = False  # only time, or a transfer, is still needed
         self._limits, self._epochs, self._streams = limits, epochs, streams
         self._waits: dict[Epoch, _Wait] = {}
-        self._sealed_at = self._compared_at = now
+        self._world, self._started_at = world, world.monotonic()
+        self._compared_at, self._sealed_at = self._started_at, dict[int, float]()  # by `open_from`
+        self._age_seals(self._started_at)
 
     @property
     def is_due(self) -> bool:
@@ -46,11 +49,22 @@ class Sealing:
     def on_epochs_changed(self) -> None:
         self._waits = {epoch: wait for epoch, wait in self._waits.items() if epoch in self._epochs.open}
 
+    def _age_seals(self, now: float) -> None:
+        """By either clock: only one runs while the member is down, and only the other never goes back."""
+        seals, stale = self._epochs.seals, self._limits.timing.stale
+        before = seals.stale_before
+        while seals.recent:
+            open_from, time_ns = seals.recent[0]
+            running = now - self._sealed_at.get(open_from, self._started_at)
+            if max(running, (self._world.time_ns() - time_ns) / 1e9) <= stale:
+                break
+            seals.stale_before = seals.recent.pop(0)[0]
+        if seals.stale_before != before:
+            self._epochs.save()
+
     def tick(self, now: float) -> None:
         seals = self._epochs.seals
-        if seals.stale_before < seals.open_from and now > self._sealed_at + self._limits.timing.stale:
-            seals.stale_before = seals.open_from
-            self._epochs.save()
+        self._age_seals(now)
         if not seals.unsigned_ended and now > self._compared_at + self._limits.timing.stall:
             self._compared_at = now
             if self._has_all_unsigned():
@@ -91,8 +105,9 @@ class Sealing:
                 open_from = epoch.number
         if open_from <= epochs.seals.open_from:
             return False
+        epochs.seals.recent.append((open_from, self._world.time_ns()))
         epochs.seal(open_from)
-        self._sealed_at, self.busy = now, False
+        self._sealed_at[open_from], self.busy = now, False
         return True
 
     def _is_ready(self, epoch: Epoch, now: float) -> bool:
