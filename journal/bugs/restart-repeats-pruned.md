@@ -13,7 +13,11 @@ too.
 **Fix.** The origin still has what it put in each slot, and the peers' digests prove that the slot holds it. It waits ten seconds for them
 before it skips such a slot.
 
+An origin that learns of a seal before it has caught up still sends them again, as the simulator found. So members also know each lane's last 2,048
+pruned ids, which takes about 150 KB. Only the origin's own program can then get such a line as `replayed`, after a `missed`.
+
 **Cost.** Without liars, an origin now saves each slot that it has not decided at once.
 
 **Test.** In [test_needless_replays.py](../../tests/controller/test_needless_replays.py):
-`test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned`.
+`test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned`,
+`test_pruned_broadcasts_that_an_origin_sends_again_after_a_seal_are_not_handed_over`.

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.store import SEEN
 from rbfoundry.controller.machine.wire import Past, Pong, Want
 from testbed.controller.world import World
 from testbed.known import source
@@ -82,8 +83,7 @@ def test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned(
     assert len(world["a"].confirmed) == 100
 
 
-@pytest.mark.xfail(strict=True, reason="an origin that lags at a seal sends again what its peers have pruned")
-def test_nor_does_one_that_learns_of_a_seal_before_it_has_caught_up():
+def test_pruned_broadcasts_that_an_origin_sends_again_after_a_seal_are_not_handed_over():
     world = group("bracha", "byzantine:1", "abcd", **dict.fromkeys("bcd", SMALL))
     send(world, "a", [0])
     tamper(world, lambda _, to, section: [section] * (to != "a" or isinstance(section, Pong)))
@@ -97,3 +97,9 @@ def test_nor_does_one_that_learns_of_a_seal_before_it_has_caught_up():
     world["a"].start()
     world.run(30)
     assert numbers(world["b"]) == list(range(100))
+
+
+def test_only_so_many_ids_outlast_their_values():
+    world = group("ring", "crash:1", "abc", SMALL)
+    send(world, "a", range(2400))
+    assert 2048 < len(world["b"].disk.scan(SEEN)) < 2100

@@ -38,6 +38,7 @@ from rbfoundry.controller.machine.wire import (
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
 _CONVERTED_OVERHEAD = 128  # the same in epoch 0, whose histories were filled by this count
 _KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of older ones are added up
+_SPARE_IDS = 2048  # of one flow's pruned values: an origin that lags may send its whole window again
 _KEPT_LIVES = 1024
 _AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
@@ -69,6 +70,7 @@ class Highest(Struct, array_like=True):
     pruned: bytes = b""  # id
     skipped: bool = False  # values whose ids are not known: they are below the next that is no repeat
     misses: list[int] = []  # the positions of the MISSED entries that are older than the history
+    spare_ids: int = 0  # how many ids are still known although their values are pruned
 
 
 class _Row(NamedTuple):
@@ -290,7 +292,18 @@ class Log:
             excess -= self._remove(row.stream, row.slot, row.data)
         for stream in streams:
             summaries.fold(self._store, stream)
+        for flow in self._changed:
+            self._forget_ids(flow)
         return streams
+
+    def _forget_ids(self, flow: bytes) -> None:
+        """The lowest go first. None is above `pruned`, so whatever comes again under one is replayed."""
+        highest, prefix = self.highest[flow], seen_key(flow, b"")
+        if highest.spare_ids > _SPARE_IDS:
+            for value_id, _ in self._store.scan(prefix, limit=highest.spare_ids - _SPARE_IDS):
+                if value_id <= highest.pruned:
+                    self._store.put(prefix + value_id, None)
+            highest.spare_ids = _SPARE_IDS
 
     def _spare(self, stream: Stream, stop: int, limit: int) -> Iterator[_Row]:
         """An old value that has just been fetched stays for a prompt reader."""
@@ -321,7 +334,7 @@ class Log:
                     stray = unpack(read_payload(self._store, stream.id, slot, value), stream.name.epoch)[-1]
                     flow, value = flow_of(stray.stream), stray.value
                 value_id, highest = value.id(flow), self.highest[flow]
-                keys.append(seen_key(flow, value_id))
+                highest.spare_ids += 1
                 highest.pruned, self._changed[flow] = max(highest.pruned, value_id), None
         for key in keys:
             self._store.put(key, None)
