@@ -149,7 +149,7 @@ def test_what_a_removed_member_tells_one_that_boots_with_old_files_does_not_spre
     assert not any(payloads(world[name]) for name in "abcde")
 
 
-@pytest.mark.parametrize(("seconds", "kind"), [(15, Delivery), (100, Replayed)])
+@pytest.mark.parametrize(("seconds", "kind"), [(15, Delivery), (45, Replayed)])
 def test_what_a_removed_member_made_one_cut_off_member_deliver_is_no_fresh_command_long_after(seconds, kind):
     world = begin(EAGER, "crash:2", "abcdef")
     world["b"].broadcast(b"first")
@@ -159,7 +159,7 @@ def test_what_a_removed_member_made_one_cut_off_member_deliver_is_no_fresh_comma
     for name in "bcde":
         world[name].stop()
         world[name].start()
-    change(world, EAGER, "crash:2", "abcde", movers="bcde", seconds=5)
+    change(world, EAGER, "crash:2", "abcde", movers="bcde", seconds=seconds)
     world["f"].broadcast(b"pulse")
     world.run(1)
     world.partition([])

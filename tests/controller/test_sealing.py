@@ -161,3 +161,9 @@ def test_a_pair_under_a_liar_model_catches_up():
     world["a"].broadcast(b"two")
     world.run(5)
     assert payloads(world["b"]) == [b"one", b"two"]
+
+
+def test_a_new_member_calls_nobody_behind_for_not_handing_over_before_the_seal():
+    world = begin(BRACHA, ONE, "abcd")
+    change(world, BRACHA, ONE, "abcde", movers="abc", seconds=60)
+    assert [world["e"].machine.health().members[name] for name in "abc"] == ["up"] * 3

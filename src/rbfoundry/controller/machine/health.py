@@ -99,8 +99,8 @@ class Watch:
         )
 
     def _may_carry(self, peer: Peer) -> bool:
-        epoch, *later = self._epochs.open
-        return bool(epoch.liars) and not later and not epoch.ignores_parcels(peer.name)
+        epoch = self._epochs.newest
+        return bool(epoch.liars) and not self._sealing.is_due and not epoch.ignores_parcels(peer.name)
 
     def _is_missed(self, peer: Peer, oldest: int) -> bool:
         """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
