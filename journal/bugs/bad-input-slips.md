@@ -1,24 +1,20 @@
-# Some bad input is taken, and some good input is refused
+# Some bad input was taken, and some good input was refused
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of clients and connectors, on release 0.4.0.
 
-**Promise.** Bad input exits with 2. An id is 1 to 64 letters, digits or `_.@-`. A check has at most 1,024 shards.
+**How it showed.** The id `_north` was refused, and an empty id became a random one. A filter that was not UTF-8 gave a traceback. A check took 4,096
+shards where the limit is 1,024. The host `a..localhost` was tried for two minutes, and `credentials` took `a,b` and `a:7400` for hosts.
+[bad_input_slips.py](scripts/clients/bad_input_slips.py) shows them.
 
-**How it shows.** See the table.
+**Cause.** Each place tested too little or too much.
 
-| Input | What happens | Where |
-|---|---|---|
-| `submit --id _north` | It is refused, by a message that allows it | `require_name` in `api.py` |
-| `submit --id ""`, as from an unset variable | It gets a random id, so a repeat makes a second request | `Client.submit` |
-| `requests --find` with bytes that are not UTF-8 | A traceback, and exit 1 | `_query` in `client/calls.py` |
-| `check --cluster --shards 1025` | It is accepted, up to 4,096 | `MAX_SHARDS` in `coordinator/service.py` |
-| `--cluster a..localhost:9` | It is tried again and again, as if the cluster were down | `_ADDRESS` in `access.py` |
-| `credentials --host a,b` or `--host a:7400` | It makes a certificate for that string, which is no host's name | `cli/commands/credentials.py` |
+**Fix.** An id may start with any of its characters; only `.` and `..` are refused, since a URL cannot hold them. No earlier log has such an id,
+because coordinators refused them first. The rest is bad input, with one test of hosts for both commands. The manual says that `live --cluster` needs
+a token.
 
-Also, not in the script: `live --cluster --credentials` needs a token too, which docs/live.md does not say.
+**Test.** `tests/web/test_client_faults.py::test_bad_input_is_refused_unsent`, `test_an_id_may_start_with_any_of_its_characters` and
+`test_a_certificate_is_made_only_for_what_can_be_a_host`; `tests/web/test_guards.py::test_a_check_has_at_most_the_shards_that_a_director_uses`.
 
-**Cause.** Each place in the table tests too little or too much.
-
-**Script.** [bad_input_slips.py](scripts/clients/bad_input_slips.py). Control: the nearest input that is plainly good, or plainly bad.
+**Cost.** None.

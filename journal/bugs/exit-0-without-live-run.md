@@ -10,6 +10,7 @@ Rank 1. Found by the testing of fleets and rollouts.
 
 **Fix.** Exit 0 needs a confirmed live run for every group, and the output names each group that lacks one. While requests wait through a fault, the
 progress line gives the reason.
+A request now waits for its live run through a fault, so [the script](scripts/clients/exit_0_without_live_run.py) mends the fault while `fleet` runs.
 
 **Test.** `tests/fleet/test_command.py::test_only_confirmed_groups_exit_0` and `test_progress_says_what_holds_the_requests_up`.
 

@@ -1,14 +1,16 @@
-# With another token in `RBFOUNDRY_TOKEN`, a command forgets the second coordinator
+# With another token in `RBFOUNDRY_TOKEN`, a command forgot the second coordinator
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of clients and connectors, on release 0.4.0.
 
-**Promise.** `RBFOUNDRY_TOKEN` overrides the saved token, and a client moves to the other coordinator after 3 s of silence.
+**How it showed.** With both coordinators in the saved login and the first paused, the command waited for that one alone.
+[token_in_environment_drops_standby.py](scripts/clients/token_in_environment_drops_standby.py) shows it.
 
-**How it shows.** A login with both coordinators is saved. With the first paused, `requests --cluster FIRST` answers in 3 s. With another valid token in
-`RBFOUNDRY_TOKEN` it waits for the paused one alone.
+**Cause.** The saved addresses were taken only with the saved token.
 
-**Cause.** `Session.__init__` in `client/session.py` takes the saved addresses only if the token is the saved one.
+**Fix.** They are always taken. With another token they may be an earlier cluster's, so a 401 from one that was not named ends no call.
 
-**Script.** [token_in_environment_drops_standby.py](scripts/clients/token_in_environment_drops_standby.py). Control: the saved token in the variable.
+**Test.** `tests/web/test_client_faults.py::test_another_token_keeps_the_saved_coordinators`.
+
+**Cost.** None.

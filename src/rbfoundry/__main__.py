@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import io
 import os
 import signal
 import sys
@@ -11,13 +12,16 @@ def main() -> None:
     if sys.argv[1:2] == ["node"]:  # A reload that comes during the start waits until the node can obey it.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     _open_closed_streams()
+    _buffer_output()
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.
     gc.set_threshold(100_000, 50, 100)
     atexit.register(gc.freeze)  # Python would search every object for cycles on its way out.
     # Each worker has one core, and a thread pool in each would only fight over it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from rbfoundry.cli.main import cli
-
+    try:
+        from rbfoundry.cli.main import cli
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
     cli(prog_name="rbfoundry")
 
 
@@ -26,6 +30,15 @@ def _open_closed_streams() -> None:
     for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
         if getattr(sys, name) is None:
             setattr(sys, name, open(os.devnull, mode))  # noqa: SIM115
+
+
+def _buffer_output() -> None:
+    """With PYTHONUNBUFFERED, Python drops the rest of a write that is cut short. A buffer writes it."""
+    for name in ("stdout", "stderr"):
+        stream = getattr(sys, name)
+        if isinstance(stream.buffer, io.RawIOBase):
+            by_lines = open(stream.fileno(), "w", 1, stream.encoding, stream.errors, closefd=False)  # noqa: SIM115
+            setattr(sys, name, by_lines)
 
 
 if __name__ == "__main__":

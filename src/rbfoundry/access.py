@@ -14,7 +14,11 @@ import msgspec
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import make_folder, write_file
 
-_ADDRESS = re.compile(r"(?:(https?)://)?(\[[0-9a-f:.]+\]|[a-z0-9][a-z0-9._-]{0,252}):([0-9]{1,5})/?")
+_ADDRESS = re.compile(r"(?:(https?)://)?(\[[0-9a-f:.]+\]|[^:/]+):([0-9]{1,5})/?")
+
+_HOST_NAME = re.compile(
+    r"(?=.{1,253}$)[a-z0-9][a-z0-9_-]{0,62}(\.[a-z0-9_-]{1,63})*\.?", re.ASCII | re.IGNORECASE
+)
 
 _WRONG_NAME = (
     "its certificate is for another host name: use a name that was given to `rbfoundry credentials --host` "
@@ -54,6 +58,13 @@ def is_loopback(host: str) -> bool:
         return False
 
 
+def is_host(text: str) -> bool:
+    """Whether it is an IP address, or could be a host's name."""
+    with contextlib.suppress(ValueError):
+        return bool(ipaddress.ip_address(text))
+    return bool(_HOST_NAME.fullmatch(text))
+
+
 def why_untrusted(error: ssl.SSLCertVerificationError, advice: str = "use one set of credentials") -> str:
     """Why a server's certificate was refused. `advice` is for one that the known authority did not sign."""
     return _BY_OPENSSL_CODE.get(
@@ -66,7 +77,7 @@ def endpoints(addresses: str | Sequence[str]) -> list[Endpoint]:
     found = []
     for address in (addresses if isinstance(addresses, str) else ",".join(addresses)).split(","):
         match = _ADDRESS.fullmatch(address.strip().lower())
-        if not match or not 0 < int(match[3]) < 65536:
+        if not match or not is_host(match[2].strip("[]")) or not 0 < int(match[3]) < 65536:
             raise InputError(
                 f"the cluster address is {address[:80]!r}: expected HOST:PORT or https://HOST:PORT"
             )
@@ -79,6 +90,12 @@ def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | N
     """Save a token, readable by this user alone, so that any one of the addresses is enough from now on."""
     places = endpoints(addresses)
     login = Login(tuple(map(str, places)), token, str(Path(ca_file).resolve()) if ca_file else None)
+    with contextlib.suppress(InputError):
+        if replaced := recall(places):  # Its other addresses must not go on as the earlier engineer.
+            kept = set(map(_login_file, places))
+            for place in endpoints(replaced.addresses):
+                if _login_file(place) not in kept and recall([place]) == replaced:
+                    forget(str(place))
     for path in map(_login_file, places):
         make_folder(path.parent, secret=True)
         write_file(path, msgspec.json.encode(login), secret=True)

@@ -23,6 +23,8 @@ MAX_BUDGET = 1_000_000
 MAX_SECONDS = 7 * 24 * 3600
 MAX_OPEN_REQUESTS = 10_000
 MAX_OPEN_REQUESTS_EACH = 2_000
+MAX_WAIT = 3600
+MAX_SHARDS = 1024
 MAX_LABEL = 200
 MAX_FAULT = 64
 
@@ -267,6 +269,10 @@ class Check(Struct, frozen=True):
     verdict: dict[str, Any] | None = None
     progress: dict[str, Any] = {}
 
+    @property
+    def closed(self) -> bool:
+        return self.state in ("done", "cancelled")
+
     def result(self) -> Verdict | None:
         return None if self.verdict is None else Verdict.from_json(self.verdict)
 
@@ -329,6 +335,10 @@ class Audit(Struct, frozen=True):
     undecided: int = 0
     disputed: tuple[str, ...] = ()
     done: bool = False
+
+    @property
+    def closed(self) -> bool:
+        return self.done
 
 
 class Withdrawal(Struct, frozen=True):
@@ -429,8 +439,11 @@ def new_id() -> str:
 
 def require_name(what: str, value: str) -> str:
     """Return `value` if it can serve as an id or an engineer's name."""
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}", value):
-        raise InputError(f"{what} {value[:80]!r}: expected 1 to 64 letters, digits or any of _ . @ -")
+    # A URL's path cannot hold "." or "..".
+    if not re.fullmatch(r"[A-Za-z0-9_.@-]{1,64}", value) or value in (".", ".."):
+        raise InputError(
+            f"{what} {value[:80]!r}: expected 1 to 64 letters, digits or any of _ . @ -, other than . or .."
+        )
     return value
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.cli.commands import fleet
+from rbfoundry.core.errors import InputError
 from testbed.known import source
 from tests.web.staged import found
 
@@ -20,7 +21,7 @@ def run(tmp_path, monkeypatch):
     lines = [f"North,N{host},1 crash,30,10.0.0.{host}\n" for host in range(1, 5)]
     (tmp_path / "fleet.csv").write_text("".join(["Group,Controller,Failure kind,Budget,Address\n", *lines]))
 
-    def run(*options, name="ring", live="confirmed", delay=None):
+    def run(*options, name="ring", live="confirmed", delay=None, refusal=None):
         protocol, saved = found(source(name), 4, "crash:1"), {}
         proofs = tuple(replace(p, live=live and api.LiveRun(live, "", "", 0, {})) for p in protocol.proofs)
         answer = api.Answer("found", (replace(protocol, proofs=proofs),))
@@ -30,10 +31,18 @@ def run(tmp_path, monkeypatch):
             saved[request_id] = [replace(waiting, state="done", answer=answer), waiting]
             return waiting
 
+        def cancel(request_id):
+            cancelled = replace(saved[request_id][0], state="cancelled", answer=api.Answer("none-found"))
+            saved[request_id] = [cancelled]
+            return cancelled
+
         def request(request_id, wait=0):
+            if refusal and wait:
+                raise InputError(refusal)
             return saved[request_id].pop() if saved[request_id][1:] else saved[request_id][0]
 
-        client = Mock(submit=submit, request=request, show=lambda key: Mock(standing="verified"))
+        report = api.KeyReport("", 4, "crash:1", "", "withdrawn" if refusal else "verified", ())
+        client = Mock(submit=submit, request=request, cancel=cancel, show=lambda key: report)
         monkeypatch.setattr(fleet, "connected", lambda *_: nullcontext(client))
         return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", *options])
 
@@ -49,8 +58,16 @@ def test_only_confirmed_groups_exit_0(run, live, code):
 def test_progress_says_what_holds_the_requests_up(run, monkeypatch):
     shown = []
     monkeypatch.setattr(fleet, "status_line", lambda: nullcontext(shown.append))
-    run(delay="the workers' disks are full")
+    assert "waiting, since the workers' disks" in run(delay="the workers' disks are full").output
     assert "1 of 1 groups wait for an answer; the workers' disks are full" in shown
+
+
+def test_a_withdrawal_is_reported_though_no_worker_can_search(run):
+    run("--rollout", "out")
+    done = run("--rollout", "out", refusal="every worker runs a withdrawn build")
+    assert done.exit_code == 20
+    assert "North is blocked: its protocol was disputed or withdrawn" in done.output
+    assert "every worker runs a withdrawn build" in " ".join(done.output.split())
 
 
 def test_a_report_keeps_no_protocol_of_an_earlier_one(run, tmp_path):

@@ -279,6 +279,12 @@ def test_host_names_are_addresses_and_two_port_columns_are_a_question(tmp_path):
     assert [member.address for member in group.roster] == ["alpha:7700", "rtu2:7700", "3.sub.example:7700"]
 
 
+def test_a_file_of_groups_alone_gives_no_rollout(tmp_path):
+    (tmp_path / "fleet.csv").write_text("Group,Controllers,Failure kind,Budget\nNorth,4,1 crash,30\n")
+    (group,) = read_inventory(tmp_path / "fleet.csv", ReadOptions(rosters=True)).groups
+    assert "a row for each controller" in group.problem
+
+
 def test_addresses_as_people_write_them(tmp_path):
     cells = ["10.0.0.1/24", "Relay-2.example:7001", "[fd00::3]:7002", "fd00::4"]
     lines = [f"North,N{number},1 crash,30,{cell}" for number, cell in enumerate(cells)]

@@ -322,7 +322,7 @@ def test_a_damaged_certificate_is_named_before_anything_starts(site):
 def test_roles_that_cannot_start_are_reported_with_their_cause(site, command):
     (site.root / "numpy.py").write_text("raise ImportError('a broken installation')")
     site.environment["PYTHONPATH"] = os.pathsep.join([str(site.root), os.environ.get("PYTHONPATH", "")])
-    assert "a broken installation" in site.run(*command, "--data", site.data, "--workers", 1, code=2)
+    assert "a broken installation" in site.run(*command, "--data", site.data, "--workers", 1, code=1)
     assert site.processes() == []
 
 
@@ -332,6 +332,7 @@ def test_a_command_ends_when_its_cluster_is_stopped(site):
         until(client.requests)
     site.run("down", "--data", site.data)
     assert "has stopped" in command.communicate()[1]
+    assert command.returncode == 1
 
 
 @pytest.mark.parametrize(

@@ -1,17 +1,21 @@
-"""A restore ends every token that was issued before it."""
+"""Which tokens open a cluster, and which ids name one."""
+
+import hmac
 
 import pytest
 
 from rbfoundry.api import Engineer, Unauthorized
+from rbfoundry.cli.commands.token import command
+from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import ensure_credentials
-from rbfoundry.net.tokens import Tokens, token_id
+from rbfoundry.net.tokens import Tokens, _signature, token_id
 
 
 def test_only_a_token_issued_since_the_restore_is_accepted(tmp_path):
     ensure_credentials(tmp_path / "credentials")
     tokens, ada = Tokens(tmp_path / "credentials"), Engineer("ada")
     claim = "rbf1~ada~engineer~0123456789ab"
-    old = [tokens.issue(ada, "old"), tokens.issue(ada), f"{claim}~{tokens._signature(claim)}"]
+    old = [tokens.issue(ada, "old"), tokens.issue(ada), f"{claim}~{_signature(tokens._key, claim)}"]
     new = tokens.issue(ada, "new")
     assert tokens.holder(new, restored_as="new") == ada
     for token in old:
@@ -22,3 +26,26 @@ def test_only_a_token_issued_since_the_restore_is_accepted(tmp_path):
             tokens.holder(token, {token_id(token)})
     with pytest.raises(Unauthorized, match="not one of this cluster's"):
         tokens.holder(old[0].replace(old[0].split("~")[4], new.split("~")[4]), restored_as="new")
+
+
+@pytest.mark.parametrize("copy", [bytes.rstrip, lambda pem: pem.replace(b"\n", b"\r\n")])
+def test_a_copy_of_the_certificate_with_other_white_space_takes_the_same_tokens(tmp_path, copy):
+    ensure_credentials(folder := tmp_path / "credentials")
+    file, ada, claim = folder / "coordinator.pem", Engineer("ada"), "rbf2~ada~engineer~0123456789ab~"
+    issued = file.read_bytes()
+    tokens = [Tokens(folder).issue(ada)]
+    for saved in (issued, copy(issued)):  # as 0.4.0 signed them
+        key = hmac.digest(saved, b"engineers' tokens", "sha256")
+        tokens.append(f"{claim}~{hmac.new(key, claim.encode(), 'sha256').hexdigest()[:32]}")
+    file.write_bytes(copy(issued))
+    assert [Tokens(folder).holder(token) for token in tokens] == [ada] * 3
+
+
+def test_a_mistyped_id_is_refused(tmp_path):
+    ensure_credentials(folder := tmp_path / "credentials")
+    identity = token_id(Tokens(folder).issue(Engineer("ada")))
+    mistyped = identity[:-1] + "01"[identity[-1] == "0"]
+    with pytest.raises(InputError, match="none of this cluster's tokens"):
+        command.main(["--revoke", mistyped, "--data", str(tmp_path)], standalone_mode=False)
+    assert Tokens(folder).require_own(identity)
+    assert not Tokens(folder).require_own("0123456789ab")

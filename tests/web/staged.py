@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import Listing
 from rbfoundry.core.model import Model
 from rbfoundry.proof.prove import prove
 from rbfoundry.web import server
@@ -55,7 +56,16 @@ class StagedService:
         return api.Engineer("engineer")
 
     async def catch_up(self):
-        return False
+        pass
+
+    async def try_to_catch_up(self, began):
+        pass
+
+    def cancel_later(self, token, name, *, is_check):
+        pass
+
+    async def some_requests(self, query, seconds):
+        return Listing(await self.requests(query), None)
 
     async def submit(self, engineer, question, request_id, wait=0):
         question.require_askable()

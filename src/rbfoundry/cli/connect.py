@@ -58,7 +58,7 @@ def connected(
         try:
             yield stack.enter_context(Client(cluster, token, ca_file))
         except Unavailable as error:
-            raise click.ClickException(str(error)) from error
+            raise click.ClickException("\n".join([str(error), *getattr(error, "__notes__", ())])) from error
 
 
 @contextmanager

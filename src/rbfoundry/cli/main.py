@@ -6,7 +6,7 @@ from typing import NoReturn
 
 import click
 
-from rbfoundry.core.errors import InputError
+from rbfoundry.core.errors import ClusterStopped, InputError
 
 FAILED = 1
 BAD_INPUT = 2
@@ -85,7 +85,7 @@ class _Commands(click.Group):
         try:
             return super().invoke(ctx)
         except InputError as error:
-            _fail(error, BAD_INPUT)
+            _fail(error, FAILED if isinstance(error, ClusterStopped) else BAD_INPUT)
         except click.UsageError:
             raise  # click adds the usage to it
         except click.ClickException as error:
@@ -94,7 +94,9 @@ class _Commands(click.Group):
             raise  # click ends quietly on it
         except OSError as error:  # such as a full disk
             _fail(error, FAILED)
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
+            for note in getattr(interrupt, "__notes__", ()):
+                click.echo(note, err=True)
             sys.exit(INTERRUPTED)
 
 

@@ -1,5 +1,6 @@
 """One typed method for each call of the HTTP API."""
 
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import TypeVar
@@ -8,13 +9,16 @@ from urllib.parse import urlencode
 import msgspec
 
 from rbfoundry import api
-from rbfoundry.client.attempts import Call
+from rbfoundry.client.attempts import Call, Reply
 from rbfoundry.client.session import Session
+from rbfoundry.core.errors import InputError
+from rbfoundry.system import timeouts
 
 # A frozen coordinator is noticed only after one of these and a grace have passed.
 FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
 
 T = TypeVar("T")
+Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 
 
 class Client(Session):
@@ -30,11 +34,11 @@ class Client(Session):
 
     def submit(self, question: api.Question, request_id: str | None = None, wait: float = 0) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to."""
-        return self._call("PUT", f"requests/{_part(request_id or api.new_id())}", api.Request, question, wait)
+        return self._waiting(f"requests/{_part_or_new(request_id)}", api.Request, wait, question)
 
     def request(self, request_id: str, wait: float = 0) -> api.Request:
         """The request as it stands. With `wait`, returns the moment it closes or the time is up."""
-        return self._call("GET", f"requests/{_part(request_id)}", api.Request, wait=wait)
+        return self._waiting(f"requests/{_part(request_id)}", api.Request, wait)
 
     def follow(self, request_id: str, every: float = 2.0) -> Iterator[api.Request]:
         """The request now, then every `every` seconds, and last at the moment that it closes."""
@@ -66,10 +70,18 @@ class Client(Session):
 
         `text` is a part of the label, or the start of the id.
         """
-        query = _query(
-            engineer=engineer, open=open_only, limit=limit, before=before, text=text, n=n, outcome=outcome
-        )
-        return self._call("GET", f"requests?{query}", list[api.Request])
+
+        def read(reply: Reply) -> tuple[list[api.Request], str | None]:
+            return msgspec.json.decode(reply.body, type=list[api.Request]), reply.go_on_before
+
+        listed: list[api.Request] = []
+        filters = {"engineer": engineer, "open": open_only, "text": text, "n": n, "outcome": outcome}
+        while True:  # A filter that few requests match takes longer than one call may.
+            query = _query(**filters, limit=limit - len(listed), before=before)
+            part, before = self._send(Call("GET", f"/api/v1/requests?{query}", may_stop_short=True), read)
+            listed += part
+            if before is None:
+                return listed
 
     def atlas(self) -> api.Atlas:
         """Every cell: the best protocols known for each size and set of fault models, and the lower bound."""
@@ -88,10 +100,10 @@ class Client(Session):
     def submit_check(
         self, question: api.CheckQuestion, check_id: str | None = None, wait: float = 0
     ) -> api.Check:
-        return self._call("PUT", f"checks/{_part(check_id or api.new_id())}", api.Check, question, wait)
+        return self._waiting(f"checks/{_part_or_new(check_id)}", api.Check, wait, question)
 
     def check(self, check_id: str, wait: float = 0) -> api.Check:
-        return self._call("GET", f"checks/{_part(check_id)}", api.Check, wait=wait)
+        return self._waiting(f"checks/{_part(check_id)}", api.Check, wait)
 
     def cancel_check(self, check_id: str) -> api.Check:
         return self._call("POST", f"checks/{_part(check_id)}/cancel", api.Check)
@@ -113,25 +125,44 @@ class Client(Session):
         return self._call("GET", f"alarms?limit={limit}", list[api.Alarm])
 
     def start_audit(self, audit_id: str | None = None) -> api.Audit:
-        return self._call("PUT", f"audits/{_part(audit_id or api.new_id())}", api.Audit)
+        return self._call("PUT", f"audits/{_part_or_new(audit_id)}", api.Audit)
 
     def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
-        return self._call("GET", f"audits/{_part(audit_id)}", api.Audit, wait=wait)
+        return self._waiting(f"audits/{_part(audit_id)}", api.Audit, wait)
 
     def withdraw(self, build: str, dry_run: bool) -> api.Withdrawal:
         return self._call("GET" if dry_run else "PUT", f"withdrawals/{_part(build)}", api.Withdrawal)
 
     def metrics(self) -> bytes:
-        return self._send(Call("GET", "/metrics"), bytes)
+        return self._send(Call("GET", "/metrics"), lambda reply: reply.body)
+
+    def _waiting(self, path: str, kind: type[Work], wait: float, question: object = None) -> Work:
+        """A long wait is made of short ones, since a frozen coordinator is noticed only at the end of one."""
+        api.require_within("wait", wait, 0, api.MAX_WAIT)
+        left = min(wait, timeouts.LONGEST_WAIT)
+        until = time.monotonic() + left
+        while True:
+            method, poll = "GET" if question is None else "PUT", min(left, timeouts.LONGEST_POLL)
+            work = self._call(method, path, kind, question, poll)
+            if work.closed or poll == left or (left := round(until - time.monotonic(), 3)) <= 0:
+                return work
+            question = None
 
     def _call(self, method: str, path: str, reply: type[T], body: object = None, wait: float = 0) -> T:
         target = f"/api/v1/{path}?wait={wait}" if wait else f"/api/v1/{path}"
         call = Call(method, target, None if body is None else msgspec.json.encode(body), wait)
-        return self._send(call, lambda data: msgspec.json.decode(data, type=reply))
+        return self._send(call, lambda got: msgspec.json.decode(got.body, type=reply))
 
 
 def _query(**given: object) -> str:
-    return urlencode({name: value for name, value in given.items() if value not in (None, "")})
+    try:
+        return urlencode({name: value for name, value in given.items() if value not in (None, "")})
+    except UnicodeEncodeError as error:
+        raise InputError(f"the filter is {error.object[:80]!r}: expected text in UTF-8") from None
+
+
+def _part_or_new(name: str | None) -> str:
+    return api.new_id() if name is None else _part(name)
 
 
 def _part(name: str) -> str:

@@ -36,14 +36,14 @@ class Connections:
         self._pools.clear()
 
     def send(self, endpoint: Endpoint, call: Call, grace: float) -> Reply | Failure:
-        """Raises InputError if the endpoint's certificate is not to be trusted."""
+        headers = {**self._pools.headers, "Prefer": "wait=1"} if call.may_stop_short else self._pools.headers
         pool = self._pools.connection_from_host(endpoint.host, endpoint.port, endpoint.scheme)
         try:
             response = pool.urlopen(
                 call.method,
                 call.target,
                 call.body,
-                self._pools.headers,
+                headers,
                 timeout=urllib3.Timeout(connect=grace, read=call.wait + grace),
                 redirect=False,
                 preload_content=False,
@@ -55,16 +55,16 @@ class Connections:
                 if len(body) > MAX_REPLY_BYTES:
                     response.close()
                     return Failure(f"the reply has over {MAX_REPLY_BYTES} bytes")
-            return Reply(response.status, bytes(body), is_whole)
+            return Reply(response.status, bytes(body), is_whole, response.headers.get("Rbfoundry-Before"))
         except HTTPError as error:
-            return _failure(endpoint, error)
+            return _failure(error)
 
 
-def _failure(endpoint: Endpoint, error: HTTPError) -> Failure:
+def _failure(error: HTTPError) -> Failure:
     cause = error.__cause__ or error.__context__ or error
     if isinstance(cause, ssl.SSLCertVerificationError):
         advice = "set RBFOUNDRY_CA to the cluster's certificate authority file"
-        raise InputError(f"{endpoint} is not trusted, because {why_untrusted(cause, advice)}") from error
+        return Failure(f"it is not trusted, because {why_untrusted(cause, advice)}", is_foreign=True)
     if isinstance(error, SSLError):
         return Failure(f"TLS failed: {cause}", nobody_listens=not isinstance(cause, ssl.SSLEOFError))
     text = cause.strerror if isinstance(cause, OSError) and cause.strerror else str(cause)[:200].strip()

@@ -1,5 +1,6 @@
 """Finds a user's token, and repeats a call until a coordinator serves it. Knows no call by name."""
 
+import math
 import os
 import queue
 import threading
@@ -17,8 +18,8 @@ from rbfoundry.client.attempts import Call, Failure, Reply
 from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
 
-# An address that has never answered and refuses connections is more likely a slip than a restart.
-_UNKNOWN_ADDRESS_SECONDS = 1.0
+# An address with no saved login that has only ever refused connections is more likely a slip than a restart.
+_UNKNOWN_ADDRESS_SECONDS = 10.0
 
 T = TypeVar("T")
 
@@ -42,7 +43,7 @@ class Session:
         token: str | None = None,
         ca_file: Path | str | None = None,
         *,
-        patience: float = timeouts.PATIENCE,
+        patience: float | None = None,
     ) -> None:
         # It takes 45 ms to load, which by now overlaps the start of a command's own cluster.
         from rbfoundry.client.connections import Connections, tls_context
@@ -50,15 +51,19 @@ class Session:
         places = endpoints(address)
         token = token or os.environ.get("RBFOUNDRY_TOKEN")
         ca_file = ca_file or os.environ.get("RBFOUNDRY_CA")
-        login = recall(places)
-        if login and token in (None, "", login.token):
-            token = login.token
+        given = {(place.host, place.port) for place in places}
+        try:
+            login = recall(places)
+        except InputError:
+            if not token:
+                raise
+            login = None  # `login` mends a damaged one.
+        if login:
+            token, ca_file = token or login.token, ca_file or login.ca_file
             known = {(place.host, place.port): place for place in endpoints(login.addresses)}
             saved = [known.pop((place.host, place.port), place) for place in places]
-            places = [given if given.scheme else same for given, same in zip(places, saved, strict=True)]
+            places = [place if place.scheme else same for place, same in zip(places, saved, strict=True)]
             places += known.values()
-        if login:
-            ca_file = ca_file or login.ca_file
         if not token:
             raise api.Unauthorized(
                 f"no token is known for {places[0]}: set RBFOUNDRY_TOKEN, "
@@ -69,9 +74,16 @@ class Session:
             raise api.Unauthorized("the token holds characters that no token has: copy it again")
         self.endpoints = [_with_scheme(place, has_authority=bool(ca_file)) for place in places]
         tls = tls_context(ca_file) if any(place.scheme == "https" for place in self.endpoints) else None
-        self.patience = patience
+        self.ca_file = ca_file
+        self.patience = timeouts.PATIENCE if patience is None else patience
         self._preferred = 0
-        self._has_answered = False
+        self._may_be_a_slip = patience is None and login is None
+        self._borrowed = {
+            place
+            for place in self.endpoints
+            if login and login.token != self.token and (place.host, place.port) not in given
+        }
+        """Saved with another token, so perhaps for a cluster that was here before."""
         self._connections = Connections(self.token, tls)
 
     def __enter__(self) -> Self:
@@ -88,73 +100,115 @@ class Session:
         """The coordinator that answered last."""
         return self.endpoints[self._preferred]
 
-    def _send(self, call: Call, read: Callable[[bytes], T]) -> T:
-        """Ask the coordinators in rounds, until one serves the call or patience runs out."""
-        started, grace, pause = time.monotonic(), timeouts.FIRST_GRACE, 0.01
+    def _send(self, call: Call, read: Callable[[Reply], T]) -> T:
+        """Ask the coordinators in rounds, until one serves the call or patience runs out.
+
+        The first round is always a whole one.
+        """
+        started, grace, pause, deadline = time.monotonic(), timeouts.FIRST_GRACE, 0.01, math.inf
+        causes: dict[Endpoint, str] = {}
+        is_in_doubt = False  # whether an attempt may yet take effect
         while True:
-            all_refused, causes = True, []
-            for index, reply in self._round(call, grace):
+            failures, overloaded = [], None
+            for index, reply in self._round(call, grace, deadline):
                 where = self.endpoints[index]
                 if isinstance(reply, Failure):
-                    all_refused &= reply.nobody_listens
-                    causes.append(f"{where}: {reply.cause}")
+                    failures.append(reply)
+                    causes[where] = reply.cause
+                    is_in_doubt |= not (reply.nobody_listens or reply.is_foreign)
                     continue
-                self._has_answered = True
+                self._may_be_a_slip = False
                 if reply.status == 500:  # a bug, which trying again would only repeat
                     raise api.Unavailable(f"{where}: {_reason(reply)}")
                 if reply.status > 500 or reply.status == 408:
-                    causes.append(f"{where}: {_reason(reply)}")
+                    causes[where], is_in_doubt = _reason(reply), True
                     continue
                 self._preferred = index
+                if reply.status == 429:  # Another copy of the call may find room, so all are heard first.
+                    overloaded = _reason(reply)
+                    continue
                 if reply.status >= 300:
                     raise _ERRORS.get(reply.status, InputError)(_reason(reply))
                 try:
-                    return read(reply.body)
+                    return read(reply)
                 except msgspec.DecodeError as error:
                     if reply.is_whole:
                         raise InputError(
                             f"the reply is not from this version of rbfoundry: {error}"
                         ) from error
-                    causes.append(f"{where}: the reply was cut short")
-            unknown = all_refused and not self._has_answered
-            patience = min(self.patience, _UNKNOWN_ADDRESS_SECONDS) if unknown else self.patience
-            if time.monotonic() - started >= patience:
-                raise api.Unavailable(f"the cluster does not answer ({'; '.join(causes)})")
+                    causes[where] = "the reply was cut short"
+            if overloaded and is_in_doubt:
+                name = call.target.partition("?")[0].rpartition("/")[2]
+                raise api.Unavailable(
+                    f"{overloaded}. But another attempt got no answer, so {name} may yet be saved: "
+                    "ask again under that id"
+                )
+            if overloaded:
+                raise api.Overloaded(overloaded)
+            said = "; ".join(f"{where}: {cause}" for where, cause in causes.items())
+            all_failed = len(failures) == len(self.endpoints)
+            if all_failed and all(failure.is_foreign for failure in failures):
+                raise InputError(said)
+            is_slip = self._may_be_a_slip and all(one.nobody_listens or one.is_foreign for one in failures)
+            deadline = started + (min(self.patience, _UNKNOWN_ADDRESS_SECONDS) if is_slip else self.patience)
+            if time.monotonic() + pause >= deadline:
+                raise api.Unavailable(f"the cluster does not answer ({said})")
             time.sleep(pause)
             grace, pause = min(2 * grace, timeouts.LONGEST_GRACE), min(2 * pause, 0.5)
 
     def _ask_the_others(self, call: Call) -> Iterator[bytes]:
         """The reply of each coordinator that serves this call at once, but for the one that answered last."""
         for endpoint in (endpoint for endpoint in self.endpoints if endpoint != self.endpoint):
-            reply = self._connections.send(endpoint, call, timeouts.FIRST_GRACE)
+            reply = self._attempt(endpoint, call, timeouts.FIRST_GRACE)
             if isinstance(reply, Reply) and reply.status == 200:
                 yield reply.body
 
-    def _round(self, call: Call, grace: float) -> Iterator[tuple[int, Reply | Failure]]:
-        """Each coordinator's reply, one after another.
+    def objections(self) -> dict[Endpoint, Failure]:
+        """Why each coordinator that does not take the token now does not. One attempt is made at each."""
+        found = {}
+        for endpoint in self.endpoints:
+            reply = self._attempt(endpoint, Call("GET", "/api/v1/me"), timeouts.FIRST_GRACE)
+            if isinstance(reply, Failure):
+                found[endpoint] = reply
+            elif reply.status != 200:
+                found[endpoint] = Failure(_reason(reply), is_foreign=reply.status < 500)
+        return found
+
+    def _attempt(self, endpoint: Endpoint, call: Call, grace: float) -> Reply | Failure:
+        reply = self._connections.send(endpoint, call, grace)
+        if isinstance(reply, Reply) and reply.status == 401 and endpoint in self._borrowed:
+            return Failure(_reason(reply), is_foreign=True)
+        return reply
+
+    def _round(self, call: Call, grace: float, deadline: float) -> Iterator[tuple[int, Reply | Failure]]:
+        """Each coordinator's reply, one after another. No grace reaches past the deadline.
 
         A call that submits or waits has little to do, so lateness suggests a frozen coordinator. The others
         are then asked as well, and the replies come in the order of their arrival.
         """
+
+        def attempt(index: int) -> Reply | Failure:
+            left = max(deadline - time.monotonic(), timeouts.LATE_REPLY)
+            return self._attempt(self.endpoints[index], call, min(grace, left))
+
         unasked = deque(range(len(self.endpoints)))
         unasked.rotate(-self._preferred)
         if len(unasked) == 1 or not (call.wait or call.body):
-            yield from (
-                (index, self._connections.send(self.endpoints[index], call, grace)) for index in unasked
-            )
+            yield from ((index, attempt(index)) for index in unasked)
             return
         replies: queue.SimpleQueue[tuple[int, Reply | Failure | Exception]] = queue.SimpleQueue()
 
         def ask(index: int) -> None:
             try:
-                replies.put((index, self._connections.send(self.endpoints[index], call, grace)))
+                replies.put((index, attempt(index)))
             except Exception as error:
                 replies.put((index, error))
 
-        unanswered = len(unasked)
-        while unanswered:
+        unanswered = 0
+        while unasked or unanswered:
             if unasked:
                 threading.Thread(target=ask, args=(unasked.popleft(),), daemon=True).start()
+                unanswered += 1
             try:
                 index, reply = replies.get(timeout=call.wait + timeouts.LATE_REPLY if unasked else None)
             except queue.Empty:
@@ -162,6 +216,8 @@ class Session:
             if isinstance(reply, Exception):
                 raise reply
             unanswered -= 1
+            if isinstance(reply, Reply) and reply.status == 429:
+                unasked.clear()  # Another copy would only be one more to wait for.
             yield index, reply
 
 

@@ -6,6 +6,7 @@ standby coordinator serve alike. Only progress, which is never promised, comes f
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterator
 from typing import TypeVar
@@ -16,6 +17,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, scope_of
 from rbfoundry.coordinator import status
+from rbfoundry.coordinator.cancels import Cancels
 from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
@@ -28,9 +30,8 @@ from rbfoundry.net.telemetry import Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
 
-MAX_SHARDS = 4096
-
 R = TypeVar("R")
+Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 _log = logging.getLogger(__name__)
 
 
@@ -41,24 +42,42 @@ class Service:
         self._waiting = CatalogClient(coordinator.layout, coordinator.credentials)
         """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
+        self._cancels = Cancels(self._catalog.submit)
         self._tokens = Tokens(coordinator.layout.credentials)
 
     def authenticate(self, token: str) -> api.Engineer:
         return self._tokens.holder(token, self._coordinator.revoked, self._coordinator.restored_as)
 
-    async def catch_up(self) -> bool:
-        """Wait until `authenticate` knows of every revocation. Returns whether it had to."""
-        moment = time.monotonic() - REVOCATION_SECONDS
-        if self._coordinator.read_at >= moment:
-            return False
-        try:
-            await asyncio.wait_for(self._coordinator.read_since(moment), timeouts.LEDGER_CALL)
-        except TimeoutError:
+    async def catch_up(self) -> None:
+        """Wait until `authenticate` knows of every revocation."""
+        if not await self._has_read(time.monotonic(), timeouts.LEDGER_CALL):
             await self._require_a_ledger()
             raise api.Unavailable(
                 f"the ledger did not answer in {timeouts.LEDGER_CALL:g} s; `rbfoundry status` says why"
-            ) from None
+            )
+
+    async def try_to_catch_up(self, began: float) -> None:
+        """For a call that needs no quorum. One that there is must still be heard."""
+        await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic())
+
+    async def _has_read(self, moment: float, seconds: float | None) -> bool:
+        """Whether it learns in that time of every revocation that had returned at that moment."""
+        if self._coordinator.read_at < moment - REVOCATION_SECONDS:
+            try:
+                await asyncio.wait_for(self._coordinator.read_since(moment - REVOCATION_SECONDS), seconds)
+            except TimeoutError:
+                return False
         return True
+
+    def cancel_later(self, token: str, name: str, *, is_check: bool) -> None:
+        """For a cancel that the ledger did not answer."""
+
+        async def authorize() -> api.Engineer:
+            await self._has_read(time.monotonic(), None)
+            return self.authenticate(token)
+
+        job = c.SubmitCheck if is_check else c.Submit, self._tokens.holder(token).name, name
+        self._cancels.see_through(job, authorize)
 
     async def submit(
         self, engineer: api.Engineer, question: api.Question, request_id: str, wait: float = 0
@@ -66,7 +85,9 @@ class Service:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         question.require_askable()
         reason = impossible_together(question.models(), question.budget, question.max_steps)
-        saved = await self._intake.submit(c.Submit(request_id, engineer.name, question, reason))
+        command = c.Submit(request_id, engineer.name, question, reason)
+        with self._cancels.submitting((c.Submit, engineer.name, request_id), command):
+            saved = await self._intake.submit(command)
         if saved.closed:  # These come by the thousand, and the ledger is their record.
             return saved
         _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
@@ -74,21 +95,26 @@ class Service:
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""
-        request = await self._call(c.GetRequest(request_id), wait)
+        request = await self._until_closed(c.GetRequest(request_id), wait)
         if wait and not request.closed:
             self._require_usable_workers(f"request {request_id}")
         return self._with_progress(request)
 
     async def requests(self, query: c.ListRequests) -> list[api.Request]:
+        return (await self.some_requests(query, math.inf)).requests
+
+    async def some_requests(self, query: c.ListRequests, seconds: float) -> c.Listing:
+        """Those that it finds in about that time. There is a `next` only if the time ran out."""
         api.require_within("the text's length", len(query.text or ""), 0, api.MAX_LABEL)
-        listed: list[api.Request] = []
-        while query.limit > 0:
-            page = await self._call(query)
+        listed, until = list[api.Request](), time.monotonic() + seconds
+        while True:
+            page = await self._call(replace(query, limit=query.limit - len(listed)))
             listed += map(self._with_progress, page.requests)
-            query = replace(
-                query, before=page.next, limit=query.limit - len(page.requests) if page.next else 0
-            )
-        return listed
+            if page.next is None or len(listed) >= query.limit:
+                return c.Listing(listed, None)
+            if time.monotonic() >= until:
+                return c.Listing(listed, page.next)
+            query = replace(query, before=page.next)
 
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
@@ -112,11 +138,13 @@ class Service:
         if question.reduce is not None and question.reduce not in list(Reduction):
             raise InputError(f"reduce is {question.reduce[:40]!r}: expected one of {', '.join(Reduction)}")
         api.require_within("max_states", question.max_states, 1, 2**62)
-        api.require_within("shards", question.shards, 1, MAX_SHARDS)
-        return await self._call(c.SubmitCheck(CheckJob(check_id, engineer.name, question)))
+        api.require_within("shards", question.shards, 1, api.MAX_SHARDS)
+        command = c.SubmitCheck(CheckJob(check_id, engineer.name, question))
+        with self._cancels.submitting((c.SubmitCheck, engineer.name, check_id), command):
+            return await self._call(command)
 
     async def check(self, check_id: str, wait: float = 0) -> api.Check:
-        check = await self._call(c.GetCheck(check_id), wait)
+        check = await self._until_closed(c.GetCheck(check_id), wait)
         if wait and check.state == "queued":
             self._require_usable_workers(f"job {check_id}")
         if check.state != "queued":
@@ -134,7 +162,7 @@ class Service:
         return await self._call(c.StartAudit(audit_id))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
-        audit = await self._call(c.GetAudit(audit_id), wait)
+        audit = await self._until_closed(c.GetAudit(audit_id), wait)
         if wait and not audit.done:
             self._require_usable_workers(f"audit {audit_id}")
         return audit
@@ -163,12 +191,20 @@ class Service:
     def samples(self) -> Iterator[Sample]:
         return status.samples(self._coordinator)
 
+    async def _until_closed(self, query: c.Query[Work], wait: float) -> Work:
+        left = min(wait, timeouts.LONGEST_WAIT)
+        until = time.monotonic() + left
+        while True:
+            work = await self._call(query, min(left, timeouts.LEDGER_POLL))
+            if work.closed or left <= timeouts.LEDGER_POLL or (left := until - time.monotonic()) <= 0:
+                return work
+
     async def _call(self, message: c.Command[R] | c.Query[R], wait: float = 0) -> R:
         try:
             if isinstance(message, c.Command):
                 return await self._catalog.submit(message, timeout=timeouts.LEDGER_CALL)
             catalog = self._waiting if wait else self._catalog
-            return await catalog.query(message, min(wait, timeouts.LONGEST_WAIT), timeouts.LEDGER_CALL)
+            return await catalog.query(message, wait, timeouts.LEDGER_CALL)
         except api.Unavailable:
             await self._require_a_ledger()
             raise

@@ -7,7 +7,6 @@ again, to get what has been found for the other sizes since.
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -15,6 +14,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
+from rbfoundry.client.leaving import Asked, cancelling
+from rbfoundry.core.errors import InputError
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.language.resize import large_enough
@@ -35,6 +36,8 @@ class Result:
 
     group: Group
     request: api.Request | None
+    refusal: str | None = None
+    """Why the cluster could not serve the request, which was then cancelled."""
 
     @property
     def answer(self) -> api.Answer | None:
@@ -58,12 +61,16 @@ class Result:
     def outcome(self) -> str:
         if self.answer is None:
             return "unreadable"
+        if self.refusal and not self.winner:
+            return "cancelled"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
 
     @cached_property
     def why_not(self) -> str | None:
         if self.request is None or self.answer is None:
             return self.group.problem
+        if self.outcome == "cancelled":
+            return f"Its request was cancelled when the cluster said: {self.refusal}."
         if self.outcome != "none-found":
             return None if self.winner else self.answer.reason
         # The request may have had a looser budget, and what it found is then the nearest miss.
@@ -97,11 +104,13 @@ def solve(
             shapes.setdefault(replace(question, budget=0), []).append(group)
     members = {_question(shape, some): some for shape, some in shapes.items()}
 
+    refusals: dict[str, str] = {}
+
     def progress(left: list[api.Question], delay: str | None) -> None:
         on_progress(sum(len(members[question]) for question in left), delay)
 
     def ask(questions: Iterable[api.Question], seconds: float) -> dict[api.Question, str]:
-        return _ask(client, questions, seconds, progress)
+        return _ask(client, questions, seconds, progress, refusals)
 
     ids, stale = ask(members, seconds * _SURVEY), list(members) if seconds else []
     if seconds:
@@ -114,7 +123,9 @@ def solve(
         if not (stale := [question for question, request in requests.items() if request.cheaper]):
             break
     results |= {
-        group: Result(group, requests[question]) for question in members for group in members[question]
+        group: Result(group, requests[question], refusals.get(ids[question]))
+        for question in members
+        for group in members[question]
     }
     return [results[group] for group in groups]
 
@@ -146,29 +157,40 @@ def _ask(
     questions: Iterable[api.Question],
     seconds: float,
     on_progress: Callable[[list[api.Question], str | None], None],
+    refusals: dict[str, str],
 ) -> dict[api.Question, str]:
-    """Returns the id of a closed request for each."""
+    """Returns the id of a closed request for each. `refusals` gains those that it had to cancel, and why."""
     # Small groups go first, since what is proven for them is carried to larger ones.
     waiting = sorted(questions, key=lambda question: -question.n)
     ids = {question: api.new_id() for question in waiting}
-    pending: list[api.Question] = []
+    asking = {request_id: question for question, request_id in ids.items()}
     delay = None
-    try:
+    with cancelling(client) as pending:
         while waiting or pending:
             while waiting and len(pending) < MOST_OPEN:
-                pending.append(question := waiting.pop())
-                if client.submit(replace(question, seconds=seconds), ids[question]).closed:
-                    pending.pop()
-            on_progress(waiting + pending, delay)
-            seen = [client.request(ids[q], 0 if index else _SWEEP_SECONDS) for index, q in enumerate(pending)]
-            pending = [q for q, request in zip(pending, seen, strict=True) if not request.closed]
-            delay = next((request.delay for request in seen if request.delay), None)
-    except KeyboardInterrupt:
-        client.patience = 0
-        with suppress(api.NotFound, api.Unavailable):
-            for question in pending:
-                client.cancel(ids[question])
-        raise
+                request_id, question = ids[waiting[-1]], replace(waiting[-1], seconds=seconds)
+                pending[request_id] = Asked(question, is_acknowledged=False)
+                try:
+                    is_closed = client.submit(question, request_id).closed
+                except api.Overloaded:
+                    del pending[request_id]
+                    if pending:  # Each that ends makes room.
+                        break
+                    raise
+                waiting.pop()
+                pending[request_id] = Asked(question, is_acknowledged=True)
+                if is_closed:
+                    del pending[request_id]
+            on_progress([*waiting, *map(asking.__getitem__, pending)], delay)
+            delay = None
+            for index, request_id in enumerate(list(pending)):
+                try:
+                    request = client.request(request_id, 0 if index else _SWEEP_SECONDS)
+                except InputError as error:  # No worker can serve it. The other groups still need their news.
+                    request, refusals[request_id] = client.cancel(request_id), str(error)
+                delay = delay or request.delay
+                if request.closed:
+                    del pending[request_id]
     return ids
 
 

@@ -23,7 +23,7 @@ import msgspec
 import psutil
 
 from rbfoundry.api import Engineer
-from rbfoundry.core.errors import InputError
+from rbfoundry.core.errors import ClusterStopped, InputError
 from rbfoundry.launch.plan import Lasting, Running, using
 from rbfoundry.launch.supervisor import Locks, launch
 from rbfoundry.ledger.storage.folder import origin_of, require_data_folder
@@ -106,7 +106,9 @@ def watching(data: Path, running: Running) -> Iterator[None]:
                 left.set()
     except _Stopped:
         cause = first_error(data / "logs", since) or "it was shut down or killed"
-        raise InputError(f"the cluster in {data} has stopped ({cause}); what it had saved is kept") from None
+        raise ClusterStopped(
+            f"the cluster in {data} has stopped ({cause}); what it had saved is kept"
+        ) from None
     finally:
         signal.signal(signal.SIGUSR1, before)
 

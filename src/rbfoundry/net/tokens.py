@@ -9,6 +9,8 @@ is drawn at random by the restore, so no earlier token can name it, whatever any
 import hashlib
 import hmac
 import os
+import re
+import textwrap
 from collections.abc import Container
 from pathlib import Path
 
@@ -18,7 +20,8 @@ from rbfoundry.net.credentials import Credentials, Role
 
 _FORMAT = "rbf2"
 """A token of the first format names no origin, so it opens no restored ledger."""
-_ID_BYTES = 6
+_ID_DIGITS, _CHECK_DIGITS = 12, 6
+"""An id ends in digits that are signed, so that a mistyped one is known. Up to 0.4.0 it had none."""
 
 REVOCATION_SECONDS = 1.0
 """A coordinator serves a call only if it read the revocations at most this long before the call came."""
@@ -28,20 +31,26 @@ class Tokens:
     def __init__(self, credentials: Path) -> None:
         file = Credentials(credentials, Role.COORDINATOR).certificate_file
         try:
-            self._key = hmac.digest(file.read_bytes(), b"engineers' tokens", "sha256")
+            saved = file.read_bytes()
         except OSError as error:
             raise InputError(f"{file}: expected the coordinators' certificate ({error.strerror})") from error
+        # Up to 0.4.0 tokens were signed with the file's bytes, whatever copying had done to them.
+        self._key, self._earlier_key = (
+            hmac.digest(secret, b"engineers' tokens", "sha256") for secret in (_as_issued(saved), saved)
+        )
 
     def issue(self, engineer: Engineer, origin: str = "") -> str:
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
-        claim = f"{_FORMAT}~{name}~{kind}~{os.urandom(_ID_BYTES).hex()}~{origin}"
-        return f"{claim}~{self._signature(claim)}"
+        claim = f"{_FORMAT}~{name}~{kind}~{self._checked(os.urandom(_ID_DIGITS // 2).hex())}~{origin}"
+        return f"{claim}~{_signature(self._key, claim)}"
 
     def holder(self, token: str, revoked: Container[str] = (), restored_as: str = "") -> Engineer:
         """`restored_as` is the ledger's origin, if it was made by a restore."""
         claim, _, signature = token.strip().rpartition("~")
-        if not token.isascii() or not hmac.compare_digest(signature, self._signature(claim)):
+        if not token.isascii() or not any(
+            hmac.compare_digest(signature, _signature(key, claim)) for key in (self._key, self._earlier_key)
+        ):
             raise Unauthorized(
                 "the token is not one of this cluster's: ask its operator for `rbfoundry token`"
             )
@@ -55,14 +64,40 @@ class Tokens:
             )
         return Engineer(name, operator=kind == "operator")
 
-    def _signature(self, claim: str) -> str:
-        return hmac.new(self._key, claim.encode(), hashlib.sha256).hexdigest()[:32]
+    def require_own(self, text: str) -> bool:
+        """Refuse a token or an id that was not issued here. Returns False for an id that cannot show it."""
+        if (identity := token_id(text)) != text.strip():
+            self.holder(text)
+        elif len(identity) == _ID_DIGITS:
+            return False
+        elif identity != self._checked(identity[:_ID_DIGITS]):
+            raise InputError(f"{identity} is the id of none of this cluster's tokens: copy it again")
+        return True
+
+    def _checked(self, digits: str) -> str:
+        return digits + _signature(self._key, f"id {digits}")[:_CHECK_DIGITS]
+
+
+def _signature(key: bytes, claim: str) -> str:
+    return hmac.new(key, claim.encode(), hashlib.sha256).hexdigest()[:32]
+
+
+def _as_issued(pem: bytes) -> bytes:
+    """The key and its certificate, byte for byte as they were made. A copy may have other white space."""
+    parts = []
+    for label in ("PRIVATE KEY", "CERTIFICATE"):
+        begin, end = f"-----BEGIN {label}-----", f"-----END {label}-----"
+        if not (block := re.search(f"{begin}(.*?){end}", pem.decode("latin-1"), re.DOTALL)):
+            return pem  # It is not of our making, and the key must come from all that is secret in it.
+        parts += [begin, *textwrap.wrap("".join(block[1].split()), 64), end]
+    return "\n".join([*parts, ""]).encode("latin-1")
 
 
 def token_id(text: str) -> str:
     """The id under which a token is revoked, from the token or from the id itself."""
     parts = text.strip().split("~")
-    identity = parts[3] if len(parts) in (5, 6) else text
-    if len(identity) != 2 * _ID_BYTES or not set(identity) <= set("0123456789abcdef"):
-        raise InputError(f"expected a token, or its id of {2 * _ID_BYTES} hexadecimal digits")
+    identity = parts[3] if len(parts) in (5, 6) else text.strip()
+    lengths = _ID_DIGITS, _ID_DIGITS + _CHECK_DIGITS
+    if len(identity) not in lengths or not set(identity) <= set("0123456789abcdef"):
+        raise InputError(f"expected a token, or its id of {lengths[0]} or {lengths[1]} hexadecimal digits")
     return identity

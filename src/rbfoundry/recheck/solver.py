@@ -6,6 +6,7 @@ An answer-set solver does this faster, but clingo lost solutions (journal/proof/
 import time
 
 import pysat
+import pysolvers
 from pysat.solvers import Cadical195
 
 from rbfoundry.recheck.circles import Circles, Families
@@ -17,6 +18,7 @@ SOLVER = f"CaDiCaL 1.9.5 in python-sat {pysat.__version__}"
 # between them, the solver never removes a clause or a variable that a later clause may need.
 OPTIONS = {"chrono": 0, "inprocessing": 0, "lucky": 0, "rephase": 0, "shrink": 0, "stabilize": 0}
 CONFLICTS_BETWEEN_CLOCK_CHECKS = 1000
+_SATISFIABLE, _UNSATISFIABLE = 1, -1
 
 
 class NoAnswerError(Exception):
@@ -52,11 +54,13 @@ class Solver:
         while True:
             check_clock(self.deadline)
             self._sat.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
-            answer = self._sat.solve_limited([assumed])
-            if answer is False:
+            # `solve_limited` would take over SIGINT, and jump out of the solver with an error of its own.
+            # The last argument turns that off, so Ctrl-C is raised as usual when this short call returns.
+            answer = pysolvers.cadical195_solve_lim(self._sat.cadical, [assumed], 0)
+            if answer == _UNSATISFIABLE:
                 return None
-            if answer:
-                return set(self._sat.get_model())
+            if answer == _SATISFIABLE:
+                return set(pysolvers.cadical195_model(self._sat.cadical) or ())
 
     def solve(self, goal: int) -> set[int] | None:
         """A solution in which `goal` is true, or None if there is provably none.

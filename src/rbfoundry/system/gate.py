@@ -175,8 +175,8 @@ class Entrant(asyncio.Protocol):
         if self not in self._gate.entrants:
             cast(asyncio.Transport, transport).abort()
             return
-        self._transport, self._protocol = cast(asyncio.Transport, transport), self._gate.protocol()
-        self._protocol.connection_made(transport)
+        self._transport, self.protocol = cast(asyncio.Transport, transport), self._gate.protocol()
+        self.protocol.connection_made(transport)
 
     def data_received(self, data: bytes) -> None:
         if self._transport and self._is_heard:
@@ -184,18 +184,18 @@ class Entrant(asyncio.Protocol):
                 self._room -= len(data)
                 if self._room < 0:
                     self._transport.pause_reading()
-            self._protocol.data_received(data)
+            self.protocol.data_received(data)
 
     def pause_writing(self) -> None:
-        self._protocol.pause_writing()
+        self.protocol.pause_writing()
 
     def resume_writing(self) -> None:
-        self._protocol.resume_writing()
+        self.protocol.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._forget()
         if self._transport is not None:
-            self._protocol.connection_lost(exc)
+            self.protocol.connection_lost(exc)
 
 
 def notice_silent_peer(connection: socket.socket, seconds: int) -> None:

@@ -21,6 +21,10 @@ LEDGER_CALL = 2.0
 """A coordinator waits this long for the ledger, and then answers 503."""
 LONGEST_WAIT = 60.0
 """A coordinator holds a call with `wait` for at most this long."""
+LONGEST_POLL = 2.0
+"""A client cuts a wait into calls of at most this long."""
+LEDGER_POLL = 5.0
+"""A coordinator does likewise, since the ledger holds a read to its end even if the caller has left."""
 BODY_ARRIVAL = 30.0
 IDLE_CONNECTION = 3600.0
 LATE_REPLY = 0.2
@@ -45,7 +49,8 @@ _RELATIONS = {
     "one lost probe does not end a connection": 2 * KEEPALIVE_PROBE < SILENT_PEER,
     "a client hears why the ledger is silent": LEDGER_CALL < FIRST_GRACE,
     "the other coordinator is asked before the first is given up": LATE_REPLY < FIRST_GRACE <= LONGEST_GRACE,
-    "a client outlasts a silent coordinator's longest wait": LONGEST_WAIT + LONGEST_GRACE < PATIENCE,
+    "a wait hides no silence": LONGEST_POLL + LATE_REPLY < FIRST_GRACE,
+    "a client outlasts a silent coordinator's longest wait": LONGEST_POLL + LONGEST_GRACE < PATIENCE,
     "a role gets a second try while it counts as starting": 2 * RESTART_PAUSE < STARTING,
     "`up` hears of a role that cannot start": STARTING < READY < PATIENCE,
 }

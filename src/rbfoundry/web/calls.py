@@ -18,6 +18,7 @@ from rbfoundry.system import timeouts
 MAX_BODY_BYTES = 1 << 20
 SERVICE = web.AppKey("service", Service)
 ENGINEER = web.RequestKey("engineer", api.Engineer)
+TOKEN = web.RequestKey("token", str)
 
 T = TypeVar("T")
 
@@ -25,7 +26,7 @@ T = TypeVar("T")
 class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What may follow the `?`. The service ends any wait after a minute."""
 
-    wait: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 0
+    wait: Annotated[float, msgspec.Meta(ge=0, le=api.MAX_WAIT)] = 0
     limit: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 100
     engineer: str | None = None
     open: bool = False
@@ -83,14 +84,22 @@ def _parsed(text: str) -> Query:
         raise InputError(f"the query {text[:200]!r} is not valid: {error}") from error
 
 
+async def require_unrevoked(request: web.Request) -> None:
+    await request.app[SERVICE].catch_up()
+    request.app[SERVICE].authenticate(request[TOKEN])
+
+
 async def _read(request: web.Request) -> bytes:
+    """A body may come long after its token."""
     try:
         async with asyncio.timeout(None if request.content.is_eof() else timeouts.BODY_ARRIVAL):
-            return await request.read()
+            data = await request.read()
     except TimeoutError:
         raise web.HTTPRequestTimeout from None
     except (web.RequestPayloadError, OSError) as error:
         raise InputError(f"the body did not arrive whole: {error}") from error
+    await require_unrevoked(request)
+    return data
 
 
 async def body(request: web.Request, kind: type[T]) -> T:

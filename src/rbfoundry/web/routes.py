@@ -25,10 +25,21 @@ async def _submit_check(call: Call) -> api.Check:
     return await call.service.check(saved.id, wait) if wait else saved
 
 
+async def _list(call: Call) -> object:
+    query = call.query.listing(call.query.limit)
+    if call.request.headers.get("Prefer") != "wait=1":
+        return await call.service.requests(query)
+    part = await call.service.some_requests(query, seconds=1)
+    response = reply(part.requests)
+    if part.next is not None:
+        response.headers["Rbfoundry-Before"] = part.next
+    return response
+
+
 _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("GET", "me"): _whoami,
     ("POST", "requests"): lambda call: _submit(call, api.new_id()),
-    ("GET", "requests"): lambda call: call.service.requests(call.query.listing(call.query.limit)),
+    ("GET", "requests"): _list,
     ("PUT", "requests/{name}"): lambda call: _submit(call, call.name),
     ("GET", "requests/{name}"): lambda call: call.service.request(call.name, call.query.wait),
     ("POST", "requests/{name}/cancel"): lambda call: call.service.cancel(call.engineer, call.name),
@@ -60,7 +71,8 @@ def _route(method: str, path: str, answer: _Answer) -> web.RouteDef:
         call.require_only(_PARAMETERS.get((method, path), ()))
         if (method, path) not in _WITH_BODY:
             await call.require_no_body()
-        return reply(await answer(call))
+        result = await answer(call)
+        return result if isinstance(result, web.Response) else reply(result)
 
     return web.route(method, f"/api/v1/{path}", handle)
 

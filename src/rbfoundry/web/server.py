@@ -1,9 +1,11 @@
 """Starts the HTTP server, checks tokens, and turns errors into JSON. Knows nothing of single routes."""
 
+import asyncio
 import logging
 import re
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -16,12 +18,13 @@ from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import http
 from rbfoundry.web import console, routes
-from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, reply
+from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply, require_unrevoked
 
 _PUBLIC = console.static, routes.metrics
 """The console's empty shell, and totals that name no request."""
 _HOST = re.compile(r"(\[[\w:.%-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 _WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"
+_CANCEL = re.compile("POST /api/v1/(?P<kind>requests|checks)/(?P<name>[^/]+)/cancel")
 _STATUSES: dict[type[Exception], int] = {
     api.Unauthorized: 401,
     api.Forbidden: 403,
@@ -61,9 +64,8 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         if not _HOST.fullmatch(request.headers.get("Host", "")):
             raise InputError("the Host header is not valid: expected HOST or HOST:PORT")
-        if request.match_info.handler not in _PUBLIC:
-            await _authenticate(request)
-        response = await handler(request)
+        is_public = request.match_info.handler in _PUBLIC
+        response = await (handler(request) if is_public else _for_an_engineer(request, handler))
     except (InputError, api.Unavailable) as error:
         response = _error(str(error), _STATUSES.get(type(error), 400))
     except web.HTTPRequestEntityTooLarge:
@@ -77,17 +79,31 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     return response if ENGINEER in request else http.hang_up_after(request, response)
 
 
-async def _authenticate(request: web.Request) -> None:
-    """It comes before any of the body is read."""
-    service = request.app[SERVICE]
+async def _for_an_engineer(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """The token is tested before any of the body is read, and again before anything is told."""
+    service, began = request.app[SERVICE], time.monotonic()
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not token.isascii():
         raise api.Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
-    engineer = service.authenticate(token.strip())
+    request[TOKEN] = token = token.strip()
+    engineer = service.authenticate(token)
     http.sign_in(request, engineer.name)
-    if request.path not in _WITHOUT_QUORUM and await service.catch_up():
-        service.authenticate(token.strip())
-    request[ENGINEER] = engineer
+    if request.path in _WITHOUT_QUORUM:
+        request[ENGINEER] = engineer
+        response = await handler(request)
+        await service.try_to_catch_up(began)
+        service.authenticate(token)
+        return response
+    try:
+        await require_unrevoked(request)
+        request[ENGINEER] = engineer
+        response = await handler(request)
+    except (api.Unavailable, asyncio.CancelledError):
+        if cancel := _CANCEL.fullmatch(f"{request.method} {request.path}"):
+            service.cancel_later(token, cancel["name"], is_check=cancel["kind"] == "checks")
+        raise
+    await require_unrevoked(request)
+    return response
 
 
 def _error(text: str, status: int) -> web.Response:

@@ -3,7 +3,7 @@
 import json
 import sys
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ from rbfoundry.cli.files import read_protocol
 from rbfoundry.cli.options import fault_option, json_option, n_option, time_option
 from rbfoundry.cli.terminal import bullets, paragraph, printable, status_line
 from rbfoundry.client import Client
+from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -122,18 +123,15 @@ def _decide_on_cluster(
         text, model.n, model.fault, options["reduce"], options["max_states"], options["shards"]
     )
     check_id = api.new_id()
-    try:
+    with cancelling(client) as asked:
+        asked[check_id] = Asked(question, is_acknowledged=False)
         check = client.submit_check(question, check_id, wait=1)
-        while check.state in ("queued", "running"):
+        asked[check_id] = Asked(question, is_acknowledged=True)
+        while not check.closed:
             known = {name: value for name, value in check.progress.items() if name in Progress.__slots__}
             delay = check.progress.get("delay")
             show(f"{check.state}: {delay}" if delay else Progress(**known) if known else check.state)
             check = client.check(check_id, wait=1)
-    except KeyboardInterrupt:
-        client.patience = 0
-        with suppress(api.NotFound, api.Unavailable):
-            client.cancel_check(check_id)
-        raise
     if (verdict := check.result()) is None:
         stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
         return conclude(protocol, model, Reduction(options["reduce"]), stopped)

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.access import is_host
 from rbfoundry.cli.options import FOLDER
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import ensure_credentials
@@ -17,6 +18,11 @@ def command(folder: Path, hosts: tuple[str, ...]) -> None:
 
     Copy authority.pem to every machine, and each role's file only to the machines that run that role.
     """
+    for host in hosts:
+        if not is_host(host.removeprefix("*.")):
+            raise InputError(
+                f"--host is {host[:80]!r}: expected one IP address or ASCII host name, with no port"
+            )
     if not ensure_credentials(folder, hosts):
         raise InputError(f"{folder} already holds credentials: expected a new or empty folder")
     click.echo(f"Wrote {', '.join(sorted(path.name for path in folder.iterdir()))} in {folder}")

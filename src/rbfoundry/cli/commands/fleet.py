@@ -174,9 +174,13 @@ def command(
 
 
 def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: int | None) -> list[Result]:
+    noted: set[str] = set()
     with status_line() as show:
 
         def progress(waiting: int, delay: str | None) -> None:
+            if delay and delay not in noted and not sys.stderr.isatty():  # A log must say so too.
+                noted.add(delay)
+                click.echo(f"note: waiting, since {printable(delay)}", err=True)
             why = f"; {delay}" if delay else ""
             show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer{why}")
 

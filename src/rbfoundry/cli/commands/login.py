@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.access import endpoints
 from rbfoundry.api import Unavailable
 from rbfoundry.client import Client, remember
 from rbfoundry.core.errors import InputError
@@ -31,5 +32,16 @@ def command(cluster: str, ca: Path | None) -> None:
             engineer = client.whoami()
         except Unavailable as error:
             raise click.ClickException(str(error)) from error
-        remember([str(endpoint) for endpoint in client.endpoints], client.token, ca)
+        given = {(place.host, place.port) for place in endpoints(cluster)}
+        places, objections = [], client.objections()
+        for place in client.endpoints:
+            objection, is_given = objections.get(place), (place.host, place.port) in given
+            if is_given and objection and objection.is_foreign:
+                raise InputError(f"{place}: {objection.cause}")
+            if is_given and objection:
+                click.echo(f"warning: {place} could not be tried: {objection.cause}", err=True)
+            # One address alone keeps the other that was saved with it.
+            if is_given or (len(given) == 1 and not (objection and objection.is_foreign)):
+                places.append(str(place))
+        remember(places, client.token, client.ca_file)
     click.echo(f"Logged in as {engineer.name}.")

@@ -1,6 +1,5 @@
 """`rbfoundry search`: ask for protocols, and wait for the answer."""
 
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +9,7 @@ from rbfoundry import api
 from rbfoundry.cli.asking import finish, out_option, question_options, read_question, wait_for
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import json_option
+from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import cost_in_words
 from rbfoundry.language.theorems import impossible_together, lower_bound
@@ -44,13 +44,15 @@ def command(
 
     request_id = api.new_id()
     with connected(cluster, data, workers) as client:
-        try:
-            request = wait_for(client, lambda: client.submit(question, request_id))
-        except KeyboardInterrupt:
-            client.patience = 0
-            with suppress(api.NotFound, api.Unavailable):
-                _say_what_is_kept(client.cancel(request_id))
-            raise
+        with cancelling(client, _say_what_is_kept) as asked:
+
+            def submit() -> api.Request:
+                asked[request_id] = Asked(question, is_acknowledged=False)
+                saved = client.submit(question, request_id)
+                asked[request_id] = Asked(question, is_acknowledged=True)
+                return saved
+
+            request = wait_for(client, submit)
         finish(request, as_json, out)
 
 

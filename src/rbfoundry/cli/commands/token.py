@@ -73,14 +73,17 @@ def command(
         click.echo(tokens.issue(Engineer(name, operator), origin))
     elif revoke is not None:
         identity = token_id(revoke)
-        if identity != revoke:
-            Tokens(folder).holder(revoke)  # A mistyped one must not be called revoked.
+        is_known = Tokens(folder).require_own(revoke)  # A mistyped one must not be called revoked.
         if replicas is None:
             if (running := local.find(data)) is None:
                 raise InputError("revoking needs the ledger: start the local cluster, or give --replicas")
             replicas = ",".join(running.replicas)
         _revoke(identity, folder, replicas)
         click.echo(f"Token {identity} is revoked.")
+        if not is_known:
+            click.echo(
+                "An id from 0.4.0 or earlier cannot be checked: be sure that it is the right one.", err=True
+            )
 
 
 async def _ask_origin(folder: Path, replicas: str) -> str:

@@ -1,0 +1,182 @@
+"""A client whose coordinators are frozen, restarting or foreign, on a clock that the test keeps."""
+
+import json
+import ssl
+from unittest.mock import Mock
+
+import pytest
+from click.testing import CliRunner
+
+from rbfoundry import api
+from rbfoundry.access import endpoints, recall
+from rbfoundry.cli.main import cli
+from rbfoundry.client import Client, remember, session
+from rbfoundry.client.attempts import Failure, Reply
+from rbfoundry.client.connections import Connections
+from rbfoundry.core.errors import InputError
+from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
+from tests.web.staged import TOKEN, serving
+
+BOTH = "127.0.0.1:1,127.0.0.1:2"  # Nothing is sent to them: `network` answers.
+QUESTION = api.Question(7, ("crash:1",), 12)
+ME = Reply(200, b'{"name": "ada"}', True)
+REFUSED, SILENT = Failure("Connection refused", nobody_listens=True), Failure("timed out")
+
+
+def request(state):
+    asked = {"n": 7, "faults": ["crash:1"], "budget": 12}
+    fields = {"id": "r", "engineer": "ada", "question": asked, "state": state, "submitted": 0}
+    return Reply(200, json.dumps(fields).encode(), True)
+
+
+def refusal(status):
+    return Reply(status, b'{"error": "no"}', True)
+
+
+@pytest.fixture
+def network(monkeypatch):
+    """`answer(port, call)` plays the coordinators. Silence takes all the time that it is allowed."""
+    network = Mock(now=0.0, calls=[])
+
+    def sleep(seconds):
+        network.now += seconds
+
+    def send(self, endpoint, call, grace):
+        network.calls.append(call)
+        if (reply := network.answer(endpoint.port, call)) is SILENT:
+            sleep(call.wait + grace)
+        return reply
+
+    monkeypatch.setattr(session, "time", Mock(monotonic=lambda: network.now, sleep=sleep))
+    monkeypatch.setattr(Connections, "send", send)
+    return network
+
+
+@pytest.mark.parametrize("patience", [7, 20, 45, 120])
+def test_patience_is_not_overrun(network, patience):
+    network.answer = lambda port, call: SILENT
+    with pytest.raises(api.Unavailable):
+        Client(BOTH, TOKEN, patience=patience).whoami()
+    assert patience - 1 <= network.now <= patience + 1
+
+
+def test_a_long_wait_is_made_of_calls_that_hide_no_silence(network):
+    states = iter(["searching", "searching", "done"])
+    network.answer = lambda port, call: request(next(states))
+    assert Client("127.0.0.1:1", TOKEN).submit(QUESTION, "r", wait=3600).closed
+    assert [(call.method, call.wait < 3) for call in network.calls] == [("PUT", True), *[("GET", True)] * 2]
+
+
+@pytest.mark.parametrize(
+    ("options", "has_login", "restart"), [({"patience": 60}, False, 50), ({}, True, 100), ({}, False, 5)]
+)
+def test_a_new_client_outlasts_a_restart(network, options, has_login, restart):
+    if has_login:
+        remember(BOTH, TOKEN)
+    network.answer = lambda port, call: ME if network.now > restart else REFUSED
+    assert Client(BOTH, TOKEN, **options).whoami().name == "ada"
+
+
+@pytest.mark.parametrize(
+    ("first", "error"),
+    [(SILENT, api.Unavailable), (refusal(503), api.Unavailable), (REFUSED, api.Overloaded)],
+)
+def test_a_refusal_is_final_only_if_no_other_attempt_may_be_saved(network, first, error):
+    network.answer = lambda port, call: first if port == 1 else refusal(429)
+    with pytest.raises(error, match="mine may yet be saved" if error is api.Unavailable else "no"):
+        Client(BOTH, TOKEN).submit(QUESTION, "mine")
+
+
+def test_another_token_keeps_the_saved_coordinators(network, monkeypatch):
+    remember(BOTH, "the saved one")
+    monkeypatch.setenv("RBFOUNDRY_TOKEN", TOKEN)
+    network.answer = lambda port, call: SILENT if port == 1 else ME
+    assert Client("127.0.0.1:1").whoami().name == "ada"
+    # The saved address may be that of an earlier cluster, whose refusal says nothing of this token.
+    network.answer = lambda port, call: refusal(401) if port == 2 else ME if network.now > 9 else SILENT
+    assert Client("127.0.0.1:1").whoami().name == "ada"
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize("is_served", [False, True])
+def test_ctrl_c_cancels_a_search_or_names_its_request(network, monkeypatch, is_acknowledged, is_served):
+    def answer(port, call):
+        if len(network.calls) == 1 + is_acknowledged:
+            raise KeyboardInterrupt
+        return request("searching") if is_served or len(network.calls) == 1 else refusal(503)
+
+    network.answer = answer
+    monkeypatch.setenv("RBFOUNDRY_TOKEN", TOKEN)
+    done = CliRunner().invoke(cli, "search --cluster 127.0.0.1:1 --n 7 --fault crash:1 --budget 12")
+    methods = [call.method for call in network.calls]
+    assert (done.exit_code, methods[1], methods[-1]) == (130, "GET" if is_acknowledged else "PUT", "POST")
+    name = network.calls[0].target.rpartition("/")[2]
+    assert (f"rbfoundry cancel {name}" in done.output) != is_served
+
+
+@pytest.fixture
+def secure(service, tmp_path):
+    """A coordinator at a name of its certificate, one at another, and their authority."""
+    ensure_credentials(tmp_path / "set")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "set" / "coordinator.pem")
+    with serving(service, tls) as named, serving(service, tls, "127.0.0.2") as unnamed:
+        yield named, unnamed, str(tmp_path / "set" / AUTHORITY_FILE)
+
+
+def login(*options):
+    return CliRunner().invoke(cli, ["login", "--cluster", *options], input=TOKEN)
+
+
+def test_an_untrusted_address_ends_no_call_but_fails_a_login(secure):
+    named, unnamed, authority = secure
+    with Client([unnamed, named], TOKEN, authority) as client:
+        assert client.submit(QUESTION).question == QUESTION
+    done = login(f"{named},{unnamed}", "--ca", authority)
+    assert (done.exit_code, "another host name" in done.output) == (2, True)
+
+
+def test_logging_in_again_keeps_the_authority_and_mends_a_damaged_login(secure, tmp_path):
+    named, _, authority = secure
+    assert [login(named, "--ca", authority).exit_code, login(named).exit_code] == [0, 0]
+    assert recall(endpoints(named)).ca_file == authority
+    for file in (tmp_path / "config").rglob("*.json"):
+        file.write_text("")
+    assert login(named, "--ca", authority).exit_code == 0
+
+
+def test_a_login_leaves_no_address_with_the_earlier_token(network):
+    network.answer = lambda port, call: ME
+    remember(BOTH, "earlier")
+    assert login("127.0.0.1:1").exit_code == 0
+    assert recall(endpoints("127.0.0.1:2")).token == TOKEN
+    assert login("127.0.0.1:1,127.0.0.1:3").exit_code == 0
+    assert recall(endpoints("127.0.0.1:2")) is None
+
+
+@pytest.mark.parametrize(
+    ("call", "words"),
+    [
+        (lambda client: client.submit(QUESTION, ".."), "other than"),
+        (lambda client: client.submit(QUESTION, ""), "expected 1 to 64"),
+        (lambda client: client.requests(text="\udcff"), "UTF-8"),
+        (lambda client: Client("a..localhost:9", TOKEN), "expected HOST:PORT"),
+    ],
+)
+def test_bad_input_is_refused_unsent(network, call, words):
+    network.answer = lambda port, call: request("done")
+    with pytest.raises(InputError, match=words):
+        call(Client(BOTH, TOKEN))
+    assert not network.calls
+
+
+@pytest.mark.parametrize("name", ["_north", ".x", "@home", "-1", "..."])
+def test_an_id_may_start_with_any_of_its_characters(address, name):
+    with Client(address, TOKEN) as client:
+        assert client.request(client.submit(QUESTION, name).id).id == name
+
+
+@pytest.mark.parametrize("host", ["a,b", "a:7400", "https://a", ""])
+def test_a_certificate_is_made_only_for_what_can_be_a_host(tmp_path, host):
+    done = CliRunner().invoke(cli, ["credentials", str(tmp_path / "set"), "--host", host])
+    assert (done.exit_code, (tmp_path / "set").exists()) == (2, False)
