@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.group import Group, Member, make_group
 from rbfoundry.core.errors import InputError
 from tests.live.test_commands import BRACHA, MODEL, in_tmp_path, provision, refusal, run  # noqa: F401
 
@@ -62,3 +62,15 @@ def test_an_epoch_that_names_its_bundle_refuses_the_one_before(tmp_path):
     run("keys", "two", "--after", "one/group.json", "--bundle", "next.bundle")
     assert "made for another protocol" in refusal("bracha.bundle", "two")
     assert not (tmp_path / "a").exists()
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [('"issued": ', f'"issued": {1 << 70}'), ('"epoch": 1', '"epoch": -1')]
+)
+def test_a_group_file_with_a_number_out_of_range_is_refused(tmp_path, old, new):
+    provision()
+    run("keys", "two", "--after", "one/group.json")
+    file = tmp_path / "two/group.json"
+    file.write_text(file.read_text().replace(old, new))
+    with pytest.raises(InputError, match="expected a group file"):
+        Group.load(file)

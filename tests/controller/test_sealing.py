@@ -167,3 +167,17 @@ def test_a_new_member_calls_nobody_behind_for_not_handing_over_before_the_seal()
     world = begin(BRACHA, ONE, "abcd")
     change(world, BRACHA, ONE, "abcde", movers="abc", seconds=60)
     assert [world["e"].machine.health().members[name] for name in "abc"] == ["up"] * 3
+
+
+def test_a_member_fetches_an_epoch_that_its_newest_files_do_not_name():
+    world = begin(BRACHA, ONE, "abcd")
+    world.run(10)
+    world["d"].stop()
+    change(world, BRACHA, ONE, "abcd")
+    assert reaches(world, "a", "abc", b"alarm")
+    change(world, BRACHA, ONE, "abcd")
+    protocol, group, secrets = world.epochs.pop()
+    world.epochs.append((protocol, replace(group, earlier=()), secrets))
+    come_back(world["d"])
+    world.run(10)
+    assert payloads(world["d"]) == [b"alarm"]

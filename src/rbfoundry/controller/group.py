@@ -55,7 +55,7 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Roster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a member must know of an epoch to check its broadcasts, whether or not it took part in it."""
 
-    epoch: int
+    epoch: Annotated[int, msgspec.Meta(ge=1)]
     key_set: str
     faults: tuple[str, ...]
     names: tuple[str, ...]

@@ -44,7 +44,7 @@ class Seals(Struct, array_like=True):
     open_from: int  # every epoch before this one is sealed; 0 until a member that has joined is told
     stale_before: int = 0  # and those before this one were sealed long ago
     recount: bool = False  # what was stable before a seal may have too few holders now
-    unsigned_ended: bool = False  # every member has had the same of the epochs without signatures
+    level_before: int = 0  # every member has had the same of the unsigned epochs before this one
     recent: list[tuple[int, int]] = []  # `open_from` and the clock at each seal that is not stale yet
 
 
@@ -153,10 +153,11 @@ class Epochs:
 
     def may_exist(self, name: StreamName) -> bool:
         """A member knows no signers of an epoch whose files it lacks, so such streams wait for the files."""
+        may_be_unsigned = name.epoch >= self.seals.level_before
         if (roster := self.rosters.get(name.epoch)) is not None:
-            return name.origin in roster.names and bool(roster.signers or not self.seals.unsigned_ended)
+            return name.origin in roster.names and bool(roster.signers or may_be_unsigned)
         began_signed = not name.epoch and 1 in self.rosters and self.rosters[1].signers
-        return name.epoch < self.newest.number and not (began_signed or self.seals.unsigned_ended)
+        return name.epoch < self.newest.number and may_be_unsigned and not began_signed
 
     def is_stale(self, name: StreamName) -> bool:
         """Whether the stream's origin was removed long ago."""
@@ -228,7 +229,9 @@ class Epochs:
             epoch.handed_over = earlier.handed_over
         void = [*self._abandoned(group), *([group.epoch] if replaced else [])]
         for number in void:
-            for prefix in tables.OPEN + epoch_prefix(number), tables.PART + epoch_prefix(number):
+            for prefix in (
+                table + epoch_prefix(number) for table in (tables.STREAM, tables.OPEN, tables.PART)
+            ):
                 for key, _ in self._store.scan(prefix):
                     self._store.put(prefix + key, None)
         self.open = [*(each for each in self.open if each.number not in (*void, group.epoch)), epoch]

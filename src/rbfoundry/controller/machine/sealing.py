@@ -65,10 +65,13 @@ class Sealing:
     def tick(self, now: float) -> None:
         seals = self._epochs.seals
         self._age_seals(now)
-        if not seals.unsigned_ended and now > self._compared_at + self._limits.timing.stall:
+        if (
+            seals.level_before < self._epochs.newest.number
+            and now > self._compared_at + self._limits.timing.stall
+        ):
             self._compared_at = now
             if self._has_all_unsigned():
-                seals.unsigned_ended = True
+                seals.level_before = self._epochs.newest.number
                 self._epochs.save()
 
     def _has_all_unsigned(self) -> bool:
