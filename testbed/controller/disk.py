@@ -3,6 +3,10 @@
 from rbfoundry.controller.machine.store import MemoryStore
 
 
+class Damaged(OSError):
+    pass
+
+
 class Disk(MemoryStore):
     """`rows` is what the running member sees, and `durable` what survives a power cut."""
 
@@ -10,8 +14,23 @@ class Disk(MemoryStore):
         super().__init__()
         self.rows, self.durable = dict(rows), dict(rows)
         self._changes, self._committed = {}, {}
+        self.rotten = None  # the key of a row with a flipped bit
+
+    def get(self, key):
+        return self.checked(key, super().get(key))
+
+    def scan(self, prefix, start=b"", limit=-1):
+        rows = super().scan(prefix, start, limit)
+        return [(key, self.checked(prefix + key, row)) for key, row in rows] if self.rotten else rows
+
+    def checked(self, key, row):
+        """As the real disk does, by the row's checksum."""
+        if key == self.rotten:
+            raise Damaged("a row is damaged")
+        return row
 
     def put(self, key, value):
+        self.rotten = None if key == self.rotten else self.rotten
         super().put(key, value)
         self._changes[key] = value
 

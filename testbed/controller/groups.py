@@ -80,3 +80,11 @@ FAMILIES = (
     Family(("crash:2,uniform",), _sized(source("majority-ack"), 5), 3),
     Family(("crash:3,uniform",), _records("crash3-uniform-n7", "crash3-uniform-n8"), 3),
 )
+# For runs that go from any family to any other.
+ANY_FAMILY = (
+    *(family for family in FAMILIES if family.weight >= 1),
+    Family(("byzantine:1",), _sized(source("bracha"), 6, 7), 8),
+    Family(("crash:1",), (*_sized(source("eager"), 4), *_sized(source("ring"), 4, 5, 7)), 12),
+    Family(("crash:3",), _sized(source("ring"), 4, 7, 8), 8),
+    Family(("crash:0",), _sized(source("eager"), 2), 1),
+)

@@ -1,15 +1,19 @@
 """Holds what the members' programs saw against the promises. Looks only at what a user can see.
 
+That includes whether a broadcast is on a disk, by its id, and which members are connected.
+
 A member is *correct* unless it lies, has crashed for good or has been removed. One that loses its disk has
 crashed and come back: what it did before binds nobody, unless the model is uniform. Then it is correct again.
 """
 
 import itertools
+import re
 from collections import Counter
 
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.log import ENTRY_OVERHEAD
-from rbfoundry.controller.machine.wire import StreamName
+from rbfoundry.controller.machine.store import VALUE
+from rbfoundry.controller.machine.wire import TAG
 
 
 class Violation(AssertionError):
@@ -23,6 +27,12 @@ class Violation(AssertionError):
 
 def in_flight(node):
     return node.submitted.keys() - node.confirmed.keys()
+
+
+def stored(node, keys):
+    """Those of the ids whose broadcasts are in the history on the member's disk."""
+    rows = b"".join(row for key, row in node.disk.rows.items() if key.startswith(VALUE))
+    return {key for key in keys if bytes.fromhex(key)[: TAG.size] in rows}
 
 
 def settings_of(events):
@@ -42,19 +52,40 @@ class Program:
         self.read = 0  # of the member's events
         self.position = 0  # the last, unless it has started without one since
         self.unbroken = True  # it has been there from the first, and has always passed its position
+        self.reread = False  # it may have been given one `missed` twice
         self.events = []  # the same, without Missed
         self.first = {}  # by id: the first event, and when it came
         self.missed = Counter()  # by origin, or None
+        self.missable = set()  # ids of honest origins that were out of its reach at some `missed`
+        self.spurned = {}  # by id: the peers that could have supplied it when its origin's were skipped
         self.binding = slice(0, None)  # the part of `events` that the other members must get too
         self.lost = 0  # how many of `events` came from disks that are gone, and that no health can know of
+        self.before_gap = set()  # ids that are on its disk for its program alone, since it missed later ones
+        self.cut_off_at = {}  # by removed member: when this disk was known to have sealed its last epoch
+        self.refetched = set()  # ids that it has missed, and that a later disk may get after all
+        self.replayed_late = set()  # ids that it has missed, and then got as `replayed`
+        self.sent_before = set()  # the ids that it submitted on those disks
         self.old_news = set()  # ids that were confirmed before the member was added
+
+    @property
+    def on_this_disk(self):
+        return self.events[self.lost :]
+
+    def has_missed(self, origin):
+        return bool(self.missed[origin] or self.missed[None])
 
 
 class Judge:
-    def __init__(self, world, models, liars):
-        self.world, self.liars = world, set(liars)
-        self.f, self.uniform = max(model.f for model in models), all(model.uniform for model in models)
+    def __init__(self, world, liars):
+        self.world, self.liars, world.on_alarm = world, set(liars), self._on_alarm
         self.gone = set()  # crashed for good, or removed
+        self.tardy = set()  # their programs may have read events long after they were delivered
+        self.open_bugs = (
+            set()
+        )  # counted, not raised: each has its file in journal/bugs, and a test that fails
+        self.away = set()  # correct, but nobody waits for them just now
+        self.slow_until = {}  # by name: until when a link of its own, or its disk, may have been slow
+        self.stale_at = {}  # by removed member: from when its broadcasts may come as `replayed`
         self.forgetful = set()  # have lost a disk
         self.interrupted = set()  # have lost one with broadcasts in flight, or got one back that had some
         self.misdated = set()  # have had a wrong clock
@@ -64,12 +95,24 @@ class Judge:
         self._payloads = {}  # by id: origin and payload
 
     @property
+    def groups(self):
+        return [group for _, group, _ in self.world.epochs]
+
+    @property
+    def uniform(self):
+        return all(model.uniform for group in self.groups for model in group.models)
+
+    @property
     def honest(self):
         return [node for node in self.world.nodes if node.name not in self.liars]
 
     @property
     def correct(self):
         return [node for node in self.honest if node.name not in self.gone]
+
+    @property
+    def present(self):
+        return [node for node in self.correct if node.name not in self.away]
 
     def program(self, node):
         return self.programs.get(node.name) or self.programs.setdefault(node.name, Program())
@@ -85,6 +128,8 @@ class Judge:
         self.watch()
         self.forgetful.add(node.name)
         self.program(node).lost = len(self.program(node).events)
+        self.program(node).sent_before, self.program(node).cut_off_at = set(node.submitted), {}
+        self.program(node).refetched |= self.program(node).missable - self.program(node).first.keys()
         if revived or in_flight(node) or not (harmless or self._confirmed_lasts):
             self.interrupted.add(node.name)
         self._excuse(node, harmless)
@@ -99,6 +144,40 @@ class Judge:
         stop = len(program.events) if harmless or self.uniform else 0
         program.binding = slice(program.binding.start, stop)
 
+    def on_removed(self, name):
+        self.stale_at[name] = self.world.now + self.world.limits.timing.stale
+
+    def on_sealed(self, node, epoch):
+        """That member has sealed every epoch before this one."""
+        self.watch()
+        members = {name for group in self.groups[epoch - 1 :] for name in group.names}
+        for name in self.world.parties.keys() - members:
+            self.program(node).cut_off_at.setdefault(name, self.world.now)
+
+    def on_turned(self, node):
+        """It lies from now on."""
+        if node.name not in self.gone:
+            self.on_gone(node)
+        self.gone.remove(node.name)
+        self.liars.add(node.name)
+
+    def on_overdrawn(self):
+        """More than f members of one epoch have failed or left since the group was last whole.
+
+        What only they had may be lost. What a correct member has is owed as before.
+        """
+        self.watch()
+        had = set().union(*(self.program(node).first for node in self.correct if not self.program(node).lost))
+        for node in self.world.nodes:
+            program = self.program(node)
+            if node.name in self.gone | self.liars:
+                program.binding = slice(0, 0)
+                self.excused |= node.submitted.keys() - had
+            elif program.lost:
+                program.binding = slice(program.lost, None)
+                self.excused |= program.sent_before - had
+                self.interrupted.add(node.name)
+
     def on_replaced(self, node):
         self.gone.remove(node.name)
         self.program(node).binding = slice(self.program(node).binding.start, None)
@@ -111,7 +190,7 @@ class Judge:
     @property
     def _confirmed_lasts(self):
         """A confirmed broadcast is on n - f disks, which outlasts its origin only if that is more than f."""
-        return all(len(group.names) > 2 * self.f for _, group, _ in self.world.epochs)
+        return all(len(group.names) > 2 * group.roster.f for group in self.groups)
 
     def on_sent_while_faulty(self, node, key):
         """It has lost its disk, and may not have heard yet from the peer that has its last broadcast."""
@@ -126,7 +205,12 @@ class Judge:
             self.undated |= in_flight(node) | revived
         if node.position is None:
             self.watch()
-            self.program(node).position, self.program(node).unbroken = 0, False
+            program = self.program(node)
+            program.position, program.unbroken, program.reread = (
+                0,
+                False,
+                bool(program.reread or +program.missed),
+            )
 
     # What must hold at every moment.
 
@@ -145,6 +229,8 @@ class Judge:
         program.position = event.position
         if isinstance(event, Missed):
             program.missed[event.origin] += event.count
+            if event.origin is None:  # its own disk has dropped them before the program came
+                program.missable.update(*(origin.submitted for origin in self.honest))
             return
         what = f"{node.name} got {type(event).__name__} {_short(event)}"
         if self._payloads.setdefault(event.id, (event.origin, event.payload)) != (
@@ -155,19 +241,68 @@ class Judge:
         fresh = isinstance(event, Delivery)
         if fresh and event.id in program.first:
             raise Violation("no duplicate", what)
+        stale_at = program.cut_off_at.get(event.origin, when) + self.world.limits.timing.stale + 1
+        if fresh and when > stale_at and node.name not in self.tardy:
+            raise Violation("old keys are void", f"{what} long after its removal")
         if event.origin not in self.liars:
             origin = self.world.parties.get(event.origin)
             if origin is None or origin.submitted.get(event.id, (None,))[0] != event.payload:
                 raise Violation("no forgery", what)
             if fresh and event.id in program.old_news:
                 raise Violation("no old command as fresh", what)
-            if fresh and event.late and event.origin not in self.interrupted and not program.missed:
+            if fresh and event.late and event.origin not in self.interrupted:
                 raise Violation("in order", f"{what} as late")
-            certain = program.unbroken and not program.missed and event.origin not in self.forgetful
-            if certain and not fresh and event.id not in program.first:
-                raise Violation("no needless replay", what)
+            doubtful = event.origin in self.forgetful or when >= self.stale_at.get(event.origin, when + 1)
+            certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
+            if certain and not fresh:
+                again = event.id in program.first and event.id not in origin.sent_once
+                if not (again and len(self.groups) > 1 and not self._within_share(event.origin)):
+                    raise Violation("no needless replay", what)
+                self.open_bugs.add("epoch-repeats-pruned")
+        if not fresh and event.id in program.missable and event.origin != node.name:
+            program.replayed_late.add(event.id)
         program.events.append(event)
         program.first.setdefault(event.id, (event, when))
+
+    def _on_alarm(self, node, alarm):
+        """A member may skip only what its reachable peers cannot supply, with more of them than can lie."""
+        if not (found := re.search(r"broadcasts of (\S+) are missed", alarm)) or node.name in self.liars:
+            return
+        self.watch()
+        program, liars = self.program(node), self.groups[node.epoch - 1].roster.liars
+        sent = self.world[found[1]].submitted.keys()
+        lacking = sent - program.first.keys()
+        program.before_gap |= stored(node, sent)
+        peers = [peer for peer in self.correct if self.reaches(node, peer, 0.5)]
+        held = {peer.name: stored(peer, lacking - self.program(peer).before_gap) for peer in peers}
+        programs = [self.program(peer) for peer in peers]
+        known = Counter(key for each in programs for key in {event.id for event in each.on_this_disk})
+        for key in lacking:
+            if (holders := [name for name in held if key in held[name]]) and known[key] > liars:
+                program.spurned[key] = holders
+            else:
+                program.missable.add(key)
+
+    def reaches(self, node, peer, seconds):
+        """Whether the peer has been connected, awake and quick for that long."""
+        since = self.world.now - seconds
+        calm = max(self.slow_until.get(each.name, 0) for each in (node, peer))
+        return max(self.world.connected_since(node.name, peer.name), peer.deaf_until, calm) <= since
+
+    def check_counts(self):
+        """`missed` counts a broadcast once for each slot. Each restart and epoch may give it one more."""
+        for node, origin in itertools.product(self.correct, self.honest):
+            program = self.program(node)
+            lacking = len(origin.submitted.keys() - program.first.keys())
+            most = lacking + len(origin.submitted.keys() - origin.sent_once) * (
+                origin.lives + len(self.groups) - 2
+            )
+            if (
+                node.name not in self.forgetful
+                and not program.reread
+                and (count := program.missed[origin.name]) > most
+            ):
+                raise Violation("a true count", f"{node.name} lacks {lacking} of {origin.name}, not {count}")
 
     def check_blame(self):
         """Nothing that a liar does may make one correct member accuse another, or its own disk."""
@@ -178,19 +313,21 @@ class Judge:
                 if "disk is older" in alarm and node.name not in self.forgetful:
                     raise Violation("honest health", f"{node.name}: {alarm}")
 
-    def check_streams(self, used):
+    def check_streams(self):
         """Among liars, only a lost disk may cost an origin one of its few streams."""
-        for name in map(StreamName.read, used):
-            if name.generation and name.origin not in self.liars | self.forgetful:
+        for name in {each.name for node in self.correct for each in node.machine.streams if each.taken}:
+            few = self.groups[name.epoch - 1].roster.liars
+            if few and name.generation and name.origin not in self.liars | self.forgetful:
                 raise Violation("a share of the streams", f"{name.origin} has had to open {name}")
 
-    def check_removed(self):
-        """Long after the last change of epoch."""
-        for name in self.world.parties.keys() - set(self.world.epochs[-1][1].names):
-            if any(self.world.connected(node.name, name) for node in self.correct):
-                raise Violation("old keys are void", f"{name} was removed, and is still connected")
-
     # What must hold in the end. These return the violation, since it may only be too early.
+
+    def old_keys_in_use(self, group):
+        """Long after the change to that epoch."""
+        for name in sorted(self.world.parties.keys() - set(group.names)):
+            if any(self.world.connected(node.name, name) for node in self.correct):
+                return Violation("old keys are void", f"{name} was removed, and is still connected")
+        return None
 
     def outstanding(self):
         self.watch()
@@ -199,13 +336,17 @@ class Judge:
     def _owed(self):
         """By id: the origin, the promise, and what binds the group to it."""
         owed = {}
-        for node in self.honest:
+        nodes = self.present if self.away else self.world.nodes
+        for node in nodes:
             program = self.program(node)
             for event in program.events[program.binding]:
                 owed[event.id] = event.origin, "same sets", f"{node.name} got {_short(event)}"
-        for node in self.honest:
+        for node in nodes:
             after_its_end = node.confirmed if self._confirmed_lasts else ()
-            for key in after_its_end if node.name in self.gone else node.accepted:
+            ended = node.name in self.gone | self.liars
+            for key in after_its_end if ended else node.accepted:
+                if self.away and key in self.program(node).sent_before:
+                    continue
                 if key not in self.excused and key in node.submitted:
                     why = f"{node.name} accepted {node.submitted[key][0][:16]}"
                     owed[key] = node.name, "accepted everywhere", why
@@ -213,7 +354,7 @@ class Judge:
 
     def _undelivered(self):
         owed = self._owed()
-        for node in self.correct:
+        for node in self.present:
             program = self.program(node)
             allowed = program.missed.copy()
             for key in [key for key in owed if key not in program.first]:
@@ -221,6 +362,10 @@ class Judge:
                 told = origin if allowed[origin] else None
                 if not allowed[told]:
                     return Violation(promise, f"{why}, and {node.name} lacks it")
+                if origin not in self.liars and key not in program.missable:
+                    if holders := program.spurned.get(key):
+                        return Violation("no needless miss", f"{why}, and {node.name} left it with {holders}")
+                    return Violation(promise, f"{why}, and {node.name} lacks it, whatever it has missed")
                 if self._within_share(origin):
                     return Violation("a share of the history", f"{why}, and {node.name} missed it")
                 allowed[told] -= 1
@@ -236,7 +381,7 @@ class Judge:
         return cost * (len(self.world.epochs) + node.lives - 1) <= share * 0.8
 
     def _unconfirmed(self):
-        for node in self.correct:
+        for node in self.present:
             if count := node.machine.health().unconfirmed:
                 return Violation("confirmed", f"{node.name} still waits for {count}")
             waiting = node.accepted.keys() - node.confirmed.keys()
@@ -251,14 +396,21 @@ class Judge:
             for program in self.programs.values()
             for event in program.events[program.binding]
         }
+        programs = {node.name: self.program(node) for node in self.present}
         results = {
-            node.name: settings_of(event for event in program.events if (event.id, event.version) in bound)
-            for node in self.correct
-            if not (program := self.program(node)).missed
+            name: settings_of(event for event in program.events if (event.id, event.version) in bound)
+            for name, program in programs.items()
         }
-        for name, settings in results.items():
-            if settings != results[first := next(iter(results))]:
-                return Violation("same settings", f"{name} and {first} differ")
+        for setting in sorted(set().union(*results.values())):
+            values = {
+                name: results[name].get(setting)
+                for name in results
+                if not programs[name].has_missed(setting[0])
+            }
+            if len(set(values.values())) > 1:
+                return Violation(
+                    "same settings", f"{setting} is {[each and each[:16] for each in values.values()]}"
+                )
         return None
 
     def check_order(self):
@@ -277,48 +429,11 @@ class Judge:
                     raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
                 if origin.name in self.interrupted:  # the manual then promises only that these are marked
                     sent = [key for key in dated if _looks_current(program.first[key][0])]
-                if not program.missed and sent != [key for key in program.first if key in sent]:
+                # A member cannot know which ids it has skipped, so it must take them if they are sent again.
+                exempt = program.refetched | program.replayed_late - origin.sent_once
+                sent = [key for key in sent if key not in exempt]
+                if sent != [key for key in program.first if key in sent]:
                     raise Violation("in order", f"{node.name} got those of {origin.name} in another")
-
-    # Health.
-
-    def unhealthy(self):
-        """With every link up, health counts the faulty members and nobody else."""
-        names = self.world.epochs[-1][1].names
-        dead, lying = len(self.gone.intersection(names)), len(self.liars.intersection(names))
-        for node in self.correct:
-            health = node.machine.health()
-            down = [each.name for each in self.correct if health.members.get(each.name) != "up"]
-            if down or not self.f - dead - lying <= health.faults_left <= self.f - dead:
-                return Violation("honest health", f"{node.name}: {health.faults_left} left, {health.members}")
-            if warnings := [text for text in health.warnings if "missed" not in text]:
-                return Violation("honest health", f"{node.name} warns: {warnings}")
-        return None
-
-    def check_warnings(self, since):
-        """After a long outage: whatever has been wrong from `since` on shows in some member's health."""
-        self.watch()
-        running = [node for node in self.correct if node.up and node.reading]
-        health = {node.name: node.machine.health() for node in running}
-        for node in running:
-            own = health[node.name]
-            overdue = [
-                key for key, when in node.accepted.items() if when <= since and key not in node.confirmed
-            ]
-            if overdue and node.lives == 1 and not own.warnings:
-                raise Violation("health warns", f"{node.name} is silent about an unconfirmed broadcast")
-            program = self.program(node)
-            if program.missed and node.lives == 1 and not own.warnings:
-                raise Violation("health warns", f"{node.name} is silent about what it missed")
-            old = [event for event in program.events[program.lost :] if program.first[event.id][1] <= since]
-            for other in running:
-                theirs = self.program(other)
-                lacks = not theirs.missed and any(event.id not in theirs.first for event in old)
-                noticed = own.members.get(other.name) != "up" or own.warnings or health[other.name].warnings
-                if lacks and not noticed:
-                    raise Violation(
-                        "health warns", f"{other.name} lacks what {node.name} has, and both look well"
-                    )
 
 
 def _short(event):

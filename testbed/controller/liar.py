@@ -57,6 +57,8 @@ class Coalition:
         self.next_slot = {}  # by a liar's stream
         self.said = []  # (value, payload) that a liar has broadcast
         self.unfinished = []  # (stream, slot, value) that only some members have heard of
+        self.claims = {}  # by stream and slot: the value that every liar will witness
+        self.creeps = False
         self._number = 0
 
     def number(self):
@@ -91,7 +93,17 @@ class Coalition:
 class Liar(Node):
     def __init__(self, world, name, coalition):
         super().__init__(world, name)
+        self._join(coalition)
+
+    @classmethod
+    def turn(cls, node, coalition):
+        """A member begins to lie, with the disk and the keys that it has."""
+        node.__class__ = cls
+        node._join(coalition)
+
+    def _join(self, coalition):
         self.coalition, self.moods = coalition, {}  # by peer; the default is honest
+        self.shows = HUGE  # the latest epoch whose keys it will use
         coalition.liars.append(self)
 
     def seal(self, stream, slot, value):
@@ -108,7 +120,7 @@ class Liar(Node):
 
     def admits(self, peer, epoch):
         """It keeps every key that it was ever given."""
-        return epoch <= self.epoch
+        return epoch <= min(self.epoch, self.shows)
 
     def on_frame(self, peer, frame):
         if isinstance(self.world[peer], Liar):
@@ -123,6 +135,10 @@ class Liar(Node):
                 lies = [self.coalition.forgery(slot) for slot in slots]
                 self.tell(peer, wire.Witness(section.stream, section.start, lies, HUGE))
                 self.tell(peer, wire.Vouch(section.stream, section.start, [*map(wire.digest, lies)]))
+            if isinstance(section, wire.Ask) and (
+                claim := self.coalition.claims.get((section.stream, section.start))
+            ):
+                self.tell(peer, wire.Witness(section.stream, section.start, [claim]))
             if isinstance(section, wire.Ping) and mood.pong_delay:
                 self.world.at(self.world.now + mood.pong_delay, self.tell, peer, wire.Pong(section.token))
             elif not (isinstance(section, wire.Want) and self._serve(peer, section, mood.service)):
@@ -183,7 +199,7 @@ class Liar(Node):
                 return wire.Report([(item[0], rng.choice((0, count)), count) for item, count in pairs])
             case wire.Status():
                 names = [name for name in self.world.parties if rng.random() < 0.5]
-                return wire.Status(rng.choice((0, HUGE)), rng.random() < 0.2, names, rng.randbytes(32))
+                return replace(self.boast(rng), unreachable=names, mark=rng.randbytes(32))
             case wire.Witness() if rng.random() < 0.5:
                 return replace(section, pruned=rng.choice((section.start + 1, HUGE)))
             case wire.Witness() | wire.Vouch():
@@ -205,8 +221,19 @@ class Liar(Node):
                 return replace(section, start=0, stop=HUGE)
         return section
 
+    def boast(self, rng):
+        """Any claim about which epochs it runs, has sealed, is ready to seal and has handed over."""
+        newest = len(self.world.epochs)
+        sealed, oldest, ready, handed_over = rng.choices((0, 1, newest - 1, newest, newest, HUGE), k=4)
+        return wire.Status(sealed, rng.random() < 0.2, [], b"", oldest, ready, handed_over)
+
     def stream(self, rng, generation=None):
         """One of its own, mostly in the last two epochs."""
         epochs = [number for number, epoch in enumerate(self.world.epochs, 1) if self.name in epoch[1].names]
         generation = rng.randrange(wire.GENERATIONS) if generation is None else generation
-        return StreamName(rng.choice(epochs[-2:]), generation, rng.choice(wire.LANES), self.name).id
+        return StreamName(
+            rng.choice(epochs if len(epochs) > 2 and rng.random() < 0.2 else epochs[-2:]),
+            generation,
+            rng.choice(wire.LANES),
+            self.name,
+        ).id

@@ -3,6 +3,7 @@
 Each mutant gets pytest's `monkeypatch`. It names the promise that must then break, and where to look.
 """
 
+import struct
 from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
@@ -11,17 +12,26 @@ from msgspec import structs
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.machine import outbox, streams, wire
+from rbfoundry.controller.machine import outbox, receipts, signatures, streams, summaries, wire
 from rbfoundry.controller.machine.catchup import CatchUp
 from rbfoundry.controller.machine.doubt import Doubt
+from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.payloads import Payloads
+from rbfoundry.controller.machine.recovery import Recovery
+from rbfoundry.controller.machine.sealing import Sealing
+from rbfoundry.controller.machine.skipping import Skipping
+from rbfoundry.controller.machine.store import ENTRY, VALUE
 from rbfoundry.controller.machine.voting import Voting
 from testbed.controller import shares
+from testbed.controller.changes import ChangingRun
+from testbed.controller.disk import Disk
 from testbed.controller.groups import COMMITTEE_OF_5, Family
+from testbed.controller.judge import Violation
 from testbed.controller.scenario import Run
 from testbed.controller.themes import BRISK, Theme
 from testbed.known import source
@@ -29,7 +39,11 @@ from testbed.known import source
 BRACHA = Family(("byzantine:1",), ((source("bracha"), 4), (source("bracha"), 4), (source("bracha"), 5)), 1)
 COMMITTEE = Family(("byzantine:1",), ((COMMITTEE_OF_5, 5),), 1)
 UNIFORM = Family(("crash:1,uniform",), ((source("majority-ack"), 3),), 1)
+CRASH = Family(("crash:1",), ((source("ring"), 4), (source("eager"), 4)), 1)
+FRAIL = Family(("crash:2",), ((source("ring"), 4),), 1)
+SMALL = Family(("crash:1",), ((source("eager"), 3),), 1)
 ROOMY = Limits(slots=32, vote_bytes=16_000, payload_bytes=16_000, overlap_seconds=4, timing=BRISK)
+SHORT = replace(ROOMY, history_bytes=12_000)
 TIGHT = replace(ROOMY, slots=4, vote_bytes=3000)
 
 
@@ -40,17 +54,23 @@ class Mutant(NamedTuple):
     limits: Limits
     play: Callable  # takes a Run
     theme: Theme
+    kind: type
 
     def run(self, seed):
-        self.play(Run(seed, self.family, self.limits, theme=self.theme))
+        try:
+            self.play(self.kind(seed, self.family, self.limits, theme=self.theme))
+        except struct.error as error:
+            raise Violation("no crash", str(error)) from error
 
 
 MUTANTS = {}
 
 
-def breaks(promise, family=BRACHA, limits=ROOMY, play=Run.play, **theme):
+def breaks(promise, family=BRACHA, limits=ROOMY, play=Run.play, kind=Run, **theme):
     def register(plant):
-        MUTANTS[plant.__name__] = Mutant(plant, promise, family, limits, play, Theme(spare=0, **theme))
+        MUTANTS[plant.__name__] = Mutant(
+            plant, promise, family, limits, play, Theme(**{"spare": 0, "unsigned": 0} | theme), kind
+        )
 
     return register
 
@@ -65,6 +85,10 @@ def _with_one_roomier_member(run):
     node.limits = Limits(timing=BRISK)
     run.start(node)
     run.play()
+
+
+def _through(*steps):
+    return lambda run: run.follow(steps)
 
 
 def _wrap(patch, owner, name):
@@ -175,6 +199,190 @@ def restarts_add_up(patch):
 def slow_link(patch):
     """A file is handed to the link whole."""
     patch.setattr(outbox, "_SHARED_WINDOW", 1 << 30)
+
+
+# The kinds of fault of release 0.4.0.
+
+
+@breaks("no forgery", FRAIL, play=_through("oversleep"), kind=ChangingRun)
+def void_keys_forge(patch):
+    """A member that has slept through a change believes what its old epoch's keys and thresholds allow."""
+    patch.setattr(signatures, "is_signed", lambda *_: True)
+
+
+@breaks("old keys are void", FRAIL, play=_through("oversleep"), kind=ChangingRun)
+def removed_member_is_fresh(patch):
+    patch.setattr(Epochs, "is_stale", lambda *_: False)
+
+
+@breaks(
+    "old keys are void",
+    play=_through("lie", "lie", "lie", "migrate"),
+    kind=ChangingRun,
+    tricks=("booby_trap",),
+)
+def removed_member_fires(patch):
+    """A value may wait for any stream, and is then as fresh as any."""
+
+    def awaited(order, stream, slot, value):
+        for earlier, count in value.after:
+            known = order._streams.by_id.get(earlier)
+            if count > (slot if known is stream else known.delivered if known else 0):
+                return earlier
+        return None
+
+    patch.setattr(Order, "_awaited", awaited)
+
+
+@breaks("old keys are void", CRASH, kind=ChangingRun, steps=("get_ahead",))
+def ahead_never_seals(patch):
+    """Only the peers that have a member's newest epoch count toward a seal."""
+
+    @_wrap(patch, Sealing, "step")
+    def _(original, sealing, now):
+        newest = sealing._epochs.newest
+        return 1 + len(newest.present()) >= newest.quorum and original(sealing, now)
+
+
+@breaks(
+    "no crash",
+    play=_through("lie", "blackout", "talk", "lie", "wait", "talk", "lie"),
+    tricks=("false_receipts", "change_mood"),
+    unsigned=1,
+)
+def seal_as_receipt(patch):
+    def is_genuine(stream, vote):
+        *place, receipt = vote
+        return receipt[-wire.SEAL_BYTES :] == receipts._seal(stream, *place, receipt[: -wire.SEAL_BYTES])
+
+    patch.setattr(receipts, "is_genuine", is_genuine)
+
+
+@breaks(
+    "a share of memory and disk",
+    limits=shares.SIEGE_LIMITS,
+    play=_after_a_calm_start(shares.siege, "shadow", 400_000),
+)
+def payload_leak(patch):
+    """A loser's payload is kept if the winner has the same body, though that may be no digest."""
+
+    @_wrap(patch, Payloads, "release")
+    def _(original, payloads, stream, slot, candidate, taken):
+        same = taken is not None and taken.value.body == candidate.value.body
+        original(payloads, stream, slot, candidate, candidate if same else taken)
+
+
+@breaks("same sets", play=_through("doze", "lie", "ambush", "migrate"), kind=ChangingRun, tricks=("tip",))
+def nothing_is_carried(patch):
+    """What too few members had when its epoch was sealed stays with them."""
+    patch.setattr(Handover, "_carry", lambda *_: None)
+
+
+@breaks("accepted everywhere", SMALL, play=_through("talk", "wait", "kill", "migrate"), kind=ChangingRun)
+def too_few_witnesses(patch):
+    """A group that grows into more liars must believe its history from more holders than it has."""
+    patch.setattr(Epochs, "build_bridges", lambda *_: False)
+    patch.setattr(Handover, "_carry", lambda *_: None)
+
+
+@breaks("no throttling", CRASH, kind=ChangingRun, steps=("glide",))
+def new_member_seals(patch):
+    """A member that never had the old epoch says that it has sealed it."""
+
+    @_wrap(patch, Machine, "_status")
+    def _(original, machine):
+        status = original(machine)
+        return structs.replace(status, oldest_open=max(status.oldest_open, status.oldest))
+
+
+@breaks("no throttling", CRASH, replace(ROOMY, overlap_seconds=30), kind=ChangingRun, steps=("glide",))
+def blip_seals(patch):
+    """Peers that have shown the new keys count toward a seal, connected or not."""
+    patch.setattr(Epoch, "present", lambda epoch: [peer for peer in epoch.members() if peer.status])
+
+    @_wrap(patch, Sealing, "_is_ready")
+    def _(original, sealing, epoch, now):
+        alone = 1 + len(epoch.present()) >= epoch.quorum and not any(peer.outbox for peer in epoch.peers)
+        return alone or original(sealing, epoch, now)
+
+
+@breaks("accepted everywhere", limits=SHORT, play=_through("absence"))
+def never_skips(patch):
+    """Each report of a peer that claims the next value buys it more time."""
+
+    @_wrap(patch, CatchUp, "on_report")
+    def _(original, catch_up, peer, report):
+        catch_up._skipping._spent.pop(peer, None)
+        original(catch_up, peer, report)
+
+
+@breaks("no needless miss", CRASH, None, _through("absence"), histories=(3000, 40_000), unequal=1)
+def blip_skips(patch):
+    """A member skips to the highest floor when nothing has arrived for a while."""
+
+    @_wrap(patch, Skipping, "target")
+    def _(original, skipping, stream, now):
+        late = now > stream.moved_at + 2 * skipping._timing.ask_again
+        return stream.overtaken if late and skipping.is_waiting(stream) else original(skipping, stream, now)
+
+
+@breaks("no needless miss", BRACHA, None, _through("absence"), histories=(3000, 40_000), unequal=1)
+def pruned_values_have_no_witness(patch):
+    """What f peers hold, and the rest have pruned, can be neither believed nor kept."""
+    patch.setattr(streams.Streams, "digests", lambda *_: [])
+    patch.setattr(summaries, "read", lambda *_: None)
+
+
+@breaks("in order", FRAIL, SHORT, _through("two_absences"))
+def skip_breaks_order(patch):
+    """A skip passes the value that says which streams come first."""
+    patch.setattr(Order, "_older", lambda *_: None)
+
+
+@breaks("accepted everywhere", CRASH, SHORT, steps=("absence", "stop_reading"))
+def missed_undercounts(patch):
+    """A `missed` that is pruned before the program has read it counts as one broadcast."""
+    patch.setattr(
+        Log, "_keep_miss", lambda log, _, position: log._store.put(ENTRY + position.to_bytes(8), None)
+    )
+
+
+@breaks("a true count", CRASH, SHORT, _through("two_absences"))
+def missed_overcounts(patch):
+    @_wrap(patch, Log, "miss")
+    def _(original, log, stream, start, stop):
+        original(log, stream, start - 2, stop)
+
+
+@breaks("one id, one payload", CRASH, steps=("talk", "stop_reading", "rot"), spare=1)
+def rot_is_served(patch):
+    """Rows have no checksum."""
+    patch.setattr(
+        Disk,
+        "checked",
+        lambda disk, key, row: (
+            row.replace(b"=", b"?") if key == disk.rotten and key.startswith(VALUE) else row
+        ),
+    )
+
+
+@breaks("health warns", limits=SHORT, play=_through("absence"))
+def stuck_shows_up(patch):
+    """A member that cannot skip compares itself only with what is stable, and gives no warning."""
+    patch.setattr(Skipping, "target", lambda *_: None)
+    patch.setattr(Watch, "_is_offered", lambda *_: False)
+    patch.setattr(Watch, "_is_with_peers", lambda *_: False)
+
+
+@breaks("honest health", CRASH, kind=ChangingRun, steps=("talk", "talk", "wait", "join"))
+def new_member_is_up_early(patch):
+    """A member that connects is level until the next check, and a new one is never `recovering`."""
+    patch.setattr(Recovery, "finished", property(lambda recovery: recovery._voting.recovered))
+
+    @_wrap(patch, Watch, "_state")
+    def _(original, watch, peer):
+        watch._links[peer.name] = peer.outbox
+        return original(watch, peer)
 
 
 # The judge's other checks.

@@ -6,18 +6,17 @@ place back once health shows that they have finished. With no place left they st
 group is whole, as a careful operator would arrange.
 """
 
+import math
 import random
 from collections import Counter
 
-from msgspec import structs
-
 from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
-from testbed.controller import plots, shares
+from testbed.controller import health, plots, shares
 from testbed.controller.groups import FAMILIES
 from testbed.controller.judge import Judge, in_flight
 from testbed.controller.liar import Coalition, Liar
-from testbed.controller.themes import BRISK, STEPS, THEMES, draw_limits
+from testbed.controller.themes import BRISK, THEMES, WEIGHTS, draw_limits
 from testbed.controller.tricks import Tricks
 from testbed.controller.world import World
 
@@ -26,37 +25,37 @@ PATIENCE = 120  # seconds in which a repaired group must have finished
 MOST_STEPS = 22
 
 
-class _World(World):
-    def add_epoch(self, source, faults, names):
-        """A group may have several fault models."""
-        super().add_epoch(source, faults[0], names)
-        protocol, group, secrets = self.epochs[-1]
-        self.epochs[-1] = protocol, structs.replace(group, faults=faults), secrets
+def title(source):
+    return source.split("protocol ")[1].split()[0]
 
 
 class Run:
     """Each step has a generator of its own, so that leaving one out changes the others little."""
 
+    themes, families = THEMES, FAMILIES
+
     def __init__(self, seed, family=None, limits=None, liars=None, theme=None):
         self.seed, self.rng = seed, (rng := random.Random(f"{seed} group"))
-        self.theme = theme = theme or rng.choices(list(THEMES), THEMES.values())[0]
-        families = [each for each in FAMILIES if Model.parse(16, each.faults[0]).f >= theme.least_f]
+        self.theme = theme = theme or rng.choices(list(self.themes), self.themes.values())[0]
+        families = [each for each in self.families if Model.parse(16, each.faults[0]).f >= theme.least_f]
         self.family = family or rng.choices(families, [each.weight for each in families])[0]
         source, n = rng.choice(self.family.designs)
+        self.source = source  # of the first epoch
         models = [Model.parse(n, fault) for fault in self.family.faults]
         self.model = model = rng.choice(models)
         self.timing = limits.timing if limits else BRISK if rng.random() < 0.95 else Timing()
         count = max(model.liars - (rng.random() < theme.spare), 0) if liars is None else liars
         liars, self.coalition = rng.sample(NAMES[:n], count), Coalition(seed)
         makers = dict.fromkeys(liars, lambda world, name: Liar(world, name, self.coalition))
-        faults = self.family.faults
-        self.world = world = _World(
-            seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing, theme), makers
+        faults, signs = self.family.faults, random.Random(f"{seed} signers").random() >= theme.unsigned
+        self.world = world = World(
+            seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing, theme), makers, signs
         )
+        world.signs = True
         if not limits and rng.random() < theme.unequal:
             for node in world.nodes:
                 node.limits = draw_limits(rng, self.timing, theme)
-        self.judge, self.tricks = Judge(world, models, liars), Tricks(world, self.coalition)
+        self.judge, self.tricks = Judge(world, liars), Tricks(world, self.coalition)
         self.repertoire = theme.tricks or rng.sample(Tricks.ALL, rng.choice((3, 6, len(Tricks.ALL))))
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)
@@ -66,9 +65,7 @@ class Run:
         self.copies = {}  # by name: a disk, and the ids in flight on it
         self.unwell = set()  # have lost a disk, and hold one of the f places
         self.leaving, self.left = [], set()  # are being removed, and the names of those that have been
-        self.story = [
-            f"{source.split('protocol ')[1].split()[0]} n={n} {model.fault} liars={liars} {world.limits}"
-        ]
+        self.story = [f"{title(source)} n={n} {model.fault} liars={liars} signed={signs} {world.limits}"]
         self.counts = Counter()
         world.start()
         world.run(0.06)
@@ -78,17 +75,22 @@ class Run:
 
     def play(self, left_out=()):
         rng, names = self.rng, self.theme.steps
-        weights = [STEPS[name] * rng.choice((0, 1, 1, 3)) + 0.1 * STEPS[name] for name in names]
-        steps = rng.choices(names, weights, k=rng.randint(6, MOST_STEPS))
+        weights = [WEIGHTS[name] * (rng.choice((0, 1, 1, 3)) + 0.1) for name in names]
+        self.follow(rng.choices(names, weights, k=rng.randint(6, MOST_STEPS)), left_out)
+
+    def follow(self, steps, left_out=()):
         for number, step in enumerate(steps):
             if number not in left_out:
                 self.rng = random.Random(f"{self.seed} {number}")
                 getattr(self, step)() if hasattr(self, step) else getattr(plots, step)(self)
                 self.world.run(self.rng.choice((0, 0.001, 0.003, 0.008, 0.02, 0.15)))
+                health.check_states(self.judge)
         self.rng = random.Random(f"{self.seed} end")
         self.finish()
 
     def finish(self):
+        if self.rng.random() < 0.5:
+            self.do_without()
         self.repair()
         if self.rng.random() < 0.4:
             self.try_shares()
@@ -99,11 +101,17 @@ class Run:
         if any(name not in self.world.epochs[-1][1].names for name in self.judge.liars):
             self.world.run(self.timing.drain)
             self._outwait_overlap()
-            self.judge.check_removed()
+            if violation := self.judge.old_keys_in_use(self.judge.groups[-1]):
+                raise violation
+        self.conclude()
+
+    def conclude(self):
         self.judge.check_order()
+        self.judge.check_counts()
         self.judge.check_blame()
-        self.judge.check_streams(self.coalition.taken)
-        self.judge.check_warnings(self.world.now - PATIENCE)
+        self.judge.check_streams()
+        health.check_warnings(self.judge, self.world.now - PATIENCE)
+        self.counts.update(f"runs with the open bug {name}" for name in self.judge.open_bugs)
         for program in self.judge.programs.values():
             self.counts.update(type(event).__name__.lower() for event in program.events)
             self.counts["from liars"] += sum(event.origin in self.judge.liars for event in program.events)
@@ -170,26 +178,42 @@ class Run:
                 [victim],
             )
         )
-        self.slow = dict.fromkeys(chosen, seconds := rng.choice((0.03, 0.3, 2.5)))
-        self.slowest = max(self.slowest, seconds)
+        self.set_slow(dict.fromkeys(chosen, seconds := rng.choice((0.03, 0.3, 2.5))))
         self.note(f"slow by {seconds} s: {' '.join(map(''.join, chosen))}")
+
+    def set_slow(self, slow):
+        """What is on its way stays slow."""
+        for place, seconds in (*self.slow.items(), *slow.items()):
+            until = math.inf if place in slow else self.world.now + 2 * seconds + self.timing.overdue
+            self.judge.slow_until |= dict.fromkeys(place, until)
+        self.slow, self.slowest = slow, max([self.slowest, *slow.values()])
+
+    def blip(self, node=None):
+        for each in [node] if node else self.running(1):
+            seconds, paused = self.rng.choice((0.5, 1.5, 4)) * self.timing.stall, self.rng.random() < 0.5
+            self.note(f"{each.name} {'is paused' if paused else 'hears nothing'} for {seconds} s")
+            self.counts["blips"] += 1
+            each.stall(seconds, paused=paused)
 
     def heal(self):
         self.note("heal")
-        self.slow = {}
+        self.set_slow({})
+        self.world.uplinks = {}
         self.world.partition([])
 
     def stop_reading(self):
         for node in self.running(1):
             self.note(f"{node.name}'s program stops reading")
             node.reading = False
+            self.judge.tardy.add(node.name)
 
     def copy_disk(self):
         self.note("copy the disks")
         self.copies = {node.name: (node.copy_disk(), in_flight(node)) for node in self.judge.correct}
 
-    def lose_disk(self, node=None):
-        node, careful = node or self.rng.choice(self.judge.correct), not self.has_place()
+    def lose_disk(self, node=None, careful=None):
+        node = node or self.rng.choice(self.judge.correct)
+        careful = not self.has_place() if careful is None else careful
         if careful and len(self.judge.correct) == 1:
             return  # it has the last copy
         if careful:
@@ -240,6 +264,8 @@ class Run:
         self.note(f"epoch {len(world.epochs) + 1}: {''.join(names)}{added}{', carefully' * careful}")
         self.counts["epochs"] += 1
         world.add_epoch(source, self.family.faults, [*names, *added])
+        if removed:
+            self.judge.on_removed(removed.name)
         if not faulty:
             self.judge.on_gone(removed, harmless=careful)
             self.leaving.append(removed)
@@ -282,16 +308,38 @@ class Run:
 
     # The end.
 
-    def repair(self):
-        """The liars stay as they are."""
+    def do_without(self):
+        """As many members as the model allows stay away until the rest have finished, so hangs show."""
+        judge, nodes = self.judge, self.rng.sample(self.judge.correct, len(self.judge.correct))
+        for node in sorted(nodes, key=lambda node: node.up)[:-1]:
+            if self.has_place():
+                judge.away.add(node.name)
+                if node.up:
+                    self.stop(node)
+        if judge.away:
+            self.note(f"the rest go on without {''.join(sorted(judge.away))}")
+            self.counts["done without"] += 1
+            self.gather()
+            for node in self.rng.sample(judge.present, min(len(judge.present), 2)):
+                self.say(node, urgent=self.rng.random() < 0.3)
+            self.converge(healthy=False)
+            judge.away = set()
+
+    def gather(self):
+        """Every correct member that is not away runs, with the newest files."""
         self.heal()
-        for node in self.judge.correct:
-            if not node.up:
-                self.start(node)
+        for node in self.judge.present:
+            if not node.up and node.epoch < len(self.world.epochs) and self.rng.random() < 0.5:
+                node.move()
+            self.start(node)
             if node.epoch < len(self.world.epochs):
                 node.move()
             node.reading = True
             node.wake()
+
+    def repair(self):
+        """The liars stay as they are."""
+        self.gather()
         self.converge()
         if self.leaving:
             self._outwait_overlap()
@@ -302,26 +350,25 @@ class Run:
         self.unwell, self.leaving = set(), []
         self.note("whole")
 
-    def converge(self):
+    def converge(self, healthy=True):
         """Every promise must come true, and still be true a moment later."""
         deadline, pause, settled = self.world.now + PATIENCE, 0.1, False
         while True:
             self.world.run(pause)
-            violation = self.judge.outstanding() or self.judge.unhealthy()
+            health.check_states(self.judge)
+            violation = self.judge.outstanding() or (healthy and health.unhealthy(self.judge))
             if violation and self.world.now > deadline:
                 raise violation
             if settled and not violation:
                 return
             settled = not violation
-            # A count in `missed` may hide that a member lacks more, until health calls it behind.
-            hidden = any(program.missed for program in self.judge.programs.values())
+            # A count in `missed` may hide that a member lacks more of a liar's, until health calls it behind.
+            hidden = any(+program.missed for program in self.judge.programs.values())
             pause = 0.25 + hidden * 2.5 * self.timing.stall if settled else min(pause * 1.5, 5)
 
     def try_shares(self):
-        """Once every timer and slow frame of the past has run out."""
-        world, what = self.world, self.rng.random()
-        world.run(self.slowest)
-        self._outwait_overlap()
+        what = self.rng.random()
+        self.let_delays_pass()
         trial, pair = shares.race, len(self.judge.correct) > 1
         ample = all(node.limits.history_bytes > 1 << 20 for node in self.judge.correct)
         if what < 0.1 and pair and ample:
@@ -332,6 +379,12 @@ class Run:
             trial = shares.rescue
         self.counts[trial.__name__] += 1
         trial(self)
+
+    def let_delays_pass(self):
+        """Until every timer and slow frame of the past has run out."""
+        world = self.world
+        world.run(max(self.slowest, *(node.deaf_until - world.now for node in world.nodes)))
+        self._outwait_overlap()
 
     def _outwait_overlap(self):
         if len(self.world.epochs) > 1:
@@ -352,7 +405,10 @@ class Run:
             self.note(f"{node.name} starts")
             self.counts["restarts"] += 1
             node.clock_offset += self.rng.choice((0,) * 8 + (-300, 300))
-            node.start(resume=self.rng.random() < 0.6)
+            node.start(
+                first_start=not node.lives and node.name not in self.judge.forgetful,
+                resume=self.rng.random() < 0.6,
+            )
             self.judge.on_start(node, revived)
 
     def meanwhile(self, count):
@@ -361,18 +417,23 @@ class Run:
             self.world.run(self.rng.choice((0.002, 0.02, 0.2)))
 
     def has_place(self):
+        self.discharge()
+        judge = self.judge
+        return len(judge.liars | judge.gone - self.left | judge.away | self.unwell) < self.model.f
+
+    def discharge(self):
+        """A lost disk is a fault until that member and each correct one show each other as up."""
         judge = self.judge
         for name in sorted(self.unwell - judge.gone):
             if all(node.up for node in judge.correct):
                 views = {node.name: node.machine.health().members for node in judge.correct}
                 if all(views[name].get(other) == view.get(name) == "up" for other, view in views.items()):
                     self.unwell.remove(name)
-        return len(judge.liars | judge.gone - self.left | self.unwell) < self.model.f
 
 
-def simulate(seed, left_out=()):
+def simulate(seed, left_out=(), kind=Run):
     """Returns counts of what happened. An exception carries the run's story as a note."""
-    run = Run(seed)
+    run = kind(seed)
     try:
         run.play(left_out)
     except Exception as error:

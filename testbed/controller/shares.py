@@ -33,7 +33,7 @@ def race(run):
     seconds = (0.4 if size else 0.2) if roomy else 0.5 * BURST
     keys = [key for _ in range(BURST) if (key := run.say(origin, size))]
     run.lie(flood)
-    _expect(run, origin, keys, run.judge.correct, seconds)
+    expect(run, origin, keys, run.judge.correct, seconds)
 
 
 def rolling_change(run):
@@ -48,7 +48,7 @@ def rolling_change(run):
             world[name].move()
             origin = rng.choice(run.judge.correct)
             keys = [key for key in [run.say(origin)] if key]
-            _expect(run, origin, keys, run.judge.correct, 1)
+            expect(run, origin, keys, run.judge.correct, 1)
 
 
 def rescue(run):
@@ -68,7 +68,7 @@ def rescue(run):
     run.note(f"{laggard.name} is back, but cut from {origin.name}; liars {service}")
     world.partition([(origin.name, laggard.name)])
     waits = len(run.coalition.liars) * len(keys) * run.timing.stall
-    _expect(run, origin, keys, [laggard], waits + run.timing.stall + 1.5)
+    expect(run, origin, keys, [laggard], waits + run.timing.stall + 1.5)
     return run.heal()
 
 
@@ -82,7 +82,7 @@ def slow_uplinks(run):
     run.note("uplinks are slow")
     world.run(1)
     calm = max(
-        _expect(run, origin, [run.say(origin, 300, urgent=True)], run.judge.correct, 1)
+        expect(run, origin, [run.say(origin, 300, urgent=True)], run.judge.correct, 1)
         for origin in (sender, other)
     )
     size, began = 64 << 10, world.now
@@ -91,14 +91,14 @@ def slow_uplinks(run):
         world.run(rng.uniform(0.02, 0.2))
         run.lie("pull")
         key = run.say(origin, 300, urgent=origin is sender)
-        _expect(run, origin, [key], run.judge.correct, calm + ADDED_SECONDS)
+        expect(run, origin, [key], run.judge.correct, calm + ADDED_SECONDS)
     copies = len(world.parties) - 1
-    _expect(run, sender, [file], run.judge.correct, began + 2 * copies * size / UPLINK + 1 - world.now)
+    expect(run, sender, [file], run.judge.correct, began + 2 * copies * size / UPLINK + 1 - world.now)
     world.uplinks = {}
 
 
-def _expect(run, origin, keys, nodes, seconds):
-    """Returns how long `nodes` took to have them. The origin and any that got `missed` are not waited for."""
+def expect(run, origin, keys, nodes, seconds):
+    """Returns how long `nodes` took to have them. The origin is not waited for."""
     judge, world, since = run.judge, run.world, run.world.now
     programs = {node.name: judge.program(node) for node in nodes if node is not origin}
 
@@ -107,7 +107,7 @@ def _expect(run, origin, keys, nodes, seconds):
         return [
             name
             for name, program in programs.items()
-            if not program.missed and not all(key in program.first for key in keys)
+            if not all(key in program.first or key in program.missable for key in keys)
         ]
 
     if not world.until(lambda: not lacking(), seconds, step=min(seconds / 20, 0.1)):

@@ -3,8 +3,9 @@
 from msgspec.structs import replace
 
 from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.wire import LAST_TIME, StreamName, encode
-from testbed.controller.liar import FLATTERER, HONEST, HUGE, SILENT, Liar, draw_mood
+from testbed.controller.liar import FLATTERER, HONEST, HUGE, SILENT, Liar, Mood, draw_mood
 
 SIZES = (0, 600, 20_000, 200_000), (60, 20, 18, 2)  # and their weights
 
@@ -22,11 +23,13 @@ class Tricks:
         "vouch",
         "replay",
         "dispute",
+        "shadow",
     )
     ALL = (
         *FLOODS,
         *("broadcast", "equivocate", "whisper", "tip", "finish", "change_mood") * 3,
         *("fork_order", "twins", "forge", "garble", "fall_silent"),
+        *("creep", "false_receipts", "haunt", "smuggle", "smuggle", "boast", "booby_trap", "hide_keys"),
     )
 
     def __init__(self, world, coalition):
@@ -140,11 +143,101 @@ class Tricks:
             stream = self.liar.stream(self.rng, self.rng.choice((None, 8 + self.coalition.number())))
             self._vote(self.victims, stream, [(self._slot(stream), self._value())])
 
+    def shadow(self):
+        """A large value that loses its slot to a small one, whose payload is the large one's digest."""
+        stream = self.liar.stream(self.rng, 0)
+        slot, large = self._slot(stream, 0), self.coalition.value(self._payload(3000), 1)
+        small = self.coalition.value(large.body, 1)
+        self._vote([self.rng.choice(self.victims)], stream, [(slot, large)], kinds=1)
+        self.world.run(0.012)
+        self._vote(self.victims, stream, [(slot, small)])
+
+    def booby_trap(self):
+        """A value that waits for a later broadcast of somebody else, perhaps in an epoch still to come."""
+        rng, stream = self.rng, self.liar.stream(self.rng)
+        epoch = len(self.world.epochs) + rng.randrange(2)
+        fuse = StreamName(epoch, 0, wire.ORDINARY, rng.choice((*self.victims, self.liar.name))).id
+        value = replace(self._value(), after=((fuse, self.coalition.taken.get(fuse, 0) + rng.randint(1, 3)),))
+        self._vote(self.victims, stream, [(self._slot(stream), value)])
+
+    # About epochs.
+
+    def haunt(self):
+        """Vote for, report and witness a value in any epoch, in the name of any of its members."""
+        rng = self.rng
+        _, group, _ = rng.choice(self.world.epochs)
+        origin = (
+            self.liar.name
+            if self.liar.name in group.names and rng.random() < 0.4
+            else rng.choice(group.names)
+        )
+        known = [each for each in self.coalition.taken if StreamName.read(each)[::3] == (group.epoch, origin)]
+        stream = rng.choice([*known, StreamName(group.epoch, rng.randrange(wire.GENERATIONS), 0, origin).id])
+        slot, value = rng.choice((0, self.coalition.taken.get(stream, 0))), self._value(self._payload(0))
+        victims, pruned = self._some() if rng.random() < 0.5 else self.victims, rng.choice((0, 0, slot + 1))
+        self.coalition.claims[stream, slot] = self.liar.seal(stream, slot, value)
+        self._all_tell(victims, wire.Report([(stream, pruned, slot + 1)]))
+        if rng.random() < 0.6:
+            self._vote(victims, stream, [(slot, value)])
+
+    def smuggle(self):
+        """Carry a parcel: a value that it heard, or its own for a slot that is next, taken or far off."""
+        rng, coalition = self.rng, self.coalition
+        lane = StreamName.read(self.liar.stream(rng))._replace(lane=wire.CARRY)
+        source = rng.choice(coalition.liars).stream(rng, rng.choice((0, None)))
+        source = rng.choice([source, *(each for each, _ in self._streams(2))])
+        taken = coalition.taken.get(source, 0)
+        slot = rng.choice((taken, taken, max(taken - 1, 0), 0, taken + 2))
+        raw = self.liar.seal(source, slot, self._value(self._payload(rng.choice((0, 0, 600)))))
+        if coalition.voted and rng.random() < 0.35:
+            (source, slot), raws = rng.choice(list(coalition.voted.items()))
+            raw = rng.choice(list(raws))
+        value = wire.read_value(raw)
+        packed = Parcel(source, slot, raw, value, coalition.payloads.get(value.body, b"")).packed()
+        if rng.random() < 0.2 and lane.epoch > 2:  # inside another
+            inner, slot = lane._replace(epoch=lane.epoch - 1).id, 0
+            value = coalition.value(packed, 1)
+            packed = Parcel(inner, slot, self.liar.seal(inner, slot, value), value, packed).packed()
+        values = [(self._slot(lane.id), coalition.value(packed if rng.random() < 0.95 else packed[1:], 1))]
+        self._vote(self.victims if rng.random() < 0.7 else self._some(), lane.id, values)
+        coalition.unfinished.append((lane.id, *values[0]))
+
+    def boast(self):
+        status = self.liar.boast(self.rng)
+        self._all_tell(self._some(), status)
+        for liar in self.coalition.liars if self.rng.random() < 0.5 else ():  # and never take it back
+            liar.moods = dict.fromkeys(self.world.parties, Mood(withheld=frozenset({wire.Status})))
+
+    def hide_keys(self):
+        """Connect only under the keys of an earlier epoch, or under any again."""
+        self.liar.shows = self.rng.choice((self.rng.randint(1, self.liar.epoch), HUGE))
+        for victim in self._some():
+            self.world.reset(self.liar.name, victim)
+
     # About the others' streams.
+
+    def creep(self):
+        """For a long while, claim to hold a little more of the oldest history, and serve none."""
+        self.fall_silent()
+        streams, victims = [stream for stream, _ in self._streams(8)], list(self.world.parties)
+        for count in range(1, 0 if self.coalition.creeps else 400):  # longer than a run's patience
+            report = wire.Report([(stream, 0, count) for stream in streams])
+            self.world.at(self.world.now + count * 0.45, self._all_tell, victims, report)
+        self.coalition.creeps = True
+
+    def false_receipts(self):
+        """Hand an origin back its own values, with what proves them as the receipts of its votes."""
+        for (stream, slot), raws in list(self.coalition.voted.items())[-6:]:
+            value, origin = wire.read_value(raw := next(iter(raws))), StreamName.read(stream).origin
+            proofs = [value.seal[:size] for size in (wire.SEAL_BYTES, 2 * wire.SEAL_BYTES)]
+            items = [
+                (slot, 0, each, proof) for each in (raw, encode(replace(value, seal=b""))) for proof in proofs
+            ]
+            self._all_tell([origin], wire.Recall(stream, items))
 
     def forge(self):
         """Votes for what a correct origin never sent: in its next slots, far ahead, or in unused streams."""
-        rng, epoch = self.rng, self.rng.randint(max(len(self.world.epochs) - 1, 1), len(self.world.epochs))
+        rng, epoch = self.rng, self.rng.randint(max(len(self.world.epochs) - 2, 1), len(self.world.epochs))
         size, generation = rng.choice((8, 500, 3000)), rng.choice((0, 0, rng.randrange(wire.GENERATIONS)))
         lane, skip = rng.choice((0, 0, 1)), rng.choice((0, 0, 3, 12, 500, 1 << 50))
         for origin in self.victims if rng.random() < 0.3 else [rng.choice(self.victims)]:

@@ -38,7 +38,7 @@ class Party:
 
     def __init__(self, world, name):
         self.world, self.name = world, name
-        self.up = True
+        self.up, self.deaf_until = True, 0.0
 
     def admits(self, peer, epoch):
         return True
@@ -71,9 +71,11 @@ class Node(Party):
         self.lives, self._syncing = 0, False
         # Over all its lives. `submitted` is id -> (payload, urgent), and the times are by id or by event.
         self.submitted, self.accepted, self.confirmed = {}, {}, {}
+        self.sent_in, self.sent_once = {}, set()  # by id: life and epoch; the ids confirmed in the same
         self.events, self.event_times, self.alarms = [], [], []
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
+        self.started_at = self.paused_until = 0.0
         self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
 
     def start(self, *, first_start=False, resume=True):
@@ -87,6 +89,7 @@ class Node(Party):
         config = world.config(self.name, self.epoch, self.limits)
         self.machine = self.machine_class(config, self.disk, surroundings, first_start=first_start)
         self.up, self._flush_due, self._tick_at, self.lives = True, False, float("inf"), self.lives + 1
+        self.started_at, self.paused_until = world.now, 0.0
         after = self.position if resume else None
         try:
             self._cursor = self.machine.bookmark.begin(after)
@@ -114,6 +117,11 @@ class Node(Party):
         self._note(machine.flush())
         self.machine, self.disk = None, Disk(self.disk.durable)
 
+    def stall(self, seconds, *, paused):
+        """Nothing arrives for a while, but no connection is lost. If `paused`, it does nothing either."""
+        self.deaf_until = max(self.deaf_until, self.world.now + seconds)
+        self.paused_until = self.deaf_until if paused else self.paused_until
+
     def copy_disk(self):
         return dict(self.disk.durable)
 
@@ -133,9 +141,13 @@ class Node(Party):
         if not self.machine.has_room(urgent):
             return None
         value_id = self.machine.accept(payload, urgent)
-        self.submitted[value_id] = payload, urgent
+        self.submitted[value_id], self.sent_in[value_id] = (payload, urgent), self._period
         self.wake()
         return value_id
+
+    @property
+    def _period(self):
+        return self.lives, self.machine.epochs.open[0].number
 
     def admits(self, peer, epoch):
         return self.machine.admits(peer, epoch)
@@ -164,6 +176,9 @@ class Node(Party):
     def _flush(self, machine, may_commit=False):
         if machine is not self.machine:
             return
+        if self.world.now < self.paused_until:
+            self.world.at(self.paused_until, self._flush, machine, may_commit)
+            return
         self._flush_due = False
         machine.may_commit = may_commit or not self.world.puts_commits_off
         self._carry_out(machine.flush())
@@ -181,7 +196,9 @@ class Node(Party):
                 self.world.at(due, self._tick, machine, due)
 
     def _tick(self, machine, due):
-        if machine is self.machine and due == self._tick_at:
+        if self.world.now < self.paused_until:
+            self.world.at(self.paused_until, self._tick, machine, due)
+        elif machine is self.machine and due == self._tick_at:
             self._tick_at = float("inf")
             machine.tick()
             self._flush(machine)
@@ -205,10 +222,14 @@ class Node(Party):
 
     def _note(self, effects):
         self.alarms += effects.alarms
+        for alarm in effects.alarms:
+            self.world.on_alarm(self, alarm)
         for value_id in effects.accepted:
             self.accepted[value_id] = self.world.now
         for value_id in effects.confirmed:
             self.confirmed.setdefault(value_id, self.world.now)
+            if self.sent_in.get(value_id) == self._period:
+                self.sent_once.add(value_id)
 
     def _synced(self, machine):
         if machine is self.machine:
@@ -233,8 +254,8 @@ class Node(Party):
 class _Connection:
     """Like TCP: in order, and each end learns of a reset in its own time."""
 
-    def __init__(self, epoch):
-        self.epoch, self.broken = epoch, False
+    def __init__(self, epoch, since):
+        self.epoch, self.since, self.broken = epoch, since, False
         self.arrives = {}  # by sender: when its last frame does
         self.packets = {}  # by sender: [bytes left, frame] that wait for its slow uplink
 
@@ -242,7 +263,7 @@ class _Connection:
 class World:
     signs = True  # whether the next epoch has signers, as none had in release 0.4.0
 
-    def __init__(self, seed, source, fault, names, limits=None, parties=None):
+    def __init__(self, seed, source, fault, names, limits=None, parties=None, signs=None):
         """`parties` maps a name to what makes its party from (world, name); the default is Node."""
         self.random, self.now, self.limits = random.Random(seed), 1000.0, limits or Limits()
         self.turn_seconds = 0.0002  # inputs that come this close together share a flush
@@ -256,7 +277,9 @@ class World:
         self._events, self._order = [], itertools.count()
         self._ends = {}  # (name, peer) -> the connection that `name` believes it has
         self._dialling = set()
+        self._unread = {}  # by name: what has arrived while it hears nothing
         self._turns = {}  # by name: the (peer, connection) that have packets for its uplink
+        self.signs = self.signs if signs is None else signs
         self.add_epoch(source, fault, names)
 
     def __getitem__(self, name):
@@ -278,24 +301,28 @@ class World:
         """How long it takes to learn of a reset, or to dial again."""
         return self.random.uniform(0.001, 0.05)
 
+    def on_alarm(self, node, alarm):
+        """For a judge that must look at that very moment."""
+
     # Epochs.
 
     def add_epoch(self, source, fault, names):
-        """Make the files of the next epoch. New names get a party, which is not started."""
+        """Make the files of the next epoch, for one fault model or several. New names are not started."""
         number, names = len(self.epochs) + 1, list(names)
+        faults = (fault,) if isinstance(fault, str) else fault
         members = tuple(Member(name, f"{name}:1") for name in names)
         secrets = {name: self.random.randbytes(32) for name in names}
         group = Group(
             name="world",
             epoch=number,
-            faults=(fault,),
+            faults=faults,
             members=members,
             key_set=str(number),
             issued=0,
             signers={name: _keys(name, str(number), names, secrets).signer for name in names if self.signs},
             earlier=tuple(group.roster for _, group, _ in self.epochs),
         )
-        self.epochs.append((_protocol(source, len(names), fault), group, secrets))
+        self.epochs.append((_protocol(source, len(names), faults[0]), group, secrets))
         for name in names:
             if name not in self.parties:
                 self.parties[name] = self._makers.get(name, Node)(self, name)
@@ -397,7 +424,7 @@ class World:
         for epoch in range(len(self.epochs), lowest, -1):
             listed = set(pair) <= self.epochs[epoch - 1][2].keys()
             if listed and one.admits(other.name, epoch) and other.admits(one.name, epoch):
-                self._ends[pair] = self._ends[pair[::-1]] = _Connection(epoch)
+                self._ends[pair] = self._ends[pair[::-1]] = _Connection(epoch, self.now)
                 one.on_connect(other.name, epoch)
                 other.on_connect(one.name, epoch)
                 return
@@ -405,13 +432,18 @@ class World:
     def connected(self, name, peer):
         return (name, peer) in self._ends
 
+    def connected_since(self, name, peer):
+        """When the connection was made that both ends have, or infinity."""
+        connection = self._ends.get((name, peer))
+        return connection.since if connection and not connection.broken else float("inf")
+
     def send(self, sender, receiver, frame):
         connection = self._ends.get((sender, receiver))
         if connection is None or connection.broken:
             return
         self.bytes_sent[sender, receiver] = self.bytes_sent.get((sender, receiver), 0) + len(frame) + 20
         self.in_flight += 1
-        if sender not in self.uplinks:
+        if sender not in self.uplinks and sender not in self._turns:
             self._launch(sender, receiver, connection, frame)
             return
         packets, turns = connection.packets.setdefault(sender, []), self._turns.get(sender)
@@ -448,6 +480,16 @@ class World:
         self.at(when, self._arrive, sender, receiver, connection, frame)
 
     def _arrive(self, sender, receiver, connection, frame):
-        self.in_flight -= 1
-        if self._ends.get((receiver, sender)) is connection and self.parties[receiver].up:
-            self.parties[receiver].on_frame(sender, frame)
+        self._unread.setdefault(receiver, []).append((sender, connection, frame))
+        if len(self._unread[receiver]) == 1:
+            self._read(receiver)
+
+    def _read(self, receiver):
+        party = self.parties[receiver]
+        if self.now < party.deaf_until:
+            self.at(party.deaf_until, self._read, receiver)
+            return
+        for sender, connection, frame in self._unread.pop(receiver):
+            self.in_flight -= 1
+            if self._ends.get((receiver, sender)) is connection and party.up:
+                party.on_frame(sender, frame)

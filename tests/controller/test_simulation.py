@@ -9,7 +9,8 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse
 from testbed.controller import shares
-from testbed.controller.groups import FAMILIES
+from testbed.controller.changes import ChangingRun
+from testbed.controller.groups import ANY_FAMILY, FAMILIES
 from testbed.controller.judge import Violation
 from testbed.controller.mutants import MUTANTS
 from testbed.controller.scenario import Run, simulate
@@ -25,8 +26,15 @@ def test_every_promise_holds(first):
     )
 
 
-def test_a_seed_gives_the_same_run_again():
-    runs = Run(7), Run(7)
+@pytest.mark.parametrize("first", range(0, 100, 25))
+def test_every_promise_holds_through_any_change(first):
+    counts = sum((simulate(seed, kind=ChangingRun) for seed in range(first, first + 25)), Counter())
+    assert all(counts[kind] for kind in ("changes of model", "changes at once", "slept epochs", "turned"))
+
+
+@pytest.mark.parametrize("kind", [Run, ChangingRun])
+def test_a_seed_gives_the_same_run_again(kind):
+    runs = kind(7), kind(7)
     for run in runs:
         run.play()
     assert runs[0].story == runs[1].story
@@ -60,7 +68,7 @@ def test_the_simulator_finds_a_fix_that_is_taken_out(name, monkeypatch):
 
 def test_the_protocols_that_are_not_records_are_proven():
     records = {record.source for record in RECORDS}
-    for family in FAMILIES:
+    for family in {*FAMILIES, *ANY_FAMILY}:
         for source, n in set(family.designs):
             for fault in () if source in records else family.faults:
                 model = Model.parse(n, fault)
