@@ -1,6 +1,6 @@
 # A remark asks for more than was read, and only its first kind is checked
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
@@ -14,5 +14,11 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 | "Needs to survive 4 controller outages"; "a single compromised RTU"; "Must be byzantine fault tolerant" | `_demanded` takes a demand that it cannot read for none |
 | The titles "All substations must survive 2 liars" and "Requirement: must survive 2 liars"; a footnote to "Ashford\*" | `unmet` needs the group's name, or "all groups" |
 | The title "Design basis: every group tolerates 2 liars" | `demands` needs a word of `_ORDER` |
+
+**Fix.** `fleet/demands.py` takes every failure that follows a verb such as "survive" in a sentence, less what is negated, and also a lower budget or another size. A title or
+footer applies to the groups that it names, marks or describes, and otherwise to all. Comments and sheets of notes are searched too. A model with liars now meets a demand
+for as many crashes.
+
+**Test.** [test_demands.py](../../tests/fleet/test_demands.py): `test_a_remark_that_asks_for_more`, `test_a_title` and `test_a_footnote`.
 
 **Script.** [demand_read_in_part.py](scripts/reader/demand_read_in_part.py). Control: a remark that the reading meets.

@@ -1,6 +1,6 @@
 # A column that marks retired controllers is passed over
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
@@ -12,5 +12,10 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
 **Cause.** In `fleet/inactive.py`, `_is_gone_title` matches the whole of `fold(title)`, not the words of `plain_name`, and knows no nouns. `_status_columns` takes
 a `_WORKING_TITLE` column only if it holds a tick, and matches that title whole too.
+
+**Fix.** `event` in `fleet/wording.py` reads a title by its words, less those such as "is", "date" and "flag". Only a tick or a date in the past is plain. A "Retirement date"
+that lies ahead says nothing, and a date of commissioning that lies ahead is unclear.
+
+**Test.** [test_wording.py](../../tests/fleet/test_wording.py): `test_a_column`.
 
 **Script.** [retired_column_unread.py](scripts/reader/retired_column_unread.py). Control: no row is marked.

@@ -1,6 +1,6 @@
 # Rows below a heading that says more than "Retired" are counted
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
@@ -13,5 +13,10 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
 The other way round, a heading "Spares" inside one group's block reaches over every later group. With `--meaning heading=retired --inactive skip`, as
 the problem advises, those groups are left out with a note. The script does not cover this.
+
+**Fix.** A heading is any phrase that says so of controllers and is no sentence. `fleet/sections.py` ends one that stands inside a group's block at the next new group.
+Where that is not clear, the later group gets a problem that `heading=retired` does not settle.
+
+**Test.** [test_wording.py](../../tests/fleet/test_wording.py): `test_a_heading` and `test_a_heading_inside_a_groups_block_drops_no_later_group`.
 
 **Script.** [retired_heading_unseen.py](scripts/reader/retired_heading_unseen.py). Control: the heading "Retired".

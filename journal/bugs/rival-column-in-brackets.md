@@ -1,6 +1,6 @@
 # Of two columns for one role, one is dropped for a word in its brackets
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 
@@ -12,5 +12,10 @@ In both versions, a `Budget` that spans the lower titles 2026 and 2027 is read a
 
 **Cause.** `ranks` in `fleet/titles.py` takes the role from a title whose brackets hold one or two words outside `_PLAIN_WORD`, so the rival wins alone. `concern`
 applies the same `_is_plain`, so the dropped column cannot object. For the years, `_continues` in `fleet/columns.py` takes no row with numbers for lower titles.
+
+**Fix.** A remark in brackets now leaves a title's role alone unless it names a unit, a rate, money or the past. Those are closed classes, where harmless remarks are not.
+Two such columns are read if they agree and refused if not, and a title with no remark wins over one with, which then objects. Years count as lower titles.
+
+**Test.** [test_demands.py](../../tests/fleet/test_demands.py): `test_two_columns_for_one_role_must_agree`.
 
 **Script.** [rival_column_in_brackets.py](scripts/reader/rival_column_in_brackets.py). Control: both columns agree.

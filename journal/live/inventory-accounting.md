@@ -11,7 +11,8 @@ reader did not recognise, it dropped. Refusing whatever it does not recognise wo
 |---|---|---|
 | Is this row data? | It is if it states a requirement. Any other is compared with those rows, by the shape of its name and its other cells. If it could be either, its group gets a problem | `remarks.py` |
 | Does this unread column matter? | Only if its title or its cell speaks of a requirement, and the cell asks for more than was read. All are listed | `unread.py` |
-| May this row be skipped? | Only if the status, or words about the controller itself, say so. Anything weaker needs `--meaning` | `inactive.py` |
+| May this row be skipped? | Only if the status, or words about the controller itself, say so. Anything weaker needs `--meaning` | `inactive.py`, `wording.py`, `sections.py` |
+| Does a remark ask for more? | If any failure, budget or size in its sentence is not met. A title that picks out no group speaks of all | `demands.py` |
 | What does this cell hold? | What a person sees, with its format. A formula with no result is not 0 | `workbook.py` |
 
 Comparing an unread cell with the reading is what keeps false alarms rare: a second budget that agrees, or "BFT: no", stops nothing.
@@ -36,6 +37,18 @@ Three rules were tried and taken out:
 - Doubting a heading that is much longer than its neighbours refused "Old Town West 33 kV ring".
 - Leaving out a marked or wordy heading as a remark gave its controllers to the group above. A tester found that on "East (added 2026)".
 - Treating any row of words as an unknown header refused files whose first row describes the columns.
+
+A fresh tester then wrote 264 inventories, most of them aimed at the new rules. We kept them, with every file of the tests and the bugs' scripts, as one corpus of 1,523,
+and compared each reading with that of 0.4.0 and of the version before. The last row is again no independent result.
+
+| Reader, on the tester's 264 | Misread with no problem | A problem that the tester did not expect |
+|---|---|---|
+| 0.4.0 | 63 | 58 |
+| The version that was tested | 75 | 49 |
+| Now | 0 | 8, which 0.4.0 has too |
+
+Listing the harmless words in a title's brackets caused both a misreading and needless problems. Listing the units instead does neither, but a currency or unit that is
+not on the list is taken for a remark, as in 0.4.0.
 
 ## The cost
 

@@ -51,6 +51,7 @@ def test_other_columns_that_are_read(tmp_path, titles, cells, fault, steps):
         ("Kind,Max liars,Count", "crash or byzantine,2,1"),
         ("Kind,Max failures", "2 crashes,10"),
         ("Kind,Faults (forged)", "3 crashes,3"),
+        ("Kind,Max failures (storm)", "3 crashes,4"),
     ],
 )
 def test_a_count_beside_other_numbers_is_not_ignored(tmp_path, titles, cells):
@@ -76,7 +77,6 @@ def test_a_count_beside_other_numbers_is_not_ignored(tmp_path, titles, cells):
         ("Controllers 2027", "12"),
         ("Controllers (on site)", "12"),
         ("Max hops", "2"),
-        ("Max failures (storm)", "4"),
         ("Deadline (rounds)", "2"),
         ("Max sabotaged", "1"),
         ("Threat", "insider attack"),

@@ -19,12 +19,15 @@ class Unreadable(ValueError):
     """A cell that does not settle its value. The message continues a sentence that starts with the cell."""
 
 
+UNIT = r"(?:controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
+BROADCAST = r"(?:broadcast|bcast|bc|alarm|command|event|incident|trip|alert|delivery|run|fault|operation)"
+
 _SMALL_NUMBERS = ("zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten")
 _NUMBER_WORDS = {word: number for number, word in enumerate(_SMALL_NUMBERS)} | {"single": 1, "double": 2}
 _AROUND_NUMBER = re.compile(
     r"^(?:'|<=|≤|up to|at most|max(?:imum)?\.?|[nf] ?=) ?"
-    r"| ?(?:messages?|msgs?|controllers?|nodes?|devices?|units?|faults?|failures?"
-    r"|steps?|rounds?|max)(?: ?(?:/|per) ?broadcast)?$"
+    rf"| ?(?:messages?|msgs?|{UNIT}s?|pcs|ea|off|nos|faults?|failures?|steps?|rounds?|max)"
+    rf"(?:\.? ?(?:/|per) ?{BROADCAST})?$"
 )
 _GROUPED = re.compile(r"[1-9]\d{0,2}(?:([,' \u2019])\d{3})(?:\1\d{3})*(?:\.0+)?|[1-9](?:\.\d{3})+(?:,0+)?")
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")

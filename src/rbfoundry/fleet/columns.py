@@ -9,7 +9,17 @@ from itertools import islice, pairwise, zip_longest
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.sheets import Row, Sheet, fold
-from rbfoundry.fleet.titles import HISTORY, NUMBERS, REGION, ROLES, SITE, concern, plain_name, ranks
+from rbfoundry.fleet.titles import (
+    HISTORY,
+    NUMBERS,
+    REGION,
+    ROLES,
+    SITE,
+    concern,
+    has_remark,
+    plain_name,
+    ranks,
+)
 
 HEADER_SEARCH_ROWS = 60
 
@@ -33,9 +43,11 @@ class Layout:
     def restarted_at(self, row: Row) -> "Layout | None":
         """The layout from `row` on, if that is a header too. Its columns may have another order or name."""
         filled = [cell for cell in row.cells if cell]
-        if len(filled) < 2 or any(cell[0].isdigit() and fold(cell) not in self._titles for cell in filled):
+        if len(filled) < 2 or any(
+            cell[0].isdigit() and fold(cell) not in self.written_titles for cell in filled
+        ):
             return None
-        shared = len(self._titles.intersection(map(fold, filled)))
+        shared = len(self.written_titles.intersection(map(fold, filled)))
         if shared < 2 and sum(not cell[-1].isdigit() and bool(ranks(cell)) for cell in filled) < 3:
             return None
         # A column that was chosen by its letter keeps its title, wherever it now stands.
@@ -51,7 +63,7 @@ class Layout:
         return sum(cells.reads(read, row.cell(self.column(role))) for role, read in readers.items()) > 1
 
     @cached_property
-    def _titles(self) -> set[str]:
+    def written_titles(self) -> set[str]:
         written = self.sheet.rows[max(self.header.number - 2, 0) : self.header.number]
         is_joined = written and written[-1] != self.header
         return {fold(cell) for cell in (written[0] if is_joined else self.header).cells if cell}
@@ -101,12 +113,16 @@ class Layout:
 
     def require_unambiguous(self) -> None:
         for role, found in self.candidates.items():
-            if len(found) > 1 and role not in _ADVISORY:
+            if len(found) > 1 and role not in _ADVISORY and not (role in NUMBERS and self._agree(found)):
                 names = " and ".join(f'"{self.header.cell(index)}" ({letter(index)})' for index in found)
                 raise InputError(
                     f"row {self.header.number}: columns {names} could each hold the {role}; "
                     f"choose one with --column {role}={letter(found[0])}"
                 )
+
+    def _agree(self, columns: list[int]) -> bool:
+        rows = self.sheet.rows[self.header.number :]
+        return all(len(set(map(row.cell, columns))) == 1 for row in rows if self.holds_a_requirement(row))
 
 
 def letter(index: int) -> str:
@@ -152,6 +168,9 @@ def _continues(layout: Layout, row: Row) -> bool:
     """Whether the row under a header holds units or lower titles."""
     group, controller = (row.cell(layout.column(role)) for role in ("group", "controller"))
     numbers = [row.cell(layout.column(role)) for role in NUMBERS]
+    years = {cell for cell in row.cells if re.fullmatch(r"20\d\d([/-]\d+)?", cell)}
+    if len(years) > 1:
+        numbers = ["year" if cell in years else cell for cell in numbers]
     return (
         all(cell[:1] in ("", "(", "[", "-") for cell in (group, controller))
         and not any(cells.reads(cells.fault_count, cell) for cell in numbers)
@@ -185,6 +204,8 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
         }
         if fits and role not in met:
             best = [index for index, rank in fits.items() if rank == min(fits.values())]
+            if role in NUMBERS:  # "Budget (corrected)" beside "Budget" objects wherever it differs.
+                best = [index for index in best if not has_remark(row.cells[index])] or best
             is_tied = role in NUMBERS and len(best) > 1  # "Units" may hold no number at all
             counting = [one for one in best if is_tied and re.search(r"\d", "".join(_sample(layout, one)))]
             found[role] = counting or best

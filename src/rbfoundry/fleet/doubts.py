@@ -10,7 +10,7 @@ from difflib import get_close_matches
 from itertools import groupby, pairwise, zip_longest
 from operator import itemgetter
 
-from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, stem
 from rbfoundry.fleet.sheets import FOOTNOTE, fold
 
 _ALIKE = 0.8  # the share of two names that must match
@@ -75,7 +75,7 @@ def _repeated_misspellings(listings: dict[str, Listing]) -> None:
     # Three or more such names are a scheme, and so are two that end in different letters: "ZoneA", "ZoneB".
     for name, other in {tuple(names): None for names in by_rest.values() if len(names) == 2}:
         one, its = listings[name], listings[other]
-        if name[:-1] != other[:-1] and _could_be_one(one, its):
+        if name[:-1] != other[:-1] and _could_be_one(one, its) and not _are_whole(one, its, listings):
             one.doubts.append(f"{_cited(its)} may be the same group; spell them alike, or give the sizes")
             its.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
 
@@ -86,7 +86,19 @@ def _could_be_one(one: Listing, other: Listing) -> bool:
 
     pairs = [(said(one, role), said(other, role)) for role in (*GROUP_ROLES, "region")]
     agree = all(not mine or not its or mine & its for mine, its in pairs)
-    return agree and said(one, "controller").isdisjoint(said(other, "controller"))
+    names, others = said(one, "controller"), said(other, "controller")
+    stems, other_stems = set(map(stem, names)), set(map(stem, others))
+    has_own_scheme = (
+        len(stems) < len(names) and len(other_stems) < len(others) and stems.isdisjoint(other_stems)
+    )
+    return agree and names.isdisjoint(others) and not has_own_scheme
+
+
+def _are_whole(one: Listing, other: Listing, listings: dict[str, Listing]) -> bool:
+    """Whether each has a size that is usual in this fleet, and the two together have not."""
+    sizes = [len(rest.members) for rest in listings.values() if rest is not one and rest is not other]
+    own = len(one.members), len(other.members)
+    return bool(sizes) and min(own) >= min(sizes) and sum(own) > max(sizes)
 
 
 def _misfiled(listings: dict[str, Listing]) -> None:

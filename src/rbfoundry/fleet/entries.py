@@ -39,6 +39,11 @@ class Entry(dict[str, str]):
         return role in self.layout.candidates
 
     @property
+    def comments(self) -> dict[int, str]:
+        """By column, those that a workbook attaches to the row's cells."""
+        return self.layout.sheet.comments.get(self.row.number, {})
+
+    @property
     def filled(self) -> list[str]:
         return [cell for cell in self.row.cells if cell]
 
@@ -61,6 +66,11 @@ class Listing:
     def members(self) -> list[Entry]:
         """The rows that should each name a controller."""
         return [entry for entry in self.entries if entry.has_column("controller") and not entry.is_heading]
+
+
+def stem(name: str) -> str:
+    """What numbered names have in common: "RTU-12" and "RTU-3" are both "RTU-9"."""
+    return re.sub(r"\d+", "9", name)
 
 
 @lru_cache(maxsize=4096)

@@ -8,85 +8,66 @@ status such as "maintenance" or "offline" may well be that of a member, and need
 import re
 import shlex
 from collections.abc import Mapping
-from datetime import date
 from functools import lru_cache
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
+from rbfoundry.fleet import wording as words
+from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.colours import RULED, set_apart
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.sections import Section, below_headings
 from rbfoundry.fleet.sheets import Sheet, fold
-from rbfoundry.fleet.titles import REMARKS, UNIT, plain_name
+from rbfoundry.fleet.titles import REMARKS, plain_name
+from rbfoundry.fleet.wording import PUT_TO_WORK, event, subject, when, wording
 from rbfoundry.fleet.workbook import HIDDEN
 
 Inactive = Literal["skip", "count"]
 
 _ROWS_NAMED = 8
-_PUT_TO_WORK = (
-    r"installed|commissioned|deployed|energi[sz]ed|operational|in (?:service|use|operation|production)"
-)
-_GONE_FOR_SURE = (
-    r"decom\w*|retire[ds]?|retiring|removed|disposed|scrapped|deleted|withdrawn|mothballed|dismantled"
-    r"|uninstalled|in (?:stock|storage)|on order"
-    rf"|out of (?:service|use)|(?:not(?: yet)?|no longer|to be) (?:{_PUT_TO_WORK})"
-)
-_OFTEN_OF_A_PART = r"spare|planned|inactive|obsolete|disabled"  # "spare fuse", "Telnet disabled"
-_GONE = rf"(?:to be |being )?(?:{_GONE_FOR_SURE}|{_OFTEN_OF_A_PART})\b"
-# The words before must speak of the controller: "Unit was removed", and not "Battery 2 was removed".
-_SUBJECT = (
-    rf"(?:(?:this |the )?{UNIT}(?: \S*\d\S*)?:? |it |status:? |\d[\d/.-]{(3,)}:? )?"
-    r"(?:(?:is|was|has|been|will|be|now|hot|cold|warm|already|permanently|temporarily) )*"
-)
-_WHEN = (
-    rf" (?:{UNIT}|in|on|for|from|since|by|as|at|after|until|due|last|this|next|and|but|only|q?\d\S*"
-    r"|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\w*)\b"
-)
-_SAYS_GONE = re.compile(rf"(?:^\W*|[;,.] |[(\[]){_SUBJECT}{_GONE}(?:$| ?[^\w\s]|{_WHEN})")
-_ENDS_GONE = re.compile(rf"\b{_GONE}\W*$")
-_MAY_SAY_GONE = re.compile(
-    rf"(?:^\W*|[(\[:-] ?|\b(?:is|was|been|be|{UNIT}) )(?:{_GONE_FOR_SURE}|replaced by|superseded)\b"
-    rf"|\b(?:{_GONE_FOR_SURE})\W*$|(?:[:-] ?|\b(?:as|only) a )spare\W*$"
-)
-_OF_ANOTHER = re.compile(r"(?:replaces|replacement for|replaced (?!by))")
-_SETTING = re.compile(r"disabled|inactive|obsolete|planned")
-_GONE_TITLE = re.compile(rf"(?:is |date )?{_GONE}(?: (?:on|date))?\W*")
-_WORKING_TITLE = re.compile(rf"(?:is )?(?:{_PUT_TO_WORK}|enabled|live|fitted|present)")
+_SETTING = re.compile(r"disabled|inactive|obsolete|planned|future|proposed")
 _STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|usage)(?: .*)?")
-_OTHER_STATUS = re.compile(
-    r"warrant|licen[cs]|support|contract|cert|patch|firmware|software|alarm|breaker|switch|batter|backup|audit"
-    r"|review|approv|complian|link|comm(?:s|unication|\b)|network|port|sync|ntp|gps|vpn|monitor|ticket|protection"
-    r"|redundan|\bha\b"
+_TYPE_TITLE = re.compile(rf"(?:(?:{UNIT}|equipment|hardware|ci) )?(?:type|class|category)")
+_OTHER_EQUIPMENT = re.compile(
+    r"(?:(?:ethernet|network|lan|managed|poe) )?switch"
+    r"|(?:\w+ )?(?:ups|router|firewall|printer|modem|clock|camera|battery|charger|radio|converter|psu)"
 )
 _IN_SERVICE = re.compile(
-    r"|active|in[ -]?(?:service|use|operation|production)|ok|good|on[ -]?line|on|live|running|operational"
+    r"|active|in[ -]?(?:service|svc|use|operation|production)|ok|good|on[ -]?line|on|live|running|operational"
     r"|operating|up|commissioned|installed|deployed|energi[sz]ed|healthy|normal|enabled|prod(?:uction)?"
     r"|yes|y|true|1|x|[\u2713\u2714]|[\d/. :-]{8,}"  # the date on which it went into service
 )
-_NO = re.compile(r"|no|n|false|0|n/a|[-\u2013]")
+_NO = re.compile(r"|no|n|false|0|n/a|none|null|nan|never|[-\u2013]|(000\d|1899|1900|1970-01-01|9999)\b.*")
+_COLOUR = re.compile(r"\b(yellow|orange|amber|green|blue|purple|pink|colou?r|highlight|shad)")
 _TICKS = ("yes", "y", "true", "1", "x", "\u2713", "\u2714")
 _NOT_IN_SERVICE = ("no", "n", "false", "0")
-_GONE_HEADING = re.compile(
-    rf"\W*(?:(?:{_GONE}|spares)(?: (?:{UNIT}s?|equipment|in|\d+))*|.*\b(?:following|below)\b.*\b{_GONE}.*)\W*"
-)
-_MENTIONS_GONE = re.compile(rf"\b(?:{_GONE}|replaced by|superseded)")
 
 
 class _Doubt(NamedTuple):
     text: str
     unknown_status: str | None = None
     advice: str | None = None
+    arrives: tuple[Listing, str] | None = None  # the group that the row may belong to, and what to tell it
 
 
 def set_aside(
-    listings: list[Listing], choice: Inactive | None, meanings: Mapping[str, str], notes: list[str]
+    listings: list[Listing],
+    asides: list[Sheet],
+    choice: Inactive | None,
+    meanings: Mapping[str, str],
+    notes: list[str],
 ) -> list[Listing]:
-    """The groups that are left. `meanings` translates house words, folded, for a status."""
-    kept, judge = [], _Judge(listings, meanings)
+    """The groups that are left. `meanings` translates house words, folded, for a status.
+
+    `asides` are other sheets, which may hold a legend.
+    """
+    kept, judge = [], _Judge(listings, asides, meanings)
     for listing in listings:
-        doubtful = judge.by_colour(listing)
+        doubtful = judge.by_type(listing) | judge.by_colour(listing)
+        names = {fold(entry["controller"]) for entry in listing.entries}
         for entry in listing.entries:
-            if why := judge.why(entry):
+            if why := judge.why(entry, names):
                 doubtful[id(entry)] = why
         told = [
             f"{entry.place} {doubtful[id(entry)].text}" for entry in listing.entries if id(entry) in doubtful
@@ -95,6 +76,9 @@ def set_aside(
         if told and (choice is None or (choice == "skip" and unknown)):
             more = f" and {len(told) - _ROWS_NAMED:,} more rows" * (len(told) > _ROWS_NAMED)
             listing.doubts.append(f"{', '.join(told[:_ROWS_NAMED])}{more}; {_advice(unknown)}")
+            for why in unknown:
+                if why.arrives:
+                    why.arrives[0].doubts.append(why.arrives[1])
         else:
             notes += [f"{one}: {'counted' if choice == 'count' else 'left out'}" for one in told]
             if choice == "skip" and doubtful:
@@ -134,71 +118,93 @@ def _advice(unknown: list[_Doubt]) -> str:
 
 
 class _Judge:
-    def __init__(self, listings: list[Listing], meanings: Mapping[str, str]) -> None:
-        self._meanings = meanings
+    def __init__(self, listings: list[Listing], asides: list[Sheet], meanings: Mapping[str, str]) -> None:
+        self._asides, self._meanings = asides, meanings
+        self._groups = {fold(listing.name): listing for listing in listings}
         self._rows: dict[Layout, list[Entry]] = {}
         for entry in (entry for listing in listings for entry in listing.entries):
             self._rows.setdefault(entry.layout, []).append(entry)
         self._statuses = {layout: self._status_columns(layout) for layout in self._rows}
         self._blanks = {layout: self._by_rows_above(layout) for layout in self._rows}
-        sheets = {layout.sheet.name: layout.sheet for layout in self._rows}
-        self._headings = {name: self._by_headings(sheet) for name, sheet in sheets.items()}
+        self._sections = below_headings(listings)
         self._legends: dict[str | None, bool] = {}
+        self._types: dict[tuple[Layout, int], set[str]] = {}
 
     def _status_columns(self, layout: Layout) -> list[int]:
         """Beside those with a usual title, any whose cells say that a device is in service."""
         columns = list(layout.candidates.get("status", ()))
         for column in () if "status" in layout.overrides else layout.unread:
-            title = plain_name(layout.header.cell(column))
-            texts = [fold(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
-            if _WORKING_TITLE.fullmatch(title):
+            title = layout.header.cell(column)
+            texts = [self._status(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
+            if event(title) == "working":
                 is_status = any(text in (*_TICKS, *_NOT_IN_SERVICE) for text in texts)
-            elif _OTHER_STATUS.search(title) or (title and REMARKS.fullmatch(title)):
+            elif subject(title) == "part" or (title and REMARKS.fullmatch(plain_name(title))):
                 is_status = False
-            elif _STATUS_TITLE.fullmatch(title):
-                known = {self._meanings.get(text, text) for text in texts}
-                is_status = any(re.fullmatch(f"{_PUT_TO_WORK}|active|live", text) for text in known)
+            elif _STATUS_TITLE.fullmatch(plain_name(title)):
+                is_status = any(re.fullmatch(f"{PUT_TO_WORK}|active|live", text) for text in set(texts))
             else:
-                is_status = 2 * sum(map(_says_working, texts)) > len(self._rows[layout])
+                working = {text for text in set(texts) - {"installed"} if re.fullmatch(PUT_TO_WORK, text)}
+                is_status = 2 * sum(text in working for text in texts) > len(self._rows[layout])
             columns += [column] * is_status
         return columns
 
-    def why(self, entry: Entry) -> _Doubt | None:
+    def _status(self, cell: str) -> str:
+        return _spaced(self._meanings.get(fold(cell), cell))
+
+    def why(self, entry: Entry, names: set[str]) -> _Doubt | None:
+        """`names` are the controllers of the row's group."""
         row, layout = entry.row, entry.layout
         marks = layout.sheet.marks.get(row.number, {})
         if HIDDEN in marks:
             return _Doubt("is hidden")
         struck = [column for column, mark in marks.items() if mark.is_struck and row.cell(column)]
-        if layout.column("controller") in struck or layout.column("group") in struck:
+        own = layout.column("controller"), layout.column("group")
+        if any(column in own and not marks[column].is_amended for column in struck):
             return _Doubt("is struck out")
-        statuses = self._statuses[layout]
-        doubts = [self._by_status(entry, column) for column in statuses if row.cell(column)]
-        is_working = bool(doubts) and not any(doubts)
+        statuses = [column for column in self._statuses[layout] if row.cell(column)]
+        is_working = any(self._says_working(entry, column) for column in statuses)
+        doubts = [self._by_status(entry, column, is_working) for column in statuses]
+        is_working &= not any(doubts)
         others = [*layout.candidates.get("controller", ())[:1], *layout.unread]
-        doubts += [self._by_words(entry, one, is_working) for one in others if one not in statuses]
+        doubts += [self._by_words(entry, one, is_working, names) for one in others if one not in statuses]
+        doubts += [self._by_comment(entry, column, is_working) for column in entry.comments]
         if not is_working:
-            doubts += self._blanks[layout].get(row.number), self._headings[layout.sheet.name].get(row.number)
-        if struck:  # An old address or remark may be struck out on a row that is in service.
+            doubts += self._blanks[layout].get(row.number), self._by_section(self._sections.get(id(entry)))
+        if struck:  # An old name, address or remark may be struck out on a row that is in service.
             doubts.append(self._by_mark("struck", f'is struck out under "{layout.header.cell(struck[0])}"'))
         return min(filter(None, doubts), key=lambda why: bool(why.unknown_status), default=None)
 
-    def _by_status(self, entry: Entry, column: int) -> _Doubt | None:
-        cell = entry.row.cell(column)
-        text = fold(self._meanings.get(fold(cell), cell))
-        if _IN_SERVICE.fullmatch(text):
-            return _Doubt(_has(entry, column), cell) if _is_to_come(text) else None
-        if text in _NOT_IN_SERVICE or _wording(text) == "gone":
-            return _Doubt(_has(entry, column))
-        is_yes_or_no = column in entry.layout.unread and _WORKING_TITLE.fullmatch(
-            plain_name(entry.layout.header.cell(column))
+    def _says_working(self, entry: Entry, column: int) -> bool:
+        """Of now: a controller that was once commissioned may have been retired since."""
+        title = entry.layout.header.cell(column)
+        is_of_then = (
+            re.search("install|commission|deploy|energi|condition", plain_name(title))
+            or not _is_own(entry.layout, column)
+            or when(fold(entry.row.cell(column)))
         )
+        return not self._by_status(entry, column) and not (
+            is_of_then and len(self._statuses[entry.layout]) > 1
+        )
+
+    def _by_status(self, entry: Entry, column: int, is_working: bool = False) -> _Doubt | None:
+        """If another status column says that it `is_working`, this one does not overrule that."""
+        cell, title = entry.row.cell(column), entry.layout.header.cell(column)
+        text = self._status(cell)
+        if _IN_SERVICE.fullmatch(text):
+            return _Doubt(_has(entry, column), cell) if when(text) == "ahead" else None
+        if text == "obsolete" and "status" not in plain_name(title):  # as its maker sees it
+            return None if is_working else _Doubt(_has(entry, column), cell)
+        if text in _NOT_IN_SERVICE or wording(text) == "gone":
+            is_plain = fold(cell) in self._meanings or (not is_working and _is_own(entry.layout, column))
+            return _Doubt(_has(entry, column), None if is_plain else cell)
+        is_a_date = column in entry.layout.unread and event(title) and re.search(r"\d", text)
         return (
             None
-            if is_yes_or_no and re.search(r"\d", text) and not _wording(text)
+            if is_a_date and not wording(text) and when(text) != "ahead"
             else _Doubt(_has(entry, column), cell)
         )
 
-    def _by_words(self, entry: Entry, column: int, is_working: bool) -> _Doubt | None:
+    def _by_words(self, entry: Entry, column: int, is_working: bool, names: set[str]) -> _Doubt | None:
         """For a cell outside the status columns, which may speak of something else than the controller."""
         if not (cell := entry.row.cell(column)):
             return None
@@ -207,30 +213,86 @@ class _Judge:
         meaning = self._meanings.get(text)
         if meaning and _IN_SERVICE.fullmatch(fold(meaning)):
             return None
-        if meaning and _wording(fold(meaning)) == "gone":
-            if len(text) > 2 and not text.isdigit() and not (is_working and _SETTING.fullmatch(text)):
+        if meaning and wording(fold(meaning)) == "gone":
+            is_a_word = len(text) > 2 and not (is_working and _SETTING.fullmatch(text))
+            is_its = subject(title) != "part" or words.is_of_a_whole(text)
+            if event(title) or (is_a_word and is_its and not text.isdigit()):
                 return _Doubt(_has(entry, column))
             if self._statuses[layout] or "status" in layout.overrides or column not in layout.unread:
                 return None  # A short code means something else in another column.
-            return _Doubt(
-                _has(entry, column), cell, f"if that is a status, pass --column status={letter(column)}"
+            if subject(title) != "part":
+                advice = f"if that is a status, pass --column status={letter(column)}"
+                return _Doubt(_has(entry, column), cell, advice)
+        if column not in layout.unread:
+            said = words.beside_a_name(text, names)
+        elif event(title):
+            said = (
+                None
+                if "status" in layout.overrides and event(title) != "gone"
+                else _by_event(title, text, is_working)
             )
-        wording = _wording(text.removeprefix(f"{fold(entry['controller'])} "))
-        if column not in layout.unread and " " in text and _ENDS_GONE.search(text):  # beside the name
-            wording = "gone"
-        if _is_gone_title(title) and not _NO.fullmatch(text):  # a tick or a date, or else a doubt
-            is_ticked = re.search(r"^(yes|y|true|1|x)$|\d.*\d", text)
-            wording = wording or ("gone" if is_ticked and not _is_to_come(text) else "unclear")
-        if not wording:
+        elif subject(title) == "part" and not words.is_of_a_whole(text):
             return None
-        name = plain_name(title)
-        is_of_a_part = column in layout.unread and not REMARKS.fullmatch(name) and _SETTING.fullmatch(text)
-        if is_of_a_part and (is_working or _OTHER_STATUS.search(name) or self._is_everywhere(layout, column)):
-            return None
-        is_plain = (
-            wording == "gone" and not is_working and (not is_of_a_part or _STATUS_TITLE.fullmatch(name))
+        elif moved := self._by_move(entry, cell, _has(entry, column)):
+            return moved
+        else:
+            said = wording(text.removeprefix(f"{fold(entry['controller'])} "))
+            if said and _SETTING.fullmatch(text) and not REMARKS.fullmatch(plain_name(title)):
+                if is_working or self._is_everywhere(layout, column):
+                    return None
+                said = said if _STATUS_TITLE.fullmatch(plain_name(title)) else "unclear"
+            if said and subject(title) != "controller":
+                said = None if re.match("future|proposed", text) else "unclear"
+        return (
+            _Doubt(_has(entry, column), None if said == "gone" and not is_working else cell) if said else None
         )
-        return _Doubt(_has(entry, column), None if is_plain else cell)
+
+    def _by_comment(self, entry: Entry, column: int, is_working: bool) -> _Doubt | None:
+        """A comment on another cell than the name may speak of that cell alone."""
+        comment, title = entry.comments[column], entry.layout.header.cell(column)
+        told = f'has the comment "{comment[:40]}" under "{title[:40]}"'
+        if fold(comment) in self._meanings:
+            return self._by_mark(fold(comment), told)
+        said = wording(fold(comment))
+        is_plain = said == "gone" and column == entry.layout.column("controller") and not is_working
+        return _Doubt(told, None if is_plain else comment) if said else self._by_move(entry, comment, told)
+
+    def _by_move(self, entry: Entry, cell: str, told: str) -> _Doubt | None:
+        """For a remark that sends a controller to another group."""
+        for name in words.destinations(fold(cell)) if entry["controller"] else ():
+            if (other := self._groups.get(name)) and not any(one is entry for one in other.entries):
+                is_there = any(fold(one["controller"]) == fold(entry["controller"]) for one in other.entries)
+                news = f"{entry.place} {told}, and may belong to this group; move that row or reword it"
+                return _Doubt(told, cell, arrives=None if is_there else (other, news))
+        return None
+
+    def _by_section(self, section: Section | None) -> _Doubt | None:
+        if not section or not (why := self._by_mark("heading", f"stands below {section.heading}")):
+            return None
+        return why if section.is_sure else self._by_mark("later", f"may still be under {section.heading}")
+
+    def by_type(self, listing: Listing) -> dict[int, _Doubt]:
+        """For other equipment: known as such, or of a type that lacks the requirement that others have."""
+        doubts: dict[int, _Doubt] = {}
+        rows = listing.members
+        all_ask = 2 * sum(map(_asks, rows)) > len(rows)
+        for entry in rows:
+            layout = entry.layout
+            for column in (
+                one for one in layout.unread if _TYPE_TITLE.fullmatch(plain_name(layout.header.cell(one)))
+            ):
+                if (layout, column) not in self._types:
+                    self._types[layout, column] = {
+                        fold(one.row.cell(column)) for one in self._rows[layout] if _asks(one)
+                    }
+                text = fold(entry.row.cell(column))
+                is_other = _OTHER_EQUIPMENT.fullmatch(text) and not self._is_everywhere(layout, column)
+                is_other = is_other or (bool(text) and all_ask and text not in self._types[layout, column])
+                if is_other and (
+                    why := self._by_mark(text, f"{_has(entry, column)}, so may be no controller")
+                ):
+                    doubts[id(entry)] = why
+        return doubts
 
     def _is_everywhere(self, layout: Layout, column: int) -> bool:
         rows = self._rows[layout]
@@ -279,30 +341,13 @@ class _Judge:
                     doubts[entry.row.number] = why
         return doubts
 
-    def _by_headings(self, sheet: Sheet) -> dict[int, _Doubt | None]:
-        """By row number: for the rows below a heading such as "Retired", until one such as "In service"."""
-        layouts = [layout for layout in self._rows if layout.sheet is sheet]
-        names = {
-            entry.row.number for layout in layouts for entry in self._rows[layout] if entry["controller"]
-        }
-        doubts: dict[int, _Doubt | None] = {}
-        why = None
-        for row in sheet.rows[min(layout.header.number for layout in layouts) :]:
-            if row.cells.count("") == len(row.cells) - 1 and row.number not in names:
-                text = fold(max(row.cells)[:200])
-                if _GONE_HEADING.fullmatch(text):
-                    why = self._by_mark(
-                        "heading", f'stands below "{max(row.cells)[:40]}" in row {row.number}'
-                    )
-                elif re.search(rf"\b({_PUT_TO_WORK}|active|current|new|add(ed|itions))\b", text):
-                    why = None
-            elif why:
-                doubts[row.number] = why
-        return doubts
-
     def _by_mark(self, mark: str, text: str) -> _Doubt | None:
         meaning = fold(self._meanings.get(mark, mark))
-        return None if _IN_SERVICE.fullmatch(meaning) else _Doubt(text, None if _wording(meaning) else mark)
+        return (
+            None
+            if _IN_SERVICE.fullmatch(meaning)
+            else _Doubt(text, None if mark in self._meanings and wording(meaning) else mark)
+        )
 
     def _has_legend(self, sheet: Sheet) -> bool:
         """Whether a title or a remark may give a colour the meaning "retired"."""
@@ -310,39 +355,46 @@ class _Judge:
             layouts = [layout for layout in self._rows if layout.sheet is sheet]
             data = {entry.row.number for layout in layouts for entry in self._rows[layout]}
             data.update(layout.header.number for layout in layouts)
+            rows = [row for row in sheet.rows if row.number not in data]
+            rows += [
+                row
+                for aside in self._asides
+                for row in aside.rows
+                if _COLOUR.search(fold(" ".join(row.cells)))
+            ]
             self._legends[sheet.name] = any(
-                _MENTIONS_GONE.search(fold(cell))
-                for row in sheet.rows
-                if row.number not in data
-                for cell in row.cells
+                words.mentions_gone(fold(cell)) for row in rows for cell in row.cells
             )
         return self._legends[sheet.name]
 
 
-def _is_to_come(text: str) -> bool:
-    """Whether a date lies ahead. Unless it is written year first, only its year is sure."""
-    today = date.today().isoformat()
-    when = re.search(r"\b20\d\d(-\d\d-\d\d)?\b", text)
-    return bool(when and when[0] > today[: len(when[0])])
+def _by_event(title: str, text: str, is_working: bool) -> words.Wording:
+    """For a tick or a date under a title such as "Retired" or "Commissioned"."""
+    kind, time = event(title), when(text)
+    if kind in ("working", "start"):
+        is_ahead = time == "ahead" or (words.is_pending(text) and not is_working)
+        return wording(text) or ("unclear" if is_ahead else None)
+    if _NO.fullmatch(text) or (kind == "leaving" and (time == "ahead" or words.is_pending(text))):
+        return None
+    is_done = (text in _TICKS or time == "past") and not re.search(r"\bto be\b|planned", plain_name(title))
+    return wording(text) or ("gone" if is_done else "unclear")
+
+
+@lru_cache(maxsize=4096)
+def _spaced(status: str) -> str:
+    """For the codes of a database: "IN_SERVICE", "OutOfService"."""
+    return fold(re.sub(r"_|(?<=[a-z])(?=[A-Z])", " ", status))
+
+
+def _is_own(layout: Layout, column: int) -> bool:
+    """Whether a status column's title leaves no doubt that it speaks of the controller."""
+    title = layout.header.cell(column)
+    return column not in layout.unread or subject(title) == "controller" or bool(event(title))
+
+
+def _asks(entry: Entry) -> bool:
+    return any(entry[role] for role in GROUP_ROLES)
 
 
 def _has(entry: Entry, column: int) -> str:
     return f'has "{entry.row.cell(column)[:40]}" under "{entry.layout.header.cell(column)[:40]}"'
-
-
-@lru_cache(maxsize=4096)
-def _says_working(text: str) -> bool:
-    return bool(re.fullmatch(_PUT_TO_WORK, text)) and text != "installed"
-
-
-@lru_cache(maxsize=256)
-def _is_gone_title(title: str) -> bool:
-    return bool(_GONE_TITLE.fullmatch(fold(title)))
-
-
-@lru_cache(maxsize=4096)
-def _wording(text: str) -> Literal["gone", "unclear"] | None:
-    """ "Removed in May" says that the controller is gone. "Old modem removed" may not."""
-    if not _MENTIONS_GONE.search(text) or _OF_ANOTHER.match(text):
-        return None
-    return "gone" if _SAYS_GONE.search(text) else "unclear" if _MAY_SAY_GONE.search(text) else None

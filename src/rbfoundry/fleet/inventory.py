@@ -13,18 +13,18 @@ from rbfoundry.api import Question
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.fleet import cells, members, unread
+from rbfoundry.fleet import cells, demands, members, unread
 from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.cells import Both
 from rbfoundry.fleet.columns import Layout, find_layout
 from rbfoundry.fleet.doubts import cast_doubts
-from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled, stem
 from rbfoundry.fleet.inactive import Inactive, set_aside
 from rbfoundry.fleet.listings import sort_rows
 from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
 from rbfoundry.fleet.sheets import Row, Sheet, fold, read_sheets, tidy
-from rbfoundry.fleet.titles import ROLES, concern
+from rbfoundry.fleet.titles import ROLES, concern, ranks
 
 T = TypeVar("T")
 
@@ -85,12 +85,16 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     if unknown := set(options.columns) - set(ROLES):
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
     notes: list[str] = []
-    layouts = _choose_layouts(path, options, notes)
-    listings = set_aside(sort_rows(layouts, notes), options.inactive, options.folded_meanings, notes)
+    sheets = read_sheets(path)
+    layouts = _choose_layouts(path, sheets, options, notes)
+    asides = [] if options.sheets else [sheet for sheet in sheets if _is_an_aside(sheet, layouts[0])]
+    listings = sort_rows(layouts, notes)
+    remarks = demands.remarks(listings, asides)
+    listings = set_aside(listings, asides, options.inactive, options.folded_meanings, notes)
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
     notes[:0] = unread.name_columns(listings)
-    reader = _GroupReader(options, unread.demands(listings), notes)
+    reader = _GroupReader(options, remarks, notes)
     cast_doubts(listings)
     doubt_reused_names(listings, reader.fewest, notes)
     groups = [reader.read(listing) for listing in listings]
@@ -100,8 +104,14 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
 
 
-def _choose_layouts(path: Path, options: ReadOptions, notes: list[str]) -> list[Layout]:
-    sheets = read_sheets(path)
+def _is_an_aside(sheet: Sheet, read: Layout) -> bool:
+    """Whether another sheet holds notes or a legend, and no table of its own."""
+    if sheet is read.sheet or not sheet.name or sheet.hidden or _ABOUT_OTHER_TIMES.search(fold(sheet.name)):
+        return False
+    return all(sum(map(bool, row.cells)) < 3 for row in sheet.rows)
+
+
+def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes: list[str]) -> list[Layout]:
     wanted = {fold(name) for name in options.sheets}
     if missing := wanted - {fold(sheet.name) for sheet in sheets if sheet.name}:
         names = ", ".join(f'"{sheet.name}"' for sheet in sheets if sheet.name) or "none, being a CSV file"
@@ -170,12 +180,16 @@ def _adds_to(other: Layout, best: Layout) -> bool:
         for layout in (other, best)
     )
     groups, names = {group for group, _ in known}, {name for _, name in known}
-    return any(group and group in groups and name not in names for group, name in more)
+    added = {stem(name) for group, name in more if group and group in groups and name not in names}
+    # Under another title, such as "Device", names of another pattern are other equipment.
+    title = other.chosen["controller"]
+    is_same = ranks(title).get("controller") == 0 or fold(title) == fold(best.chosen["controller"])
+    return bool(added if is_same else added & set(map(stem, names)))
 
 
 class _GroupReader:
-    def __init__(self, options: ReadOptions, demands: list[tuple[str, str]], notes: list[str]) -> None:
-        self._demands = demands
+    def __init__(self, options: ReadOptions, remarks: list[demands.Remark], notes: list[str]) -> None:
+        self._remarks = remarks
         self._faults = FaultReader(options.both, options.folded_meanings)
         self._rosters, self._notes = options.rosters, notes
 
@@ -219,7 +233,7 @@ class _GroupReader:
         reading = unread.Reading(n, faults, budget, steps)
         found = [
             *unread.objections(listing.entries, reading),
-            *unread.unmet(self._demands, listing.name, reading),
+            *unread.unmet(self._remarks, listing, reading),
         ]
         if objections := dict(reversed(found)):
             problems += objections.values()

@@ -3,12 +3,12 @@
 import re
 from collections import Counter
 
-from rbfoundry.fleet.cells import whole_number
+from rbfoundry.fleet.cells import UNIT, whole_number
 from rbfoundry.fleet.columns import letter
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing, Unsettled, shape
 from rbfoundry.fleet.remarks import TALLY
 from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.titles import REMARKS, UNIT, plain_name, ranks
+from rbfoundry.fleet.titles import REMARKS, plain_name, ranks
 
 _RANGE = re.compile(
     r"\.\.|\d (to|through|thru) |^(?P<stem>.*\D)\d+ ?[-\u2013] ?(?P=stem)\d+$|\(x ?\d+\)|\(\d+ ?x\)|\xd7"
@@ -17,6 +17,7 @@ _TIMES = re.compile(r" x ?\d$|^\d ?x ")
 _ONE_WORD = re.compile(r"[\w.-]+")
 _JOINT = re.compile(r" ?([,;/&+|]| and ) ?")
 _ABBREVIATION = re.compile(r"(?<![\w-])([a-z])[/&]([a-z])(?= \w)")  # "I/O unit", "P&C 2"
+_VOLTAGES = re.compile(r"(?<![\w-])(?:[\d.]+ ?(?:kv)? ?/ ?)+(?=[\d.]+ ?k?v\b)")  # a transformer's "132/33 kV"
 _WHERE = re.compile(
     r"(bay|rack|panel|slot|cabinet|cubicle|room|floor|row|shelf|hut|building|feeder|line|site)\b[ -]?\w*"
 )
@@ -144,7 +145,7 @@ def _names(entry: Entry, texts: set[str], shapes: Counter[str]) -> list[str]:
     if _ONE_WORD.fullmatch(text):
         return [text]
     lines = [fold(line) for line in entry.row.lines(entry.layout.candidates["controller"][0])]
-    pieces = _JOINT.split(_ABBREVIATION.sub(r"\1\2", text))
+    pieces = _JOINT.split(_ABBREVIATION.sub(r"\1\2", _VOLTAGES.sub("", text)))
     parts, joints = [part.strip() for part in pieces[::2] if part.strip()], set(pieces[1::2])
     is_like_most = 2 * shapes[shape(text)] > len(texts) > 1
     if len(parts) < 2:  # A line break or a space parts names only if each part could be one.

@@ -7,13 +7,16 @@ controller or a remark, it is kept with a doubt.
 import re
 from collections import Counter
 from collections.abc import Sequence
+from difflib import get_close_matches
 from functools import cached_property
 from itertools import pairwise
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.entries import DITTO, FAULT_ROLES, NO_NAME, Entry, shape
+from rbfoundry.fleet.cells import UNIT
+from rbfoundry.fleet.entries import DITTO, FAULT_ROLES, NO_NAME, Entry, shape, stem
 from rbfoundry.fleet.sheets import UNCALCULATED, fold
-from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, UNIT, plain_name
+from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, plain_name
+from rbfoundry.fleet.wording import is_gone_heading
 
 TALLY = re.compile(rf"1 {UNIT}|\d+ {UNIT}s")
 _TOTAL_WORD = r"(?:(?:grand|sub|group|fleet)[ -]?)?totals?|sum|summe|gesamt"
@@ -46,10 +49,6 @@ _PREFILLED = ("", "0", "False", "FALSE", UNCALCULATED)  # what formulas leave in
 _SHORT = 4  # words in a name
 
 
-def _stem(name: str) -> str:
-    return re.sub(r"\d+", "9", name)
-
-
 class Table:
     """The rows under one header."""
 
@@ -67,6 +66,13 @@ class Table:
                 what: str | None = "a total"
             elif self._is_sure(entry):
                 what = None
+            elif self._is_aside(entry):
+                what = "a remark" if _is_prose(fold(entry["controller"])) else None
+                entry.doubt = (
+                    None if what else f'{_may_be_either(entry)}; fill in its row, or start it with "Note:"'
+                )
+            elif len(entry.filled) == 1 and not entry["controller"] and self._is_a_section(entry, index):
+                what = "a heading"
             elif index == 0 and self._holds_units(entry):
                 what = "a row of units"
             elif is_footer:
@@ -120,7 +126,19 @@ class Table:
             return True
         is_listed = controller and not controller.isdigit() and self._rows_of[fold(group)] > 1
         has_address = controller and re.fullmatch(r"\S+[.:]\S*\d\S*", entry["address"])
+        is_listed = is_listed and not self._is_aside(entry)
         return bool(is_listed or has_address) or entry.layout.holds_a_requirement(entry.row)
+
+    def _is_aside(self, entry: Entry) -> bool:
+        """Whether a known group's name has only a phrase beside it, on a row that is unlike the group's."""
+        group, text = fold(entry["group"]), fold(entry["controller"])
+        if entry.row.number not in self._apart or len(entry.filled) != 2 or self._mentions[group] < 2:
+            return False
+        return self._patterns[shape(text)] < 3 and (text.count(" ") > 1 or (" " in text and _is_prose(text)))
+
+    def _is_a_section(self, entry: Entry, index: int) -> bool:
+        text = fold(entry.filled[0])
+        return is_gone_heading(text) and not self._rows_of[text] and not self._has_rows_below(index)
 
     def describes_a_device(self, entry: Entry, by_identity: bool = False) -> bool:
         """Whether a row has a cell like the controllers' own, or `by_identity`, one like a serial number."""
@@ -173,7 +191,9 @@ class Table:
     def _is_footer(self, entry: Entry, has_begun: bool) -> bool:
         """For a row under the table, after a blank row or a remark."""
         group, controller, text = fold(entry["group"]), fold(entry["controller"]), self._opening(entry)
-        if _stem(controller) in self._stems or (not has_begun and self._continues_the_table(entry)):
+        if self._is_a_label(entry):
+            return True
+        if stem(controller) in self._stems or (not has_begun and self._continues_the_table(entry)):
             return False
         if _is_worded_as_a_remark(text) or not (group or controller):
             return not (entry["address"] and self.describes_a_device(entry))
@@ -185,8 +205,17 @@ class Table:
             entry.doubt = None if group else _either(entry)
             return False
         has_value = entry["kind"] or any(cells.reads(cells.whole_number, entry[role]) for role in NUMBERS)
-        is_group = "9" in _stem(group) and _stem(group) in self._group_stems and not self._rows_of[group]
+        is_group = "9" in stem(group) and stem(group) in self._group_stems and not self._rows_of[group]
         return not (is_group or self.describes_a_device(entry) or (group and has_value and not has_begun))
+
+    def _is_a_label(self, entry: Entry) -> bool:
+        """Such as "Doc no, KG-0412": two cells that are like no other row's group or controller."""
+        group, controller = fold(entry["group"]), fold(entry["controller"])
+        if not (group and controller and len(entry.filled) == 2) or _DEVICE.search(controller):
+            return False
+        if self._mentions[group] > 1 or self._uses[stem(controller)] > 1 or stem(group) in self._group_stems:
+            return False
+        return len(get_close_matches(group[:80], self._mentions, 2, 0.8)) < 2
 
     def _continues_the_table(self, entry: Entry) -> bool:
         is_a_tag = re.fullmatch(r"(?=.*\d)(?=.*[^\W\d])[\w-]+", entry["controller"])
@@ -219,19 +248,19 @@ class Table:
         if _is_worded_as_a_remark(group) or not _is_short(group):
             return True
         if is_last:
-            return not (re.fullmatch(r"\w[\w-]*( [\w-]+)?", group) or _stem(group) in self._group_stems)
-        return bool(_SECTION.search(group)) and _stem(group) not in self._group_stems
+            return not (re.fullmatch(r"\w[\w-]*( [\w-]+)?", group) or stem(group) in self._group_stems)
+        return bool(_SECTION.search(group)) and stem(group) not in self._group_stems
 
     def _is_remark_among_controllers(self, entry: Entry, text: str) -> bool:
         """For a row that holds nothing but a cell in the controllers' column."""
         words = re.findall(r"\w[\w-]*", text)
-        if not {_stem(text), _stem(re.sub(r" ?\([^()]*\)$|^\W|\W$", "", text))}.isdisjoint(self._stems):
+        if not {stem(text), stem(re.sub(r" ?\([^()]*\)$|^\W|\W$", "", text))}.isdisjoint(self._stems):
             return False
         if _LABELLED.match(text) or (not words and len(text) > 2):
             return True
         if NO_NAME.fullmatch(text):
             return False
-        may_be_a_name = _is_short(text) and (_DEVICE.search(text) or _stem("".join(words[:1])) in self._stems)
+        may_be_a_name = _is_short(text) and (_DEVICE.search(text) or stem("".join(words[:1])) in self._stems)
         if _is_worded_as_a_remark(text) or (may_be_a_name and re.search(r" \w{3,}ed\b", text)):
             entry.doubt = _either(entry) if may_be_a_name else None
             return not may_be_a_name
@@ -266,23 +295,44 @@ class Table:
         )
 
     @cached_property
+    def _mentions(self) -> Counter[str]:
+        return Counter(fold(entry["group"]) for entry in self._entries if entry["group"])
+
+    @cached_property
+    def _uses(self) -> Counter[str]:
+        return Counter(stem(fold(entry["controller"])) for entry in self._entries)
+
+    @cached_property
+    def _patterns(self) -> Counter[str]:
+        return Counter(shape(fold(entry["controller"])) for entry in self._entries)
+
+    @cached_property
+    def _apart(self) -> set[int]:
+        """The numbers of the rows that do not follow a row of their own group."""
+        return {
+            entry.row.number
+            for above, entry in pairwise(self._entries)
+            if entry.row.number > above.row.number + 1 or entry["group"] != above["group"]
+        }
+
+    @cached_property
     def _names(self) -> list[str]:
         """Of the rows that are surely controllers, and of others that come three or more alike."""
         named = [(fold(entry["controller"]), entry) for entry in self._entries if entry["controller"]]
         texts = [text for text, _ in named if not _is_worded_as_a_remark(text)]
-        stems, shapes = Counter(map(_stem, texts)), Counter(map(shape, texts))
+        stems, shapes = Counter(map(stem, texts)), Counter(map(shape, texts))
         usual = {text for text in texts if 2 * shapes[shape(text)] > len(texts) > 2}
-        usual.update(text for text in texts if stems[_stem(text)] > 2 and not text.isdigit())
+        usual.update(text for text in texts if stems[stem(text)] > 2 and not text.isdigit())
         return [text for text, entry in named if text in usual or self._is_sure(entry)]
 
     @cached_property
     def _has_free_names(self) -> bool:
         """Whether controllers are called "Gateway" or "Main relay", and not numbered."""
-        return 2 * sum("9" in _stem(name) for name in self._names) <= len(self._names)
+        return 2 * sum("9" in stem(name) for name in self._names) <= len(self._names)
 
     @cached_property
     def _stems(self) -> set[str]:
-        return set(map(_stem, self._names))
+        return set(map(stem, self._names))
 
     @cached_property
     def _shapes(self) -> set[str]:
@@ -290,7 +340,7 @@ class Table:
 
     @cached_property
     def _group_stems(self) -> set[str]:
-        return {_stem(fold(entry["group"])) for entry in self._entries if self._is_sure(entry)}
+        return {stem(fold(entry["group"])) for entry in self._entries if self._is_sure(entry)}
 
     @cached_property
     def _has_headings(self) -> bool:
@@ -365,8 +415,15 @@ def _is_short(text: str) -> bool:
     return text.count(" ") < _SHORT
 
 
+def _is_prose(text: str) -> bool:
+    """Whether a text in the controllers' column is plainly no name."""
+    is_about = re.search(r"\b(budget|is|are|was|were|be|will|must|has|have|see|please)\b", text)
+    return bool(is_about or _LABELLED.match(text))
+
+
+def _may_be_either(entry: Entry) -> str:
+    return f'{entry.place}: "{entry["controller"][:60]}" may be a controller or a remark'
+
+
 def _either(entry: Entry) -> str:
-    return (
-        f'{entry.place}: "{entry["controller"][:60]}" may be a controller or a remark; '
-        'write its group beside it, or start it with "Note:"'
-    )
+    return f'{_may_be_either(entry)}; write its group beside it, or start it with "Note:"'

@@ -72,6 +72,7 @@ class Sheet:
     damage: str | None = None
     marks: Marks = field(default_factory=dict)
     rules: list[Rule] = field(default_factory=list)
+    comments: dict[int, dict[int, str]] = field(default_factory=dict)
     separator: str | None = None
 
 
@@ -214,7 +215,10 @@ def _worksheet(sheet: CalamineSheet, hidden: bool, looks: Looks) -> Sheet:
         for cells in grid[top : bottom + 1] if text else ():
             cells[left:end] = [text] * (end - left)
     rows = [_row(number, cells) for number, cells in enumerate(grid, 1)]
-    return Sheet(sheet.name, rows, hidden, damage, looks.marks, looks.rules)
+    comments: dict[int, dict[int, str]] = {}
+    for (number, column), text in looks.comments.items():
+        comments.setdefault(number, {})[column] = "; ".join(filter(None, map(tidy, text.splitlines())))
+    return Sheet(sheet.name, rows, hidden, damage, looks.marks, looks.rules, comments)
 
 
 def _cell_text(value: object) -> str:

@@ -4,12 +4,11 @@ import re
 from collections.abc import Mapping
 from functools import lru_cache
 
-from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS
+from rbfoundry.fleet.cells import BROADCAST, CRASH_WORDS, LIAR_WORDS, UNIT
 from rbfoundry.fleet.sheets import FOOTNOTE, fold
 
 REGION = r"(region|area|district|division)"
 SITE = r"(substation|station|site)"
-UNIT = r"(controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
 REMARKS = re.compile(r"|.*\b(notes?|remarks?|comments?|description|details?|info|memo|observations?)\b.*")
 NUMBERS = ("size", "count", "crashes", "liars", "budget", "steps")
 """The roles whose cells are numbers."""
@@ -24,10 +23,12 @@ _CRASH = r"crash|crashes|crashed|crashers|fail stop"
 _OUTAGE = r"outages?|dead|offline|down|power (loss|losses|cuts|failures)"
 _LIAR = r"byzantine|byz|liars|lying|malicious|compromised|hacked|hijacked|rogue"
 _ATTACK = r"(cyber )?attack(s|ers)"
-_HOW_MANY = r"((max|maximum|number|no|num|n|count|total|tolerated|tolerate|required) (of |to )?)*"
+_HOW_MANY = (
+    r"((max|maximum|number|no|num|n|count|qty|quantity|total|tolerated|tolerate|required) (of |to )?)*"
+)
 _SUFFIX = rf"( ({_FAULT}s?|{UNIT}s))*( (count|number|tolerance|tolerated|allowed|to (tolerate|survive)))?"
 _MESSAGE = r"(message|msg)s?"
-_EACH_BROADCAST = r"(per|each|for one) (broadcast|bcast|alarm|command|event|incident|trip|alert|delivery|run)"
+_EACH_BROADCAST = rf"(per|each|for one) {BROADCAST}"
 _TOLERATE = r"toler\w+|surviv\w+|withstands?"
 _LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|quota|allow\w+|permitted|required|must|f|{_TOLERATE}"
 _COUNTING = r"number|no|nr|num|n|count|total|of|to|at|up|upper|the|be|in"
@@ -101,19 +102,26 @@ _PATTERNS = {role: [re.compile(pattern) for pattern in patterns] for role, patte
 # A rate, a share, money, another unit or a part: not a plain count.
 _NOT_A_COUNT = re.compile(
     r"\b(per|/) ?(s|sec|second|min|minute|hour|day|controller|node)\b|/s\b|[$€£¥%]"
-    r"|[(\[].*\b([km] ?(w|v|va|b)|km|bytes|thousands?|k|x? ?1,?000s?|(ex|in)cl(uding)?|without|spares?)\b"
+    r"|[(\[].*\b([km] ?(w|v|va|b)|km|bytes|thousands?|k|x? ?1,?000s?|excl(uding)?|without|spares?)\b"
 )
-_PLAIN_WORD = re.compile(
-    rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{CRASH_WORDS}|{LIAR_WORDS}|{_MESSAGE}|steps?|rounds?|\d+|[a-df-jnx]"
-    r"|or|and|all|any|if|see|notes?|hard|soft|approved|agreed|optional|mandatory|integer|int|numeric|whole|qty|value"
-    r"|new|current|final|draft|revised|target|design|from|planning|spec|worst|case|size|group|sent|pcs|ea"
-    r"|installed|deployed|commissioned|operational|active|live|actual|service|as|built|approx|nos"
-    r"|(q|v|fy|rev)\d+"
+_TIME = r"[mun]?s|sec(ond)?s?|min(ute)?s?|h|hrs?|hours?|d|days?|wk|weeks?|mo|months?|y|yrs?|years?|cycles?"
+_OTHER_UNIT = (
+    r"rate|ratio|length|duration|voltage|cost|id|code|percent|pct|hourly|daily|weekly|monthly|yearly"
+    r"|annual\w*|p a|ms|hh|[kmg]?b(ps|its?|ytes?)|mps|pps|fps|hz|k?baud|kv|ka|amps?|[km]va|[km]wh?"
+    r"|capex|opex|money|mio|millions?|euros?|dollars|pounds|[km]?(eur|usd|gbp|chf|aud|cad|nzd|sek|nok|dkk"
+    r"|pln|czk|huf|ron|jpy|cny|rmb|inr|zar|brl|mxn|sgd|hkd|krw|aed|sar)"
 )
+# In brackets, these make the number something else than a count for one broadcast or of the group.
+_QUALIFIED = re.compile(
+    rf"^(in )?({_TIME}|[kmuvw]|(?!no|nr|ea|fy|hq)[a-z][a-z]|m\d|each)$|\b({_OTHER_UNIT})\b"
+    rf"|\b(per|each|every|an?) (\d|({_TIME}|{UNIT}|{_PLACE}|link|peer|port|channel|sender|round|step)\b)"
+    r"|\b(last|past|prev\w*|prior|old|histor\w+|ytd|recorded|observed|seen|logged|avg|average|mean|measured"
+    r"|used|retired|removed|decom\w*)\b"
+)
+_INNER_CAPITAL = re.compile(r"(?<=[a-z])(?<!\b[km])(?=[A-Z])")  # of "MsgBudget", and not of "kV"
 _MEASURE = re.compile(
-    r"\b(per|each|every|second|minute|hour|day|month|year|rate|ratio|current|level|size|length|time|duration|date|voltage|tap|bank|queue|log|dump|code|cost"
-    r"|id|hourly|daily|weekly|monthly|yearly|annual|ms|sec|seconds|minutes|hours|days|[kmg]?b(ps|it|ytes)"
-    r"|eur|euros?|usd|dollars|gbp|pounds)\b"
+    r"\b(per|each|every|second|minute|hour|day|month|year|current|level|size|time|date|tap|bank|queue|log|dump"
+    rf"|sec|seconds|minutes|hours|days|{_OTHER_UNIT})\b"
 )
 _PAST = re.compile(
     r"\b(last|past|prev\w*|prior|old|histor\w+|ytd|year|month|week|recorded|observed|seen|actual|logged"
@@ -127,7 +135,7 @@ _TELLING = {
 }
 # For each role, the words that suggest it by themselves, and those that do beside a word such as "max".
 _SUGGESTIVE = {
-    "steps": ("steps|rounds|hops", "step|round|delays|depth"),
+    "steps": ("steps|rounds", "step|round|hops|delays|depth"),
     "budget": (f"{_MESSAGE}|budget", "traffic|packets|frames|transmissions"),
     "liars": ("cyber", rf"{LIAR_WORDS}|attacks?|bad|breach\w*|intrusions?|hostile"),
     "crashes": ("power loss", CRASH_WORDS),
@@ -139,14 +147,20 @@ _VERSION = (
     r"|delay|threats?"
 )
 # "Max sabotaged" or "Units to withstand": a kind that is not known may be the worst.
-_UNKNOWN_KIND = rf"\b({_TOLERATE})\b|^(max|maximum) \w{{4,}}[^e]ed( {UNIT}s)?$|\b{UNIT}s\b"
+_UNKNOWN_KIND = (
+    rf"\b((to|must) ({_TOLERATE})|tolerated|survived)\b"
+    r"|^(max|maximum) (?!connect|support|licen[cs]|attach|install|manag|poll|configur)"
+    rf"\w{{4,}}[^e]ed( {UNIT}s)?$"
+)
+_FOR_SURE = rf"{_LIAR}|bft|liar|uniform\w*"
+_KNOWN = rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{_VERSION}|{CRASH_WORDS}|{LIAR_WORDS}|need(ed|s)?|tolerance|is"
 
 
 @lru_cache(maxsize=4096)
 def _parts(title: str) -> tuple[str, str]:
     """Lower-case words, outside brackets and inside: "MsgBudget (max)" is "msg budget" and "max"."""
-    text = fold(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", FOOTNOTE.sub("", title[:100]))).replace("#", " number ")
-    text = re.sub(r"/ ?(?=broadcast|alarm)|(?<=msg)/|(?<=msgs)/|(?<=messages)/", " per ", text)
+    text = fold(_INNER_CAPITAL.sub(" ", FOOTNOTE.sub("", title[:100]))).replace("#", " number ")
+    text = re.sub(rf"/ ?(?=({BROADCAST}|{_TIME})\b)|(?<=msg)/|(?<=msgs)/|(?<=messages)/", " per ", text)
     brackets = r"\(.*?\)|\[.*?\]"
     name, remark = re.sub(brackets, " ", text), " ".join(re.findall(brackets, text))
     return " ".join(re.findall(r"[^\W_]+", name)), " ".join(re.findall(r"[^\W_]+", remark))
@@ -154,6 +168,14 @@ def _parts(title: str) -> tuple[str, str]:
 
 def plain_name(title: str) -> str:
     return _parts(title)[0]
+
+
+def all_words(title: str) -> str:
+    return " ".join(_parts(title)).strip()
+
+
+def has_remark(title: str) -> bool:
+    return bool(_parts(title)[1])
 
 
 @lru_cache(maxsize=4096)
@@ -169,7 +191,7 @@ def ranks(title: str) -> Mapping[str, int]:
     if remark and not found.keys().isdisjoint(("kind", "count")):  # such as "Max faulty (byzantine)"
         whole = _ranks(f"max {name} {remark}")
         found = {role: whole[role] for role in ("crashes", "liars") if role in whole} or found
-    return found if _is_plain(remark) else {role: found[role] for role in found if role not in NUMBERS}
+    return found if _is_plain(title) else {role: found[role] for role in found if role not in NUMBERS}
 
 
 def _ranks(name: str) -> dict[str, int]:
@@ -181,12 +203,11 @@ def _ranks(name: str) -> dict[str, int]:
     }
 
 
-def _is_plain(remark: str) -> bool:
-    """Whether a remark leaves a number as it is. A short one that is not known may well be a unit."""
-    remark = re.sub(rf"\b({_EACH_BROADCAST}|per group|same time|n k|min \d+|{CRASH_WORDS})\b", "", remark)
-    if all(map(_PLAIN_WORD.fullmatch, remark.split())):
-        return True
-    return len(remark.split()) > 2 and not _MEASURE.search(remark)
+def _is_plain(title: str) -> bool:
+    """Whether what stands in brackets leaves a number as it is: "(draft)" does, and "(h)" does not."""
+    remark = re.sub(rf"\b({_EACH_BROADCAST}|per group|as per)\b", "", _parts(title)[1]).strip()
+    is_cited = re.search(r"\bper [A-Z]", title)  # "per SLA" is no rate
+    return not _QUALIFIED.search(remark) and bool(is_cited or not re.search(r"\bper\b", remark))
 
 
 def says_uniform(title: str) -> bool:
@@ -214,20 +235,29 @@ def concern(title: str) -> str | None:
             return role
     name, remark = _parts(title)
     text = re.sub(_EACH_BROADCAST, "", f"{name} {remark}").strip()
-    is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title[:100]))
+    if re.search(r"\b(excl\w*|without)\b", remark) and "size" in _ranks(name):
+        return "size"
+    is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title[:100])) or not _is_plain(title)
     if not is_limit(title) and (is_measure or is_past(title)):
         return None
     for role, words in _TELLING.items():
-        if re.search(rf"\b({words})\b", text):
+        if re.search(rf"\b({words})\b", text) and not _is_of_another_thing(name, words):
             return role
-    if not is_measure and re.fullmatch(f"{UNIT}s", name):  # such as "Controllers (planned)"
-        return "size"
-    if not is_measure and "count" in _ranks(name) and is_limit(title):
-        return "count"
-    is_plain = not is_measure and _is_plain(remark)
+    if is_measure and (not is_limit(title) or re.search(r"\btap\b", text)):
+        return None
     for role, (alone, bounded) in _SUGGESTIVE.items():
         is_bound = bounded and is_limit(title) and re.search(rf"\b({alone}|{bounded})\b", text)
-        is_counted = is_plain or (role == "steps" and not re.search(r"\btap\b", text))
-        if is_counted and (is_bound or re.fullmatch(_made_of(alone, _VERSION), text)):
+        if role in ("liars", "crashes", "count") and _is_of_another_thing(name, f"{alone}|{bounded}"):
+            continue
+        if (not is_measure or role == "steps") and (
+            is_bound or re.fullmatch(_made_of(alone, _VERSION), text)
+        ):
             return role
-    return "liars" if is_plain and is_limit(title) and re.search(_UNKNOWN_KIND, text) else None
+    return "liars" if not is_measure and re.search(_UNKNOWN_KIND, text) else None
+
+
+def _is_of_another_thing(name: str, topic: str) -> bool:
+    """Such as "Max packet loss" or "Untrusted network": a foreign word, and nothing that is counted."""
+    if re.search(rf"\b({_FOR_SURE}|{UNIT}s?|(?=\w+[^s]s\b)({topic}))\b", name):
+        return False
+    return bool(re.sub(rf"\b({topic}|{_KNOWN})\b", "", name).strip())

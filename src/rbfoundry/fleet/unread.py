@@ -3,28 +3,16 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from functools import lru_cache
 
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import Layout, letter
+from rbfoundry.fleet.demands import Remark, demanded
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
 from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.titles import is_limit, is_past, is_telling
+from rbfoundry.fleet.titles import is_limit, is_past, is_telling, plain_name
 
 _SAYS_NOTHING = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|[-\u2013\u2014]")
-_HOW_MANY = r"(?:\d{1,2}|an?|one|two|three|four)"
-_DEMAND = re.compile(
-    r"(?<!not )\b(?:tolerates?|survives?|withstands?) (?:up to |at most )?"
-    rf"({_HOW_MANY} (?:{cells.CRASH_WORDS}|{cells.LIAR_WORDS}))\b|\b({_HOW_MANY} (?:liars?|byzantine))\b"
-)
-_UNIFORM = re.compile(
-    r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
-)
-_STEPS = re.compile(r"\b(?:max|maximum|at most|within|up to)\.? (\d{1,3}) (?:steps?|rounds?)\b")
-_ORDER = re.compile(r"(?!.*\b(e\.g|example|means)\b).*\b(must|shall|should|needs?|ha(s|ve) to)\b")
-_MOST_DEMANDS = 100
-_LONGEST = 2000  # letters of a remark that are searched
 _FAULTS = ("kind", "count", "crashes", "liars", "uniform")
 
 
@@ -44,10 +32,13 @@ class Reading:
         """Kinds that strike together must be in one model."""
         if kind.both == "together" and len(self.faults) > 1:
             return any(replace(self, faults=(fault,)).covers(kind) for fault in self.faults)
-        return all(
-            self.most(name if count or name != "crash" else r"\w+") >= (count or 1)
-            for name, count in kind.counts
-        ) and (not kind.uniform or self.is_uniform)
+        liars = dict(kind.counts).get("byzantine", 0)
+        counts = [count or 1 for _, count in kind.counts]
+        return (  # A liar may do as a crasher does.
+            self.most("byzantine") >= (1 if liars is None else liars)
+            and self.most() >= (sum(counts) if kind.both == "together" else max(counts))
+            and (not kind.uniform or self.is_uniform)
+        )
 
     @property
     def is_uniform(self) -> bool:
@@ -66,29 +57,18 @@ def name_columns(listings: list[Listing]) -> list[str]:
     return [f"these columns are not read: {', '.join(titles)}"] if titles else []
 
 
-def demands(listings: list[Listing]) -> list[tuple[str, str]]:
-    """The titles and remarks that say what groups must survive, each with its row's name."""
-    rows = {(entry.layout.sheet.name, entry.row.number) for listing in listings for entry in listing.entries}
-    layouts = {entry.layout: None for listing in listings for entry in listing.entries}
-    sheets = {layout.sheet.name: layout.sheet for layout in layouts if "kind" not in layout.overrides}
-    return [
-        (f"row {row.number}", cell)
-        for name, sheet in sheets.items()
-        for row in sheet.rows
-        if (name, row.number) not in rows
-        for cell in row.cells
-        if _ORDER.match(fold(cell)) and _demanded(cell)
-    ][:_MOST_DEMANDS]
-
-
-def unmet(remarks: list[tuple[str, str]], name: str, reading: Reading) -> Iterator[tuple[str, str]]:
-    """As `objections`, for those `demands` that speak of this group or of all."""
-    for place, text in remarks:
-        is_meant = re.search(
-            rf"(?<!\w)({re.escape(fold(name))}|(all|each|every) (the )?groups?)(?!\w)", fold(text)
-        )
-        if is_meant and _asks_for_more(text, reading) == "kind":
-            yield "faults", f'{place} says "{text[:60]}"; put that in the group\'s failure kind, or delete it'
+def unmet(remarks: list[Remark], listing: Listing, reading: Reading) -> Iterator[tuple[str, str]]:
+    """As `objections`, for the titles, footers and cells' comments that speak of this group."""
+    said = [(one.place, one.text) for one in remarks if id(listing) in one.groups]
+    said += [(f"a comment in {one.place}", text) for one in listing.entries for text in one.comments.values()]
+    for place, text in said:
+        role = _asks_for_more(text, reading)
+        if role and role not in listing.entries[0].layout.overrides:
+            label = "failure kind" if role in _FAULTS else role
+            yield (
+                "faults" if role in _FAULTS else role,
+                f'{place} says "{text[:60]}"; put that in the group\'s {label}, or delete it',
+            )
 
 
 def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, str]]:
@@ -116,23 +96,17 @@ def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, st
 
 def _asks_for_more(cell: str, reading: Reading) -> str | None:
     """The role on which a cell, under any title, states a requirement that the reading does not meet."""
-    if reading.faults and (kind := _demanded(cell)) and not reading.covers(kind):
-        return "kind"
-    if reading.faults and _UNIFORM.search(fold(cell)) and not reading.is_uniform:
-        return "uniform"
-    steps = _STEPS.search(fold(cell))
-    return "steps" if steps and (reading.steps is None or int(steps[1]) < reading.steps) else None
-
-
-@lru_cache(maxsize=4096)
-def _demanded(cell: str) -> cells.Kind | None:
-    """Such as "2 liars", or "must also survive 2 liars"."""
-    text = fold(cell[:_LONGEST])
-    if demand := _DEMAND.search(text):
-        text = re.sub(r"^an? ", "1 ", demand[1] or demand[2])
-    elif not re.search(rf"byzantine|\bbft|\d.*(crash|{cells.LIAR_WORDS})|crash:", text):
+    if not (demand := demanded(cell)):
         return None
-    return cells.failure_kind(text) if cells.reads(cells.failure_kind, text) else None
+    if reading.faults and not all(map(reading.covers, demand.kinds)):
+        return "kind"
+    if reading.faults and demand.is_uniform and not reading.is_uniform:
+        return "uniform"
+    for role, figure in demand.figures:
+        value = getattr(reading, role)
+        if role == "steps" if value is None else figure != value if role == "size" else figure < value:
+            return role
+    return None
 
 
 def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
@@ -150,8 +124,12 @@ def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
         # A word that is not understood matters only where the title leaves no doubt.
         return is_limit(title) and (is_telling(title) or role == "kind" or bool(NO_NAME.fullmatch(text)))
     number = 1 if is_yes else cells.fault_count(cell)
-    if role in _FAULTS and not is_telling(title) and number > MAX_NODES:
+    if role in _FAULTS and not is_telling(title) and number > (reading.size or MAX_NODES):
         return False  # It counts something else than controllers.
+    if not is_limit(title) and re.fullmatch("messages|msgs", plain_name(title)):
+        return number < (reading.budget or 0)  # A larger number asks for nothing.
+    if plain_name(title) == "redundancy" and text.isdigit():
+        return False  # It counts copies, where "N-2" would count failures.
     if role in ("liars", "crashes"):
         return number > reading.most("byzantine" if role == "liars" else "crash")
     if role in ("count", "kind"):

@@ -32,6 +32,7 @@ class Mark(NamedTuple):
     is_struck: bool = False
     ink: Colour | None = None
     paper: Colour | None = None
+    is_amended: bool = False  # some words are struck out, and others stand
 
 
 HIDDEN = -1
@@ -70,6 +71,7 @@ class Looks:
     formats: dict[tuple[int, int], NumberFormat] = field(default_factory=dict)
     uncalculated: list[tuple[int, int]] = field(default_factory=list)
     rules: list[Rule] = field(default_factory=list)
+    comments: dict[tuple[int, int], str] = field(default_factory=dict)
 
 
 class Workbook:
@@ -85,10 +87,12 @@ class Workbook:
         self._parts = {kind: path for _, kind, path in self._relations(main)}
         self._theme = self._read_theme()
         self._read_styles(self._optional("styles"))
-        self._struck_texts = set[str]()
+        self._struck_texts: dict[str | None, Mark] = {}
         if (strings := self._parts.get("sharedStrings")) and _MAY_MATTER.search(self._read(strings)):
             texts = self._elements(strings, "si")
-            self._struck_texts = {str(index) for index, text in enumerate(texts) if _is_struck(text)}
+            self._struck_texts = {
+                str(index): mark for index, text in enumerate(texts) if (mark := _strike(text))
+            }
         calculation = self._root.find("{*}calcPr")
         settings = {} if calculation is None else calculation.attrib
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
@@ -115,7 +119,7 @@ class Workbook:
             if key.endswith("}id")
         }
         path = self._paths[keys[name]]
-        looks = Looks()
+        looks = Looks(comments=dict(self._comments(path)))
         if not (self._marks or self._formats or self._struck_texts or _MAY_MATTER.search(self._read(path))):
             return looks
         number = 0
@@ -127,6 +131,15 @@ class Workbook:
                 looks.rules += self._rules(element)
         return looks
 
+    def _comments(self, sheet: str) -> Iterator[tuple[tuple[int, int], str]]:
+        """Without the author's name, or the preamble that a threaded comment has."""
+        for part in (path for _, kind, path in self._relations(sheet) if kind == "comments"):
+            for comment in self._elements(part, "comment"):
+                text = "".join(one.text or "" for one in comment.iterfind(".//{*}t"))
+                if cell := re.match(r"([A-Z]+)(\d+)", comment.get("ref", "")):
+                    text = re.sub(r"(?s)^\[Threaded comment\].*?Comment:|^[^\n:]{1,40}:\r?\n", "", text)
+                    yield (int(cell[2]), _column(cell[1])), text
+
     def _read_row(self, row: Element, number: int, looks: Looks) -> None:
         if row.get("hidden") in ("1", "true") or float(row.get("ht", 1)) == 0:
             looks.marks[number] = {HIDDEN: Mark()}
@@ -134,9 +147,8 @@ class Workbook:
         for cell in row:
             column = _column(cell.attrib["r"]) if "r" in cell.attrib else column + 1
             kind, style, value = cell.get("t"), cell.get("s", "0"), cell.findtext(f"{space}v")
-            if (kind == "s" and value in self._struck_texts) or (kind == "inlineStr" and _is_struck(cell)):
-                looks.marks.setdefault(number, {})[column] = Mark(is_struck=True)
-            elif mark := self._marks.get(style):
+            struck = self._struck_texts.get(value) if kind == "s" else kind == "inlineStr" and _strike(cell)
+            if mark := struck or self._marks.get(style):
                 looks.marks.setdefault(number, {})[column] = mark
             if shown := self._formats.get(style):
                 looks.formats[number, column] = shown
@@ -235,6 +247,14 @@ class Workbook:
 def _part_name(name: str, folder: str = "") -> str:
     """Case does not matter in a part's name, and some programs write backslashes."""
     return normpath(join("/", folder, name.replace("\\", "/"))).lstrip("/").lower()
+
+
+def _strike(text: Element) -> Mark | None:
+    """For a text whose runs have styles of their own."""
+    if not _is_struck(text):
+        return None
+    runs = ("\0" if _is_struck(run) else run.findtext("{*}t", "") for run in text.iterfind(".//{*}r"))
+    return Mark(is_struck=True, is_amended=bool(re.search(r"\w", re.sub(r"[^\s\0]*\0", "", "".join(runs)))))
 
 
 def _is_struck(element: Element) -> bool:

@@ -1,0 +1,174 @@
+"""Finds what a remark, a title or a footer asks of a group, in whatever sentence it stands."""
+
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS, UNIT, Kind
+from rbfoundry.fleet.entries import Listing
+from rbfoundry.fleet.sheets import Sheet, fold
+
+_LONGEST = 2000  # letters of a remark that are searched
+_MOST_REMARKS = 100
+_HOW_MANY = (
+    r"(?<![\w.-])(?:n-)?(\d{1,2}|an?|any|single|double|one|two|three|four|five|six|seven|eight|nine|ten)"
+)
+_SURVIVE = (
+    r"tolerat(?:es?|ing)|surviv(?:es?|ing)|withstands?|(?:cope|deal) with|ride through|handle|protect against"
+    r"|(?:resilient|resistant|robust|tolerant|be protected|be secured?) (?:to|against|of)"
+    r"|(?:upgraded?|raised?|increased?|changed?)(?: from \d+)? to(?= \w+ (?:crash|compromised|liar|byz))"
+)
+_ORDER = r"must|shall|should|needs?|needed|requir\w+|ha(?:s|ve) to|mandat\w+"
+_NEGATED = re.compile(r"(?:\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than)|n't\b)[^,]*")
+_BETWEEN = (
+    rf"(?: (?:{UNIT}s?|simultaneous(?:ly)?|concurrent|single|more|further|additional|extra|of|the|its|being"
+    r"|going|fully|total|complete|independent|arbitrary(?= \w)|\w+ed))"
+)
+_FAILURE = re.compile(
+    rf"(?:{_HOW_MANY}{_BETWEEN}{{0,4}}? )?\b(?:(?P<byzantine>{LIAR_WORDS}|attackers?|traitors?)"
+    rf"|(?P<crash>{CRASH_WORDS}|failures?|faults|faulty|failed|failing|loss|losing))\b"
+    rf"(?:(?: of)?(?: up to| any)? (?P<after>{_HOW_MANY}) (?:of (?:the|its) )?{UNIT}s?\b)?"
+)
+_UNIFORM = re.compile(
+    r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
+    r"|(?<!not) be uniform\b"
+)
+_AT_MOST = r"max|maximum|at most|within|up to|no more than|(?:limit|capp)ed (?:to|at)"
+_NOW = r"(?: (?:is|was|has|been|now|cut|set|\w+ed)){0,3}?(?: from \d+)?(?: (?:to|at|is|now|of)|:| ?=)"
+_WHOLE = r"(?![\d,.]\d| ?(?:%|/ ?[smhd]|(?:messages |msgs )?(?:per|an?|each) (?!broadcast|alarm)))"
+_FIGURES = {
+    "steps": re.compile(rf"\b(?:{_AT_MOST})\.? (\d{{1,3}}) (?:steps?|rounds?)\b"),
+    "budget": re.compile(
+        rf"\b(?:(?:{_AT_MOST})\.?|(?:budget|limit|cap){_NOW}?) (\d{{1,6}}){_WHOLE} (?:messages|msgs)\b"
+        rf"|^(?:message )?budget{_NOW} (\d{{1,3}})(?:$|[;,.] | (?:from|in|by|since|for)\b)"
+    ),
+    "size": re.compile(
+        rf"\b(?:now(?: has)?|(?:grown|expanded|extended|reduced|cut) to) (\d{{1,2}}) {UNIT}s\b"
+    ),
+}
+_FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
+_EXPLAINS = re.compile(r"\b(e\.g|example|means|if|enter|write)\b")
+
+
+@dataclass(frozen=True)
+class Demand:
+    kinds: tuple[Kind, ...]
+    is_uniform: bool
+    figures: tuple[tuple[str, int], ...]  # by role
+
+
+@lru_cache(maxsize=4096)
+def demanded(cell: str) -> Demand | None:
+    """Such as "2 liars", "must also survive a compromised relay" or "budget cut to 40 messages"."""
+    text = fold(cell[:_LONGEST])
+    is_a_kind = re.search(rf"byzantine|\bbft|\d.*(crash|{LIAR_WORDS})|crash:", text)
+    if is_a_kind and cells.reads(cells.failure_kind, text):
+        kinds = [cells.failure_kind(text)]
+    else:
+        kinds = [
+            kind for clause in re.split(r"[;.!?] |,? but ", text) if " " in clause for kind in _kinds(clause)
+        ]
+    figures = [
+        (role, int(found[found.lastindex or 0]))
+        for role, pattern in _FIGURES.items()
+        if (found := pattern.search(text))
+        and not re.search(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)", text[: found.end()])
+    ]
+    is_uniform = bool(_UNIFORM.search(text))
+    return Demand(tuple(kinds), is_uniform, tuple(figures)) if kinds or figures or is_uniform else None
+
+
+def _kinds(clause: str) -> Iterator[Kind]:
+    """Every failure after a word such as "survive". With no such word, only one that leaves no doubt."""
+    if re.search(rf"\bnot (?:{_ORDER})$", clause):
+        return
+    clause = re.sub(r"\bn-(\d)$", r"\1 failures", _NEGATED.sub("", clause))
+    verb = re.search(rf"\b(?:{_SURVIVE})\b|^(?=.*\bbe (?:tolerated|survived|withstood))", clause)
+    order = re.search(rf"\b(?:{_ORDER})\b", clause)
+    found: list[tuple[str, int | None]] = []
+    for failure in _FAILURE.finditer(clause):
+        word = (failure["after"] or failure[1] or "").removeprefix("n-")
+        count = None if not word else 1 if word in ("a", "an", "any") else cells.whole_number(word)
+        if verb and failure.end() <= verb.start() and not count and re.search("groups|sites", clause):
+            return  # "Byzantine groups must survive liars" explains a kind.
+        is_asked = order and (order.end() <= failure.start() or order[0].endswith("ed"))
+        is_sure = re.match("byzantine|bft|liar", failure["byzantine"] or "") and (count or is_asked)
+        if is_sure or (verb and verb.start() <= failure.start()):
+            found.append(("byzantine" if failure["byzantine"] else "crash", count))
+    yield from (Kind((one,)) for one in found)
+    most = {name: count for name, count in sorted(found, key=lambda one: one[1] or 0) if count}
+    is_mixed = re.search(r"\bplus\b|\+|or both|as well as|on top of", clause) or (
+        re.search(r"at once|same time|together|simultaneously", clause) and " or " not in clause
+    )
+    if len(most) > 1 and is_mixed:
+        yield Kind(tuple(sorted(most.items())), "together")
+
+
+@dataclass(frozen=True)
+class Remark:
+    """A demand outside the table, and the groups that it speaks of."""
+
+    place: str
+    text: str
+    groups: frozenset[int]  # each listing's id
+
+
+def remarks(listings: list[Listing], others: Iterable[Sheet]) -> list[Remark]:
+    """From the listings' sheets, and from `others` that hold no table."""
+    entries = [entry for listing in listings for entry in listing.entries]
+    rows = {(entry.layout.sheet.name, entry.row.number) for entry in entries}
+    layouts = {entry.layout: None for entry in entries}
+    if any("kind" in layout.overrides for layout in layouts):
+        return []
+    titles = {cell for layout in layouts for cell in layout.written_titles}
+    sheets = {layout.sheet.name: layout.sheet for layout in layouts}
+    found = [
+        (f'sheet "{sheet.name}", ' * (sheet.name not in sheets) + f"row {row.number}", cell, row.cells)
+        for sheet in (*sheets.values(), *others)
+        for row in sheet.rows
+        if (sheet.name, row.number) not in rows
+        for cell in row.cells
+        if " " in cell and fold(cell) not in titles and demanded(cell) and not _is_a_legend(cell, row.cells)
+    ]
+    said = [{fold(cell) for row in one.entries for cell in row.filled} for one in listings if found]
+    return [
+        Remark(place, cell, _meant(fold(" ".join(filter(None, row))[:_LONGEST]), listings, said))
+        for place, cell, row in found[:_MOST_REMARKS]
+    ]
+
+
+def _is_a_legend(cell: str, row: tuple[str, ...]) -> bool:
+    """Such as "Byzantine: survives a controller that lies", or a list of the kinds to choose from."""
+    term = re.split(r": | ?= ?| [-\u2013] ", next(filter(None, row)))
+    is_term = any(cells.reads(cells.failure_kind, one) for one in (term[0], *term[1:-1], cell))
+    return is_term or bool(_EXPLAINS.search(fold(cell)))
+
+
+def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> frozenset[int]:
+    """The groups that the text names, marks or describes. If it picks out none, it may mean any.
+
+    `said` holds the cells of each listing.
+    """
+
+    def names(words: str) -> bool:
+        return words in subject and bool(re.search(rf"(?<!\w){re.escape(words)}(?!\w)", subject))
+
+    subject, mark = text, _FOOTNOTE_MARK.match(text)
+    named = [one for one in listings if names(_FOOTNOTE_MARK.sub("", fold(one.name)).strip())]
+    if named and re.search(r"\b(except|but|other|others|apart|like)\b", text):
+        return frozenset(map(id, listings)) - frozenset(map(id, named if "like" not in text else ()))
+    subject = re.split(rf"\b(?:{_ORDER}|{_SURVIVE})\b", text)[0]
+    marked = [
+        one
+        for one, own in zip(listings, said, strict=True)
+        if mark and any(mark[0] in _FOOTNOTE_MARK.findall(cell) for cell in own)
+    ]
+    described = [
+        one
+        for one, own in zip(listings, said, strict=True)
+        if any(len(cell) > 3 and names(cell) and not re.fullmatch(rf"{UNIT}|\d+", cell) for cell in own)
+    ]
+    is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
+    return frozenset(map(id, named + marked or (listings if is_for_all else described or listings)))
