@@ -16,6 +16,8 @@ from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
 
+_RELAY = b"protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
+
 
 class Group(Processes):
     def __init__(
@@ -52,25 +54,34 @@ class Group(Processes):
             links = [await self.network.link(name, to, address) for to, address in self._addresses.items()]
             self._rosters[name] = tuple(map(Member, self.names, map(str, links)))
 
-    def make_epoch(self) -> None:
-        """Write each member's files. A running one reads them when it is told to `reload`."""
+    def make_epoch(self, without: str | None = None) -> None:
+        """Write each member's files. A running one reads them when it is told to `reload`.
+
+        `without` a member, the rest run another protocol, under a model with at most one crash.
+        """
         self.epoch += 1
-        group, keys = make_group("chaos", self._rosters[self.names[0]], [self._model.fault], after=self._last)
+        rosters = {
+            name: tuple(member for member in roster if member.name != without)
+            for name, roster in self._rosters.items()
+        }
+        fault = f"crash:{min(self._model.n - 2, 1)}" if without else self._model.fault
+        source = _RELAY if without else self._protocol.read_bytes()
+        group, keys = make_group("chaos", rosters[self.names[0]], [fault], after=self._last)
         self._last = group
         for own in keys:
-            roster = replace(group, members=self._rosters[own.member])
-            for path, content in zip(self._files(own.member), (roster, own), strict=True):
-                path.write_bytes(msgspec.json.encode(content))
+            encoded = map(msgspec.json.encode, (replace(group, members=rosters[own.member]), own))
+            for path, content in zip(self._files(own.member), (source, *encoded), strict=True):
+                path.write_bytes(content)
 
     def reload(self, name: str) -> None:
         self._processes[name].send_signal(signal.SIGHUP)
 
     def _start(self, name: str) -> None:
-        program, (group, keys) = self.programs[name], self._files(name)
+        program, (protocol, group, keys) = self.programs[name], self._files(name)
         if program.pipe:
             program.listen()
         command = program.begin(self.next_disks.pop(name, "kept"))
-        command += [str(self._protocol), str(group), f"--keys={keys}"]
+        command += [str(protocol), str(group), f"--keys={keys}"]
         command += self.lying_options if program.lies else [f"--history={self.history_mib}"]
         command += [f"--data={self.disks[name].folder}", f"--listen={self._addresses[name]}"]
         with program.output.open("ab") as output:
@@ -91,5 +102,5 @@ class Group(Processes):
                 program.listen()
             await asyncio.sleep(TICK_SECONDS)
 
-    def _files(self, name: str) -> tuple[Path, Path]:
-        return self.folder / "keys" / f"{name}.json", self.folder / "keys" / f"{name}.keys"
+    def _files(self, name: str) -> list[Path]:
+        return [self.folder / "keys" / f"{name}.{suffix}" for suffix in ("rbp", "json", "keys")]

@@ -25,6 +25,7 @@ FAULTS = (
     *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
     *("empty disk", "old disk", "barely old disk", "full disk"),
     *("clock set back, empty disk", "clock set back, old disk"),
+    *("shrink and grow", "shrink and grow, past a sleeper"),
 )
 POWER_LOSSES = (
     "power loss",
@@ -136,6 +137,9 @@ class _Striker:
                 await self._strike(random.choice(["kill", stop, "pause", "cut off"]))
                 await asyncio.sleep(random.uniform(0.0, 1.5))
             return
+        if fault.startswith("shrink and grow"):
+            await self._shrink_and_grow(fault)
+            return
         most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
         candidates = group.names if fault == "new epoch" else group.honest
         count = len(candidates) if " all" in fault or fault == "new epoch" else random.randint(1, most)
@@ -143,9 +147,7 @@ class _Striker:
         self._history.add(Struck(fault, victims))
         if fault == "new epoch":
             group.make_epoch()
-            for name in victims:
-                group.reload(name)
-                await asyncio.sleep(seconds / len(victims))
+            await self._reload(victims, seconds)
         elif fault.startswith("clock"):
             jump = random.choice(CLOCK_JUMPS)
             with group.under(victims, clock_ahead=-abs(jump) if "back" in fault else jump):
@@ -153,6 +155,36 @@ class _Striker:
                 await self._caught_up()
         else:
             await self._inflict(fault, victims, seconds)
+
+    async def _reload(self, names: list[str], seconds: float) -> None:
+        for name in names:
+            self._group.reload(name)
+            await asyncio.sleep(seconds / len(names))
+
+    async def _shrink_and_grow(self, fault: str) -> None:
+        """A member is removed, under another model and protocol. Then all is put back, and it starts first.
+
+        It runs on until it has been cut off. A sleeper, if the others can do without it, misses that epoch.
+        """
+        group, random = self._group, self._random
+        leaver, *others = random.sample(group.names, len(group.names))
+        sleepers = others[:1] if fault.endswith("sleeper") and len(others) > 2 else []
+        others = others[len(sleepers) :]
+        self._history.add(Struck(fault, [leaver, *sleepers]))
+        await group.kill(sleepers)
+        group.make_epoch(without=leaver)
+        await self._reload(others, random.uniform(0.0, 2.0))
+        programs = [group.programs[name] for name in others]
+        await self._until(
+            "the smaller group did not seal",
+            lambda: all(p.health.get("epoch") == group.epoch and not p.health["warnings"] for p in programs),
+        )
+        await group.kill([leaver])
+        if not sleepers:
+            group.next_disks[leaver] = "empty"
+        group.make_epoch()
+        group.start([leaver, *sleepers])
+        await self._reload(others, random.uniform(0.0, 2.0))
 
     async def _inflict(self, fault: str, victims: list[str], seconds: float) -> None:
         group = self._group
