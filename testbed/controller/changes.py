@@ -307,6 +307,8 @@ class ChangingRun(Run):
                 world.run(2 * self.timing.recovery)
                 world.partition([])
                 world.run(0.15)
+            if rng.random() < 0.3:
+                self.lie(rng.choice(("boast", "hide_keys", "change_mood", "fall_silent")))
             origin = rng.choice(staying)
             keys = [key for key in [self.say(origin)] if key]
             shares.expect(self, origin, keys, staying, self.timing.stall)

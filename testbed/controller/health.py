@@ -47,11 +47,13 @@ def _check_view(judge, origin, running, since):
 
 
 def _check_own_state(judge, node, running, seconds):
-    """It can know what it lacks once more of its peers have it than can lie."""
+    """It can know what it lacks once more of its peers have it than can lie. A slow one is not stuck."""
     program, since, holders = judge.program(node), judge.world.now - seconds, Counter()
+    moving = {event.origin for event, when in program.first.values() if when > since}
     for theirs in (judge.program(peer) for peer in running if judge.reaches(node, peer, seconds)):
-        lacking = {event.id for event in theirs.on_this_disk if _lacks(judge, program, event)}
-        holders.update(key for key in lacking - program.spurned.keys() if theirs.first[key][1] < since)
+        events = (event for event in theirs.on_this_disk if event.origin not in moving)
+        lacking = {event.id for event in events if _lacks(judge, program, event)}
+        holders.update(key for key in lacking if theirs.first[key][1] < since)
     if any(count > judge.groups[node.epoch - 1].roster.liars for count in holders.values()):
         health = node.machine.health()
         if health.members[node.name] == "up" and not _present_warnings(health):
@@ -87,4 +89,4 @@ def _present_warnings(health):
 
 def _lacks(judge, program, event):
     told = program.has_missed(event.origin) if event.origin in judge.liars else event.id in program.missable
-    return event.id not in program.first and not told
+    return event.id not in program.first and event.id not in program.spurned and not told

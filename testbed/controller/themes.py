@@ -92,6 +92,7 @@ THEMES = {
 EPOCH_TRICKS = *QUIET_TRICKS, "haunt", "smuggle", "boast", "booby_trap", "hide_keys"
 AMPLE = (1 << 30,)
 CHANGING_THEMES = {
+    Theme(("oversleep", "talk", "ambush"), EPOCH_TRICKS, spare=0.6, least_f=2): 1.5,
     Theme(("glide", "talk", "kill", "turn"), EPOCH_TRICKS, AMPLE, spare=0.6, overlap=30): 0.5,
     Theme((*WEIGHTS, "begin_epoch"), spare=0.4): 3,
     Theme(
