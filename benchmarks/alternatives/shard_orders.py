@@ -10,12 +10,11 @@ from unittest.mock import patch
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.shard import director
 from rbfoundry.shard.holding import Holding
-from rbfoundry.shard.job import split_for
 from rbfoundry.shard.plan import WHOLE_STATE
 from rbfoundry.shard.shard import Shard
 from testbed.known import source
 from testbed.shard.simulator import World
-from testbed.shard.spaces import job_of
+from testbed.shard.spaces import job_of, split_for
 
 WORKERS = 10
 RIGHT = job_of(source("bracha"), 12, "byzantine:2", "order")

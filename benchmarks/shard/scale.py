@@ -10,12 +10,11 @@ from unittest.mock import patch
 import click
 
 from rbfoundry.core.verdict import Outcome
-from rbfoundry.shard.job import split_for
 from rbfoundry.shard.messages import Timing
 from rbfoundry.shard.shard import Shard
 from testbed.known import source
 from testbed.shard import simulator
-from testbed.shard.spaces import job_of
+from testbed.shard.spaces import job_of, split_for
 
 TURNS_A_SECOND = 0.8 / simulator.STEP_SECONDS
 

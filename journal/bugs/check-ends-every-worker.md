@@ -1,17 +1,21 @@
-# A sharded check that runs its workers out of memory is handed out again for ever
+# A sharded check that ran its workers out of memory was handed out again for ever
 
-Status: open
+Status: fixed
 
-Rank 2: a crash loop that one engineer's check causes on every worker. Found by the testing of the core, from a lead.
+Rank 2. Found by the testing of the core.
 
-**Promise.** An acknowledged check ends. A check that crashes is inconclusive after two crashes. One worker out of memory stops no
-other, and checks hold up no request.
+**How it showed.** [The script](scripts/core/check_ends_every_worker.py) kills any worker that passes 400 MiB. Workers died in turn without end, and `status` gave no warning.
 
-**How it shows.** `scripts/core/check_ends_every_worker.py` stands in for the out-of-memory killer: it kills any process of a worker
-that passes 400 MiB. The check is Bracha at n=32, `byzantine:10`, `reduce: placements`, on two shards. Both workers are killed in turn,
-12 times until the script stops. The check is still `running`, and `status` has no warning about it. In the control the check has no
-shards, its child process is killed twice, and it ends inconclusive.
+**Cause.** Shards live in the workers' own processes. A host's death was not counted against the check, and could start the count of its directors' deaths again.
 
-**Cause.** The director and the shards run in the workers' own processes (`ShardHost`, worker/shards/host.py). `Scheduler.lose`
-(coordinator/scheduler.py) counts a lost worker against its search, but never against its jobs or against the check that it was lent
-to. So the check goes to the next worker, which borrows all the others. A broken kernel invariant on shards would do the same.
+**Fix.** A host's death counts if its shard had 64 MiB and it was restarted since the first death. Hosts that die together count once. After eight the check is taken from
+its director and ends inconclusive. Each 5% of new growth forgives one death, so a long check outlives ordinary faults. The director computes in child processes.
+
+**Tests.**
+
+- `test_a_check_that_kills_host_after_host_is_given_up` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_hosts_that_die_do_not_count_against_a_check_that_grows_or_is_small` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_restarting_every_host_once_does_not_count_against_a_check` in [test_loans.py](../../tests/coordinator/test_loans.py)
+
+**Costs and choices.** Starting the count again at each 5% failed: noise in the reported size did that. About ten workers still die first, and a large check that makes no headway through
+eight unrelated deaths is given up too. A shard in a process of its own would spare the workers, but would need its own port or a relay for every batch.

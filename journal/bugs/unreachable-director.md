@@ -1,15 +1,18 @@
-# A sharded check stays with a director that nobody can reach, and ends inconclusive beside healthy workers
+# A sharded check stayed with a director that nobody could reach
 
-Status: open
+Status: fixed
 
-Rank 2: a fault of one worker costs an answer. Found by the testing of the core.
+Rank 2. Found by the testing of the core, and on record as a limit of 0.4.0.
 
-**Promise.** Cutting off any process costs time, and never makes a check inconclusive. A check survives the loss of its director.
+**How it showed.** In [the script](scripts/core/unreachable_director.py), the check ended `inconclusive` after 185 s beside two healthy workers. So did any check whose shards were silent for 60 s, or whose range moved 41 times.
 
-**How it shows.** `scripts/core/unreachable_director.py`. One worker reaches everybody, but its advertised shard address takes no connections. It gets
-a check of Bracha at n=7 on three shards. Two healthy workers are there. After 185 s the check is `inconclusive`: "no worker has held a shard for 60 s".
-The control is verified at once.
+**Cause.** The director tried three times and saved `lost` as the result. As it gave up, it also told the shards to drop their states.
 
-**Cause.** Offers go to the director's advertised address, so none arrives. `Prover._on_shards` (worker/proving.py) makes all three attempts on the
-same worker, and then saves `lost` as the result. It never hands the job back, so `Retries` cannot choose another worker. Merely trying for longer
-would turn this into a hang.
+**Fix.** The first such ending hands the job back, and another worker goes first. A director that has heard nobody dismisses nobody. A range may move 250 times, which is what its label can count.
+
+**Tests.**
+
+- `test_a_check_whose_shards_are_lost_is_handed_back` in [test_proving.py](../../tests/worker/test_proving.py)
+- `test_a_director_that_hears_nobody_leaves_the_shards_to_the_next` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py)
+
+**Costs and choices.** Each unreachable director costs 60 s. Without a cluster there is no other director, and the verdict is still `lost`.

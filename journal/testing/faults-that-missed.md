@@ -21,7 +21,7 @@ So few runs do not prove the difference, and one cut still came close to missing
 Accepting the lost request as the symptom would have been easier, and would have left the judge of lost verdicts without this test.
 
 The same tests took minutes on two cores, and nothing hung. Faults of workers aim at a running sharded check, and went on until one such check had a verdict. On a slow
-machine each fault sent the check back to its start: one needed 79 s, and lost 3.3 million states on the way. A check that has been hit may now end in peace. The five planted tests
+machine each fault sent the check back to its start: one needed 79 s, and lost 3.3 million states on the way. For a time a check that had been hit was left in peace, which hid [lost progress](../bugs/director-loss-restarts.md). The five planted tests
 take 80 to 150 s each on two cores that others were using too.
 
 One of them often takes 180 s more. With voting before recovery planted, the cluster may never come to rest, and the recorder rightly waits out its patience. In the run that I

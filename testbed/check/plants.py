@@ -104,8 +104,8 @@ PLANTS = [
     Plant(
         "placement-origin-never-lies",
         PLACEMENTS,
-        "for placement in partial for nodes",
-        "for placement in partial if not placement[0] & ORIGIN for nodes",
+        "for origin in (ORIGIN, ORIGIN << MAX_NODES, 0):",
+        "for origin in (ORIGIN << MAX_NODES, 0):",
     ),
     Plant("placement-always-full", "check/space.py", "model.f + 2 <= model.n", "True"),
     Plant("placement-index-too-narrow", SPACE, "(placement_count - 1) | 1", "(placement_count - 1) / 2 | 1"),
@@ -179,7 +179,7 @@ PLANTS = [
     Plant(
         "implication-despite-a-lock", BOUNDS, "|= look->bound[other]", "|= never[space->rule[other].effect]"
     ),
-    Plant("relevance-stops-early", RELEVANCE, "if matters == before:", "if True:"),
+    Plant("relevance-stops-early", RELEVANCE, "if followed == before:", "if True:"),
     Plant(
         "relevance-ignores-the-lock",
         RELEVANCE,

@@ -13,11 +13,13 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from rbfoundry.check.conclude import conclude
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.parse import parse
 from rbfoundry.shard.director import Director
-from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.host import Host
-from rbfoundry.shard.job import open_space, verdict_of
+from rbfoundry.shard.job import open_space
 from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
 from rbfoundry.shard.plan import Split
 from rbfoundry.shard.shard import Shard
@@ -49,6 +51,7 @@ class World:
     seed: int = 0
     weather: Weather = field(default_factory=Weather)
     slice_states: int = 64
+    slice_bytes: int = SLICE_BYTES
     reserve: int = 32
     max_bytes: int = 1 << 26
     max_backlog: int = 1 << 20
@@ -129,7 +132,10 @@ class World:
             if self.now > LIMIT_SECONDS:
                 raise TimeoutError(f"seed {self.seed}: no ending; {self.director.progress()}")
             self.step()
-        return verdict_of(self.job, self.director.ending, self.director.progress().states)
+        job, states = self.job, self.director.progress().states
+        return conclude(
+            parse(job.source, job.model), job.model, job.reduce, self.director.ending, states=states
+        )
 
     def step(self) -> None:
         self.now += STEP_SECONDS
@@ -150,7 +156,9 @@ class World:
 
     def _open_shard(self, job: Job) -> Shard:
         life = self.random.getrandbits(63)
-        holding = self.holding_class(life, open_space(job), self.max_bytes, self.slice_states, self.reserve)
+        holding = self.holding_class(
+            life, open_space(job), self.max_bytes, self.slice_states, self.reserve, self.slice_bytes
+        )
         return self.shard_class(job.name, life, holding, TIMING, self.max_backlog)
 
     def _deliver(self, address: str, frame: bytes) -> None:

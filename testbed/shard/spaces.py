@@ -3,18 +3,25 @@
 from dataclasses import dataclass
 from functools import cache
 
+from msgspec.structs import replace
+
 from rbfoundry.check.store import Room, Sink, Store
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from rbfoundry.shard.job import job_for, open_space
-from rbfoundry.shard.key import key_for, sample_of
+from rbfoundry.shard.job import draft_job, open_space
+from rbfoundry.shard.key import choose_split, key_for, sample_of
 from testbed.known import source
 
 
 def job_of(text, n, fault, reduce):
     model = Model.parse(n, fault)
-    return job_for(parse(text, model), model, Reduction(reduce))
+    draft = draft_job(parse(text, model), model, Reduction(reduce))
+    return replace(draft, orders=tuple(map(int, open_space(draft).orders)))
+
+
+def split_for(job, shards):
+    return choose_split(open_space(job), shards)
 
 
 def split(states, width):

@@ -8,7 +8,7 @@ from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, Res
 from rbfoundry.coordinator import shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find
+from rbfoundry.net.messages import BorrowHosts, Find
 from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
 
@@ -299,13 +299,13 @@ def test_long_checks_on_every_worker_neither_hold_up_a_winners_live_run_nor_are_
 
 def test_a_sharded_check_never_stops_more_than_half_from_searching():
     world = World(8)
-    assert len(world.scheduler.lend("w0", 100, world.now)) == 8
+    assert len(world.scheduler.lend(BorrowHosts("w0", 100, "c", "s"), world.now)) == 8
     world.submit("r", seconds=99)
     world.run(1)
     assert world.sizes().total() == 4
     world.run(3)  # The loan was not renewed.
     assert world.sizes().total() == 8
-    assert len(world.scheduler.lend("w0", 100, world.now)) == 4
+    assert len(world.scheduler.lend(BorrowHosts("w0", 100, "c", "s"), world.now)) == 4
 
 
 def test_idle_workers_audit_and_stop_when_a_request_comes():

@@ -105,6 +105,12 @@ def test_a_proof_that_is_left_out_is_reported(tmp_path, monkeypatch, limit):
     assert "proof.drat" not in contents(tmp_path / "part")
 
 
+def test_the_script_for_several_models_gives_no_answer_without_a_cnf(tmp_path, monkeypatch):
+    monkeypatch.setattr("rbfoundry.recheck.export.cnf.LARGEST_CYCLE", 0)
+    assert export(*BRACHA, "--fault", "crash:1", "--out", tmp_path).exit_code == 0
+    assert sat(tmp_path) == NO_ANSWER
+
+
 def test_a_folder_in_use_is_left_alone(tmp_path):
     (tmp_path / "README.md").write_text("mine")
     assert export(*BRACHA, "--out", tmp_path).exit_code == 2

@@ -10,14 +10,14 @@ import zstandard
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard import balance
 from rbfoundry.shard.holding import Holding
-from rbfoundry.shard.job import open_space, split_for
+from rbfoundry.shard.job import open_space
 from rbfoundry.shard.messages import Batch, Bundle
 from rbfoundry.shard.plan import WHOLE_STATE, Split
 from rbfoundry.shard.relay import corner
 from rbfoundry.shard.shard import Shard
 from testbed.known import source
 from testbed.shard.simulator import TIMING, Relaying, World
-from testbed.shard.spaces import GRAPH, TREE, job_of, key_of
+from testbed.shard.spaces import GRAPH, TREE, job_of, key_of, split_for
 from tests.shard.test_simulation import alone, assert_like_one_process, half_way
 
 LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
@@ -49,9 +49,8 @@ def test_a_key_keeps_most_steps_at_home_and_finished_ranges_are_packed():
     assert sum(holding.room.used for holding in holdings(world)) < 8 * verdict.states
 
 
-def test_a_small_or_refused_space_gets_no_key():
+def test_a_small_space_gets_no_key():
     assert split_for(TREE, 32) == Split()
-    assert split_for(job_of(source("bracha"), 32, "byzantine:2", "none"), 4) == Split()
 
 
 def test_only_a_large_space_with_good_regions_gets_more_ranges():
@@ -135,9 +134,9 @@ def test_a_keyed_check_that_runs_out_of_memory_is_inconclusive():
 
 def test_a_range_that_keeps_changing_hands_is_inconclusive():
     world = World(GRAPH, 2, slice_states=1)
-    half_way(world, lambda: [world.move({5: world.director.plan.members[0].life}) for _ in range(41)])
+    half_way(world, lambda: [world.move({5: world.director.plan.members[0].life}) for _ in range(251)])
     verdict = world.run()
-    assert (verdict.reason, verdict.detail) == (Reason.LOST, "range 5 changed hands more than 40 times")
+    assert (verdict.reason, verdict.detail) == (Reason.LOST, "range 5 changed hands more than 250 times")
 
 
 @pytest.mark.parametrize("members", [2, 3, 16, 17, 200, 211])

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 
 import pytest
 
@@ -13,6 +14,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import JobOrder
+from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import jobs, proving
 from rbfoundry.worker.jobs import _for_caller
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
@@ -26,8 +28,8 @@ class Shards:
     def __init__(self, *endings):
         self.endings = list(endings)
 
-    async def call(self, *_):
-        return ["host"]
+    async def call(self, ask, *_):
+        return ["host"] if ask.most else []
 
     async def check(self, hosts, protocol, model, **_):
         verdict = check(protocol, model)
@@ -39,28 +41,61 @@ def outcome(cluster, **options):
     return asyncio.run(prover.evidence(source("bracha"), Model(4, liars=1), None, **options)).verdict.outcome
 
 
-@pytest.mark.parametrize(
-    ("endings", "expected"),
-    [
-        ([Reason.CANCELLED] * 5, "verified"),
-        ([Reason.LOST] * 2, "verified"),
-    ],
-)
-def test_a_displaced_director_never_ends_a_check(monkeypatch, endings, expected):
+def test_a_displaced_director_never_ends_a_check(monkeypatch):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    assert outcome(Shards(*endings), shards=2) == expected
+    assert outcome(Shards(*[Reason.CANCELLED] * 5), shards=2) == "verified"
 
 
-def test_a_check_whose_shards_keep_being_lost_is_handed_back(monkeypatch):
-    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+def test_a_check_whose_shards_are_lost_is_handed_back():
     with pytest.raises(Unable, match="shards"):
-        outcome(Shards(*[Reason.LOST] * 3), shards=2)
+        outcome(Shards(Reason.LOST), shards=2)
 
 
 def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monkeypatch):
     monkeypatch.setattr(proving, "LOCAL_STATES", 2)
     assert outcome(Shards()) == "verified"
     assert outcome(Shards(), max_states=2) == "inconclusive"
+
+
+def test_a_check_moves_to_shards_when_it_has_lasted_long(monkeypatch):
+    monkeypatch.setattr(proving, "LOCAL_SECONDS", -1)
+    with pytest.raises(Unable, match="shards"):
+        outcome(Shards(Reason.LOST))
+    assert outcome(Shards(Reason.LOST), local=True) == "verified"
+
+
+def test_a_check_that_is_on_shards_already_is_not_tried_on_one_worker_to_its_end(monkeypatch):
+    class Holding(Shards):
+        async def call(self, *_):
+            return ["host"]
+
+    monkeypatch.setattr(proving, "check", lambda *_, **__: time.sleep(120))
+    assert outcome(Holding()) == "verified"
+
+
+@pytest.mark.parametrize(
+    ("shards", "fenced", "expected"), [(3, 0, "inconclusive"), (2, 0, "verified"), (3, 1, "verified")]
+)
+def test_a_full_shard_is_the_answer_only_at_full_strength(shards, fenced, expected):
+    class Three(Shards):
+        async def call(self, *_):
+            return ["a", "b", "c"]
+
+        async def check(self, *arguments, progress, **_):
+            progress(Progress(shards=shards, fenced=fenced))
+            return await super().check(*arguments)
+
+    assert outcome(Three(Reason.MEMORY_LIMIT), shards=3) == expected
+
+
+@pytest.mark.parametrize(("error", "raised"), [(MemoryError, Unable), (RuntimeError, ChildFailed)])
+def test_a_local_proof_that_broke_down_is_not_taken_as_tried(monkeypatch, error, raised):
+    def explode(*_):
+        raise error
+
+    monkeypatch.setattr("rbfoundry.check.local.explore", explode)
+    with pytest.raises(raised):
+        outcome(Shards(), local=True)
 
 
 def test_a_child_ends_when_it_has_used_up_its_cpu_time():

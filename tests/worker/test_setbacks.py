@@ -47,7 +47,7 @@ class Catalog(Bench):
 
 
 def shift(catalog, coordinator=None, epoch=1):
-    host = SimpleNamespace(address="here:1", busy=False)
+    host = SimpleNamespace(address="here:1", shard=("", 0))
     return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), None, Policy())
 
 

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 import psutil
@@ -19,7 +20,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
+from rbfoundry.shard.job import open_space
 from rbfoundry.shard.messages import Timing
+from rbfoundry.shard.start import Start
 from rbfoundry.worker.shards.host import ShardHost
 from rbfoundry.worker.shards.local import check_sharded
 from rbfoundry.worker.shards.pool import local_pool
@@ -62,7 +65,7 @@ def test_shards_ask_in_the_order_that_one_process_chooses(shards):
 
 
 def test_a_rare_violation_gives_a_trace_that_replays_on_the_callers_protocol(monkeypatch):
-    monkeypatch.setattr("rbfoundry.worker.shards.host.FIRST_LOOK_STATES", 0)
+    monkeypatch.setattr("rbfoundry.shard.start.FIRST_LOOK_STATES", 0)
     model = Model.parse(5, "byzantine:1")
     protocol = parse(hasty(5), model)
     verdict = check_sharded(protocol, model, shards=3, reduce=Reduction.PLACEMENTS)
@@ -76,6 +79,46 @@ def test_a_violation_that_one_process_meets_at_once_costs_shards_no_more_states(
     alone = check(protocol, model, reduce=Reduction.ORDER)
     assert alone.outcome is Outcome.FAILED
     assert check_sharded(protocol, model, shards=2, reduce=Reduction.ORDER, max_states=alone.states) == alone
+
+
+def test_shards_that_reach_their_limit_fail_what_one_process_fails(monkeypatch):
+    monkeypatch.setattr("rbfoundry.shard.start.FIRST_LOOK_STATES", 0)
+    test_a_violation_that_one_process_meets_at_once_costs_shards_no_more_states()
+
+
+def test_a_short_file_with_long_names_and_many_actions_a_line_is_not_too_long():
+    names = [f"{'feeder_bay_controller' * 20}_{rank}" for rank in range(3)]
+    text = "protocol flood\n" + "".join(f"role {name} = 1\n" for name in names)
+    text += "on broadcast: send M to all\non M from all: send M to all, deliver\n"
+    trigger = " and ".join(f"M from {names[index % 3]}+{names[index % 2]}" for index in range(8))
+    text += f"on {trigger}: {', '.join(f'send A{kind} to {name}' for kind in range(15) for name in names)}"
+    model = Model.parse(4, "crash:1")
+    assert check_sharded(parse(text, model), model, shards=2).outcome is Outcome.VERIFIED
+
+
+def test_a_space_that_is_refused_is_too_large_and_not_lost():
+    model = Model.parse(32, "byzantine:2")
+    assert check_sharded(bracha(model), model, shards=1, reduce=Reduction.NONE).reason is Reason.TOO_LARGE
+
+
+def test_a_host_builds_its_space_off_its_loop(monkeypatch):
+    threads = []
+
+    def noting(job):
+        threads.append(threading.current_thread())
+        return open_space(job)
+
+    async def check_alone(pool):
+        host = ShardHost(pool.credentials, timing=TIMING)
+        try:
+            return await host.check([await host.start()], bracha(SMALL), SMALL)
+        finally:
+            host.close()
+
+    monkeypatch.setattr("rbfoundry.worker.shards.host.open_space", noting)
+    with local_pool(1, 1 << 30, TIMING) as pool:
+        assert uvloop.run(check_alone(pool)).outcome is Outcome.VERIFIED
+    assert threads and threading.main_thread() not in threads
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
@@ -98,11 +141,16 @@ def test_a_killed_or_paused_process_changes_no_tally(fault, large_alone):
 
 
 def test_a_second_director_finishes_what_a_lost_one_began(large_alone):
-    async def direct(pool, progress):
+    async def never_prepare(name, compute, kind):
+        """Choosing the orders again could take longer than the shards wait."""
+        await asyncio.sleep(600 if kind is Start else 0)
+        return compute()
+
+    async def direct(pool, progress, **more):
         host = ShardHost(pool.credentials, timing=TIMING)
         await host.start()
         try:
-            options = {"reduce": Reduction.ORDER, "progress": progress}
+            options = {"reduce": Reduction.ORDER, "progress": progress, **more}
             return await host.check(list(pool.pids), bracha(LARGE), LARGE, **options)
         finally:
             host.close()
@@ -111,7 +159,7 @@ def test_a_second_director_finishes_what_a_lost_one_began(large_alone):
         first = asyncio.create_task(direct(pool, lambda progress: progress.states and first.cancel()))
         await asyncio.wait([first])
         assert first.cancelled()
-        return await direct(pool, None)
+        return await asyncio.wait_for(direct(pool, None, apart=never_prepare), 300)
 
     with local_pool(3, 1 << 30, TIMING) as pool:
         verdict = uvloop.run(hand_over(pool))

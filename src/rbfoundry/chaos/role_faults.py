@@ -40,7 +40,7 @@ class RoleStriker(Steps):
         for turn, kind in enumerate(itertools.chain(kinds, itertools.cycle(later))):
             if turn >= len(kinds) and enough.is_set():
                 deadline = min(deadline, time.monotonic() + self._patience)
-                if not of_workers or await self._one_has_ended(hit, deadline):
+                if not of_workers or time.monotonic() >= deadline or await self._one_has_ended(hit):
                     return
             await asyncio.sleep(random.uniform(1.0, 3.0))
             victims = random.sample(role, 1 if random.random() < 0.8 else len(role))
@@ -78,15 +78,12 @@ class RoleStriker(Steps):
             await asyncio.sleep(0.1)
         return [], []
 
-    async def _one_has_ended(self, checks: set[str], deadline: float) -> bool:
-        """They get the peace to end, since on few cores each further fault sends them back to their start."""
-        while checks and time.monotonic() < deadline:
-            for name in list(checks):
-                with contextlib.suppress(api.Unavailable, InputError):
-                    check = await asyncio.to_thread(self._rig.client.check, name)
-                    if check.verdict:
-                        return True
-                    if check.state == "cancelled":
-                        checks.remove(name)
-            await asyncio.sleep(0.5)
-        return time.monotonic() >= deadline
+    async def _one_has_ended(self, checks: set[str]) -> bool:
+        for name in list(checks):
+            with contextlib.suppress(api.Unavailable, InputError):
+                check = await asyncio.to_thread(self._rig.client.check, name)
+                if check.verdict:
+                    return True
+                if check.state == "cancelled":
+                    checks.remove(name)
+        return False

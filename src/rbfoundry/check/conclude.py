@@ -8,14 +8,18 @@ from rbfoundry.check.orders import Order, everywhere
 from rbfoundry.check.space import Space
 from rbfoundry.check.witness import trace_to
 from rbfoundry.core.accounts import Accounts, Reduction, imbalance
+from rbfoundry.core.deadline import NEVER, Deadline, TimeUpError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import TraceError
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
-from rbfoundry.language.cost import Cost
+from rbfoundry.language.cost import Cost, messages_of
 from rbfoundry.language.cost import cost as cost_of
+
+SECONDS_FOR_IDLE_STEPS = 1.0
+"""A check that has stopped at a limit spends no longer than this on `steps`, and otherwise gives none."""
 
 
 class Stopped(NamedTuple):
@@ -29,6 +33,10 @@ Ending = Accounts | bytes | Stopped
 """The accounts of a search that ran out of states, a violating state, or why it stopped short."""
 
 
+def out_of_time(deadline: Deadline, where: str) -> Stopped:
+    return Stopped(Reason.TIME_LIMIT, f"stopped after {deadline.seconds:g} s, {where}")
+
+
 def conclude(
     protocol: Protocol,
     model: Model,
@@ -39,9 +47,19 @@ def conclude(
     key: str | None = None,
     cost: Cost | None = None,
     space: Space | None = None,
+    deadline: Deadline = NEVER,
 ) -> Verdict:
     """`key`, `cost` and `space` are worked out here unless the caller has them already."""
-    messages, steps = cost or cost_of(protocol, model)
+    is_stopped = isinstance(ending, Stopped)
+    try:
+        messages, steps = cost or cost_of(
+            protocol, model, Deadline(SECONDS_FOR_IDLE_STEPS) if is_stopped else deadline
+        )
+    except TimeUpError:
+        messages, steps = messages_of(protocol), None
+        if not is_stopped:
+            states = ending.states if isinstance(ending, Accounts) else states
+            ending = out_of_time(deadline, "while counting steps")
     verdict = partial(
         Verdict,
         key=key or canonical(protocol).key(model),

@@ -1,14 +1,16 @@
 """Chooses the order in which a space asks its questions. Any order is sound, but their sizes differ widely.
 
 No order is best for all protocols, so each is tried on a sample of the states. The choice depends on the
-space alone, never on a clock, so every shard makes the same one. The numbers are in
+space alone, never on a clock: one that runs out of time makes no choice. The numbers are in
 journal/proof/checker-one-role-a-node.md.
 """
 
+from dataclasses import dataclass
 from enum import IntFlag
 from typing import Any
 
 from rbfoundry.check._native import lib
+from rbfoundry.core.deadline import NEVER, Deadline, TimeUpError
 
 
 class Order(IntFlag):
@@ -32,6 +34,7 @@ FIRST_BEAM = 16  # states followed at each depth; such an estimate is often wron
 STATES_PER_BEAM = 200  # a beam goes about 30 deep, so wider ones cost about 15% of the search
 MAX_BEAM_RULES = 16_000  # a beam times the rules, so that a sample stays near a tenth of a second
 HOPELESS = 6  # an order that is estimated at this many times the best is not tried again
+MOST_STATES = 1 << 32  # that the kernel can estimate
 
 Orders = tuple[Order, ...]
 """One for each `Branch` of native/api.h."""
@@ -41,22 +44,47 @@ def everywhere(order: Order) -> Orders:
     return (order,) * int(lib.BRANCHES)
 
 
-def best_orders(space: Any, rules: int) -> Orders:
-    """Leaves the kernel's space in some other order."""
+def best_orders(space: Any, rules: int, deadline: Deadline = NEVER, horizon: int = MOST_STATES) -> Orders:
+    """Leaves the kernel's space in some other order. Raises TimeUpError.
+
+    Sweeps are slow to sample, and are not followed past the time of `horizon` states.
+    """
     widest = min(MAX_BEAM_RULES // max(rules, 1), lib.MAX_BEAM)
-    return tuple(_best_order(space, branch, widest) for branch in range(lib.BRANCHES))
+    branches = (_Branch(space, number, deadline) for number in range(lib.BRANCHES))
+    return tuple(_best_order(branch, widest, horizon) for branch in branches)
 
 
-def _best_order(space: Any, branch: int, widest: int) -> Order:
+@dataclass(frozen=True, slots=True)
+class _Branch:
+    space: Any
+    number: int
+    deadline: Deadline
+
+    def estimate(self, order: Order, beam: int, enough: int = MOST_STATES) -> int:
+        """At most `enough`, which the kernel may overshoot by any amount."""
+        lib.space_set_order(self.space, self.number, order)
+        states: int = lib.space_estimate(self.space, self.number, beam, enough, self.deadline.at)
+        if states == lib.OUT_OF_TIME:
+            raise TimeUpError
+        if states == lib.OUT_OF_MEMORY:
+            raise MemoryError("no memory for a sample of the states")
+        return min(states, enough)
+
+    def sweeps_within(self, beam: int, states: int) -> bool:
+        """Whether sweeping takes less time than this many states would."""
+        return self.estimate(SWEEPING, beam, states) < states
+
+
+def _best_order(branch: _Branch, widest: int, horizon: int) -> Order:
     beam = FIRST_BEAM
-    plain = _estimate(space, branch, Order.PLAIN, beam)
+    plain = branch.estimate(Order.PLAIN, beam)
     if plain < FEW_STATES:
         return Order.PLAIN
-    if _sweeps_within(space, branch, SWEEP_BEAM, min(plain // 2, QUICK_SWEEP)):
+    if branch.sweeps_within(SWEEP_BEAM, min(plain // 2, QUICK_SWEEP)):
         return SWEEPING
-    sizes = {order: _estimate(space, branch, order, beam) if order else plain for order in ORDERS}
+    sizes = {order: branch.estimate(order, beam) if order else plain for order in ORDERS}
     least = min(sizes.values())
-    if least > QUICK_SWEEP and _sweeps_within(space, branch, 2 * SWEEP_BEAM, least):
+    if least > QUICK_SWEEP and branch.sweeps_within(2 * SWEEP_BEAM, min(least, horizon)):
         return SWEEPING
     while True:
         least = min(sizes.values())
@@ -65,18 +93,4 @@ def _best_order(space: Any, branch: int, widest: int) -> Order:
         if len(hopeful) == 1 or wider < 2 * beam:
             return min(sizes, key=sizes.__getitem__)
         beam = wider
-        sizes = {order: _estimate(space, branch, order, beam) for order in hopeful}
-
-
-def _sweeps_within(space: Any, branch: int, beam: int, states: int) -> bool:
-    """Whether sweeping takes less time than this many states would."""
-    return _estimate(space, branch, SWEEPING, beam, states) < states
-
-
-def _estimate(space: Any, branch: int, order: Order, beam: int, enough: int = 1 << 32) -> int:
-    """At most `enough`, which the kernel may overshoot by any amount, and which may not pass its default."""
-    lib.space_set_order(space, branch, order)
-    states: int = lib.space_estimate(space, branch, beam, enough)
-    if states < 0:
-        raise MemoryError("no memory for a sample of the states")
-    return min(states, enough)
+        sizes = {order: branch.estimate(order, beam) for order in hopeful}

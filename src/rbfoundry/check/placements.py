@@ -2,13 +2,15 @@
 
 from array import array
 from functools import lru_cache
+from itertools import product
 
 from rbfoundry.core.accounts import tally_placements
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
+from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 
 MAX_PLACEMENTS = 1_000_000
+_LIARS = (1 << MAX_NODES) - 1
 
 
 class TooLargeError(InputError):
@@ -26,19 +28,26 @@ def placements(classes: tuple[int, ...], model: Model, *, only_full: bool) -> "a
         raise TooLargeError(
             f"{model.fault} has {count:,} different placements here: the limit is {MAX_PLACEMENTS:,}"
         )
-    partial = [(0, 0, model.liars, model.crashes)]  # with the liars and crashes still to place
-    room = model.n
+    # Each placement is one word, since a million tuples would take more memory than most searches.
+    partial, room = array("Q", [0]), model.n
     for part in classes:
         members = ranks(part)
         firsts = [mask(members[:count]) for count in range(len(members) + 1)]
         room -= len(members)
-        grown = []
-        for liars, crashers, liars_left, crashes_left in partial:
+        additions = {}  # by the numbers of liars and crashers that are placed so far
+        for liars_left, crashes_left in product(range(model.liars + 1), range(model.crashes + 1)):
             fewest = liars_left + crashes_left - room if only_full else 0
-            for lying in range(min(liars_left, len(members)) + 1):
-                for crashing in range(max(0, fewest - lying), min(crashes_left, len(members) - lying) + 1):
-                    lie, crash = firsts[lying], firsts[lying + crashing] ^ firsts[lying]
-                    grown.append((liars | lie, crashers | crash, liars_left - lying, crashes_left - crashing))
+            additions[model.liars - liars_left, model.crashes - crashes_left] = [
+                firsts[lying] | (firsts[lying + crashing] ^ firsts[lying]) << MAX_NODES
+                for lying in range(min(liars_left, len(members)) + 1)
+                for crashing in range(max(0, fewest - lying), min(crashes_left, len(members) - lying) + 1)
+            ]
+        grown = array("Q")
+        for placed in partial:
+            for more in additions[(placed & _LIARS).bit_count(), (placed >> MAX_NODES).bit_count()]:
+                grown.append(placed | more)
         partial = grown
-    partial.sort(key=lambda placement: (placement[0] & ORIGIN, placement[1] & ORIGIN), reverse=True)
-    return array("I", [nodes for placement in partial for nodes in placement[:2]])
+    ordered, at_origin = array("Q"), ORIGIN | ORIGIN << MAX_NODES
+    for origin in (ORIGIN, ORIGIN << MAX_NODES, 0):
+        ordered.extend(placed for placed in partial if placed & at_origin == origin)
+    return array("I", ordered.tobytes())

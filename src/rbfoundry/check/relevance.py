@@ -1,6 +1,8 @@
 """Which rules can bear on a delivery, and the order in which to decide them. Knows nothing of faults."""
 
 from collections.abc import Sequence
+from functools import reduce
+from operator import or_
 
 from rbfoundry.core.protocol import MAX_RULES, Action, Rule, ranks
 
@@ -12,15 +14,23 @@ def relevant(rules: Sequence[Rule], types: int) -> list[Rule]:
     """
     rules = [rule for rule in rules if all(test.count <= test.senders.bit_count() for test in rule.tests)]
     matters = [0] * types  # by type: the nodes whose sends of it some relevant test counts
+    senders_of = [[rule for rule in rules if rule.type == kind and rule.to] for kind in range(types)]
+    followed = [0] * len(rules)  # by rule: the nodes at which its tests have been followed up
     while True:
-        before = list(matters)
-        for reader in reversed(rules):
+        before = list(followed)
+        for index, reader in enumerate(rules):
             readers = reader.at if reader.action is Action.DELIVER else reader.at & matters[reader.type]
+            if readers == followed[index]:
+                continue
+            followed[index] = readers
+            reaching: dict[int, int] = {}  # by type: the nodes that may send it to one of them
             for kind, _, senders in reader.tests:
-                for rule in rules:
-                    if rule.type == kind and rule.to & readers:
-                        matters[kind] |= rule.at & senders
-        if matters == before:
+                if kind not in reaching:
+                    reaching[kind] = reduce(
+                        or_, [rule.at for rule in senders_of[kind] if rule.to & readers], 0
+                    )
+                matters[kind] |= reaching[kind] & senders
+        if followed == before:
             break
     kept = []
     for rule in rules:

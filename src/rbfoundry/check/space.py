@@ -7,10 +7,11 @@ depend only on the protocol, the model and the reductions, so every process that
 from typing import Any
 
 from rbfoundry.check._native import ffi, lib
-from rbfoundry.check.orders import Order, Orders, best_orders
+from rbfoundry.check.orders import MOST_STATES, Order, Orders, best_orders
 from rbfoundry.check.placements import TooLargeError, placements
 from rbfoundry.check.relevance import merged, relevant, upstream_first
 from rbfoundry.core.accounts import Reduction, weight
+from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule
 
@@ -26,11 +27,18 @@ _WEIGHTS = ffi.new("uint64_t[]", [weight(r, lies=lies) for r in range(MAX_NODES)
 class Space:
     """Raises TooLargeError if there are too many placements, or states would be too wide.
 
-    The full reduction chooses its own `orders` unless it is given some.
+    The full reduction chooses its own `orders` unless it is given some, and raises TimeUpError if that
+    lasts past `deadline`. `best_orders` explains `horizon`.
     """
 
     def __init__(
-        self, protocol: Protocol, model: Model, reduce: Reduction = Reduction.FULL, orders: Orders = ()
+        self,
+        protocol: Protocol,
+        model: Model,
+        reduce: Reduction = Reduction.FULL,
+        orders: Orders = (),
+        deadline: Deadline = NEVER,
+        horizon: int = MOST_STATES,
     ) -> None:
         _require_in_bounds(protocol, model)
         self.protocol = protocol
@@ -55,20 +63,24 @@ class Space:
             raise TooLargeError(
                 f"a state with no reductions takes {self.width} bytes here: the limit is {MAX_LITERAL_WIDTH}"
             )
-        if len(self._placements) * self.width > MAX_INITIAL_BYTES:
+        if self.initial_bytes > MAX_INITIAL_BYTES:
             raise TooLargeError(
                 f"{len(self._placements):,} initial states of {self.width} bytes: "
                 f"the limit is {MAX_INITIAL_BYTES >> 20} MiB in all"
             )
         self.orders: Orders = ()
         if reduce is Reduction.FULL:
-            self.orders = orders or best_orders(native, len(self.rules))
+            self.orders = orders or best_orders(native, len(self.rules), deadline, horizon)
             for branch, order in zip(range(lib.BRANCHES), self.orders, strict=True):
                 lib.space_set_order(native, branch, order)
 
     @property
+    def initial_bytes(self) -> int:
+        return len(self._placements) * self.width
+
+    @property
     def sweeps(self) -> bool:
-        """Whether expanding one state can take as long as a few thousand would otherwise, about 20 ms."""
+        """Whether expanding one state can take as long as a few thousand would otherwise, or longer."""
         return any(order & Order.SWEEP for order in self.orders)
 
 

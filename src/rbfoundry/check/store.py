@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Tally
+from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.verdict import Reason
 
 _UNLIMITED = (1 << 63) - 1
@@ -46,11 +47,24 @@ class Room:
 
 
 class Sink:
-    """Where successors wait until a store takes them. A router sends some elsewhere."""
+    """Where successors wait until a store takes them. A router sends some elsewhere.
 
-    def __init__(self, router: Any = ffi.NULL) -> None:
-        self.native = ffi.gc(ffi.new("Sink *", {"router": router}), lambda sink: lib.free(sink.made.bytes))
+    With a `capacity`, it is out of memory once it holds that many bytes.
+    """
+
+    def __init__(self, router: Any = ffi.NULL, capacity: int = 0) -> None:
+        native = ffi.new("Sink *", {"router": router, "capacity": min(capacity, _UNLIMITED)})
+        self.native = ffi.gc(native, lambda sink: lib.free(sink.made.bytes))
         self._router = router
+
+    def begin_slice(self, most_bytes: int, deadline: Deadline = NEVER) -> None:
+        """Expansion pauses after the state that reaches either limit, until the next slice begins."""
+        native = self.native
+        native.sliced, native.paused, native.allowance, native.pause_at = True, False, most_bytes, deadline.at
+
+    @property
+    def paused(self) -> bool:
+        return bool(self.native.paused)
 
     def take(self) -> bytes:
         if self.native.status != lib.DONE:
@@ -104,10 +118,17 @@ class Store:
 
     def expand(self, low: int, high: int, sink: Sink) -> bytes | None:
         """Generate the successors of the states at positions `low` to `high`. Stops at a violating state."""
-        self._require_stored(low, high)
-        position = ffi.new("uint64_t *", low)
-        status = lib.store_expand(self.native, position, high, sink.native)
-        return self.states(position[0], position[0] + 1) if status == lib.VIOLATION else None
+        return self.expand_slice(range(low, high), sink)[1]
+
+    def expand_slice(self, part: range, sink: Sink) -> tuple[range, bytes | None]:
+        """The same until the sink pauses. Also returns the positions that were expanded."""
+        self._require_stored(part.start, part.stop)
+        position = ffi.new("uint64_t *", part.start)
+        status = lib.store_expand(self.native, position, part.stop, sink.native)
+        if status == lib.NO_MEMORY:
+            raise MemoryError("no memory for more successors")
+        end = position[0]
+        return range(part.start, end), self.states(end, end + 1) if status == lib.VIOLATION else None
 
     def clear(self) -> None:
         """Give the states' memory back. The books stay."""

@@ -34,13 +34,15 @@ class Placing:
         self.take(seat, job_id)
 
     def take(self, seat: Seat, job_id: str) -> None:
-        job = seat.jobs.pop(job_id).job
-        self._backlog.give_back(job)
-        for host in self._seats.values() if isinstance(job, CheckJob) else ():
-            if host.lent_to == seat.stamp.worker and not any(
-                isinstance(order.job, CheckJob) for order in seat.jobs.values()
-            ):
-                host.lent_to = None  # The next director finds its shards there.
+        self._backlog.give_back(seat.jobs.pop(job_id).job)
+
+    def host_died(self, job_id: str, seat: Seat, machine: str, usable: list[Seat], now: float) -> None:
+        """A job that is found to kill its hosts is taken from its director, to be given up."""
+        self.retries.host_died(job_id, seat.stamp.worker, machine, seat.born, now)
+        if (job := self._backlog.get(job_id)) and self._fault(job, usable):
+            for director in usable:
+                if job_id in director.jobs and not director.jobs[job_id].give_up:
+                    self.take(director, job_id)
 
     def delays(self, now: float) -> dict[str, str]:
         """Why each job is held up that is. One whose present try has lasted is not."""
@@ -136,7 +138,7 @@ class Placing:
 
         # The first job of an engineer, or of its kind, does not wait for others that may last for hours.
         owners = self._backlog.owners.keys()
-        busy = sorted((s for s in ready if s.jobs.keys() - owners), key=lambda seat: bool(seat.progress))
+        busy = sorted((s for s in ready if s.jobs.keys() - owners), key=lambda seat: seat.directs)
         idle, shared = with_fewer(1, ready), with_fewer(MOST_JOBS - 1, busy)
         anywhere = idle | shared
 

@@ -253,7 +253,7 @@ class Coordinator:
                 return await self._poll(scheduler, message, peer)
             case m.BorrowHosts():
                 self._plan_soon()
-                return scheduler.lend(message.worker, message.most, time.monotonic())
+                return scheduler.lend(message, time.monotonic())
             case m.Publish():
                 self._publish(message, len(scheduler.seats))
         return None

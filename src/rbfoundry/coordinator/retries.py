@@ -17,6 +17,10 @@ MOST_CRASHES = 2
 SUSPECT_DEATHS, MOST_DEATHS = 2, 8
 LONGEST_REST_SECONDS = 30.0
 """A suspect job rests a second for each death, and this long once it has had the most."""
+GROWTH = 1.05
+"""Each time that a sharded check passes its most states by this factor, one death is forgiven."""
+TOGETHER_SECONDS = 1.0
+"""Hosts that come back within this of each other were lost to one fault."""
 TROUBLED_SECONDS = 3.0
 """A job that has been failing for this long is worth a warning."""
 
@@ -34,11 +38,13 @@ class _History:
     """The workers and machines of each. These deaths had no other job beside them."""
     suspicion: int = 0
     rest_until: float = -math.inf
+    host_died_at: float = -math.inf
 
 
 class Retries:
     def __init__(self) -> None:
         self._jobs: dict[str, _History] = {}
+        self._most_states: dict[str, int] = {}
 
     def note(
         self, job: str, worker: str, machine: str, now: float, setback: Setback | None = None, why: str = ""
@@ -68,6 +74,28 @@ class Retries:
                 most = history.suspicion >= MOST_DEATHS
                 history.rest_until = now + (LONGEST_REST_SECONDS if most else history.suspicion)
 
+    def host_died(self, job: str, worker: str, machine: str, born: float, now: float) -> None:
+        """A worker's process, begun at `born`, has ended while it held a large shard of another's job.
+
+        All the hosts may be restarted once, or lose one machine, for reasons of their own.
+        """
+        is_first = job not in self._jobs
+        history = self._jobs.setdefault(job, _History(now))
+        if (is_first or born >= history.since) and now >= history.host_died_at + TOGETHER_SECONDS:
+            history.deaths = [*history.deaths[-MOST_DEATHS:], (worker, machine)]
+            history.host_died_at = now
+            if len(history.deaths) >= SUSPECT_DEATHS:
+                history.why = (
+                    f"{len(history.deaths)} workers died with its shards: lower their --shard-memory"
+                )
+
+    def grew(self, job: str, states: int) -> None:
+        """Its sharded check has that many states."""
+        if states > GROWTH * self._most_states.get(job, 0):
+            self._most_states[job] = states
+            if history := self._jobs.get(job):
+                history.deaths, history.suspicion = history.deaths[1:], max(history.suspicion - 1, 0)
+
     def is_suspect(self, job: str) -> bool:
         return job in self._jobs and self._jobs[job].suspicion >= SUSPECT_DEATHS
 
@@ -76,6 +104,7 @@ class Retries:
 
     def keep(self, is_open: Callable[[str], bool]) -> None:
         self._jobs = {job: history for job, history in self._jobs.items() if is_open(job)}
+        self._most_states = {job: states for job, states in self._most_states.items() if is_open(job)}
 
     def choose(self, job: str, free: Mapping[str, str], now: float, ending: bool = False) -> str | None:
         """`free` gives each worker's machine, best worker first. One that has not had the job goes before.

@@ -34,16 +34,19 @@ from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Stamp, scope_of
 from rbfoundry.coordinator.backlog import Backlog
+from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
 from rbfoundry.net import timing
-from rbfoundry.net.messages import JobReport, Lead, Orders, Overview, Poll, SearchOrder
+from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Overview, Poll, SearchOrder
 
 MEMORY_SECONDS = 4.0
 """How far back an engineer's recent share of the workers looks."""
 MOST_SHOWN, MOST_WARNINGS = 1000, 5
+LARGE_SHARD_BYTES = 64 << 20
+"""A smaller one cannot be what ran its worker out of memory."""
 _SERIAL_BITS = 32
 
 
@@ -56,6 +59,7 @@ class Scheduler:
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
         self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
+        self._loans = Loans(self.seats)
         self._ledger: str | None = None
         self._strays: dict[str, Seat] = {}
         """Workers that use another ledger."""
@@ -85,6 +89,8 @@ class Scheduler:
         self._ledger, self._withdrawn = changes.ledger, frozenset(changes.withdrawn)
         self.searches.update(changes)
         self.backlog.update(changes, now)
+        for job_id in (job_id for job_id, job in changes.jobs.items() if job is None):
+            self._loans.end(job_id)
         for stamp in changes.leases:
             self.seats.setdefault(stamp.worker, Seat(stamp, now))
         if not self.informed:
@@ -103,9 +109,11 @@ class Scheduler:
         if seat is None or seat.stamp != stamp:
             self._strays.pop(stamp.worker, None)
             self.lose(stamp.worker)
-            if seat and seat.lost_with and seat.stamp.life != stamp.life:
-                self._placing.retries.died(seat.lost_with[1], stamp.worker, seat.lost_with[0], now)
-            seat = self.seats[stamp.worker] = Seat(stamp, now)
+            born = seat.born if seat else -math.inf
+            if seat and seat.stamp.life != stamp.life:
+                self._note_death(seat)
+                born = now
+            seat = self.seats[stamp.worker] = Seat(stamp, now, born=born)
         if seat.poll is None:
             seat.number = 0
         was_ready = seat.is_ready(now)
@@ -121,11 +129,20 @@ class Scheduler:
             news |= self._hear_of_job(seat, job_id, report)
         return seat, news
 
+    def _note_death(self, seat: Seat) -> None:
+        if seat.lost_with:
+            self._placing.retries.died(seat.lost_with[1], seat.stamp.worker, seat.lost_with[0], self._now)
+        elif seat.lost_hosting:
+            self._placing.host_died(
+                seat.lost_hosting[1], seat, seat.lost_hosting[0], self._usable(), self._now
+            )
+
     def _hear_of_job(self, seat: Seat, job_id: str, report: JobReport) -> bool:
         """Returns whether this has freed the seat of it. A stored job ends only when the ledger says so."""
         if job_id not in seat.jobs or seat.jobs[job_id].handed != report.handed:
             return False
         job = seat.jobs[job_id].job
+        self._placing.retries.grew(job_id, report.progress.get("states", 0))
         if report.setback:
             self._placing.hand_back(seat, job_id, report, self._now)
         elif not report.done and isinstance(job, ProveJob):
@@ -143,32 +160,21 @@ class Scheduler:
             if cell := self.searches.active.get(seat.search or ""):
                 cell.losses += 1
             if seat.poll:
-                is_guest = seat.lent_to not in (None, worker)
-                seat.lost_with = None if is_guest else (seat.machine, tuple(seat.jobs))
+                hosted, is_large = self._loans.job_on(seat), seat.poll.shard[1] >= LARGE_SHARD_BYTES
+                seat.lost_with = (seat.machine, tuple(seat.jobs)) if hosted is None else None
+                seat.lost_hosting = (seat.machine, hosted) if hosted and is_large else None
             seat.poll, seat.lent_to = None, None
             self._take_work(seat)
 
-    def lend(self, borrower: str, most: int, now: float) -> list[str]:
-        """Reserve hosts for a sharded check, and return their addresses. Those that it has, it keeps."""
-        own = [seat for seat in self.seats.values() if seat.lent_to == borrower]
-        usable = self._usable()
-        free = [seat for seat in usable if seat.lent_to is None]
-        free.sort(
-            key=lambda seat: (
-                not (seat.poll and seat.poll.has_shard),
-                seat.stamp.worker != borrower,
-                bool(seat.jobs),
-                seat.stamp.worker,
-            )
-        )
-        if any(cell.needs.searching for cell in self.searches.active.values()):
-            free = free[: max(0 if own else 1, len(free) - len(usable) // 2)]
-        hosts = [*own, *free][:most]
-        for seat in own:
-            seat.lent_to = None
-        for seat in hosts:
-            seat.lent_to, seat.lent_at = borrower, now
-        return [seat.address for seat in hosts]
+    def lend(self, ask: BorrowHosts, now: float) -> list[str]:
+        """Reserve hosts for a sharded check, and return their addresses."""
+        job = self.backlog.get(ask.job)
+        engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
+        self._review_loans(now)
+        return self._loans.lend(ask, engineer, self._usable(), now)
+
+    def _review_loans(self, now: float) -> None:
+        self._loans.review(any(cell.needs.searching for cell in self.searches.active.values()), now)
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
@@ -183,6 +189,7 @@ class Scheduler:
             return []
         self._planned = False
         self._drop_the_absent()
+        self._review_loans(now)
         usable = self._usable()
         self._staffed_at = now if usable else self._staffed_at
         self.searches.review(len(usable))
@@ -238,11 +245,7 @@ class Scheduler:
         return Overview(
             searching={cell.scope: cell.workers for cell in cells if cell.workers},
             confirming=frozenset(islice(closing, MOST_SHOWN)),
-            running={
-                job_id: seat.progress if isinstance(order.job, CheckJob | ProveJob) else {}
-                for seat in present
-                for job_id, order in seat.jobs.items()
-            },
+            running={job_id: seat.report(job_id).progress for seat in present for job_id in seat.jobs},
             workers=tuple(
                 WorkerStatus(s.stamp.worker, doing, s.stamp.epoch, now - s.heard, s.checked, s.address)
                 for s, doing in listed
@@ -311,8 +314,6 @@ class Scheduler:
         for seat in list(self.seats.values()):
             if seat.poll and self._now - seat.heard > timing.SILENT:
                 self.lose(seat.stamp.worker)
-            if self._now - seat.lent_at > timing.LOAN:
-                seat.lent_to = None
             if self._now - seat.heard > timing.LEASE:
                 self._fenced[seat.stamp.worker] = seat.stamp.epoch
                 self._expired.append(self.seats.pop(seat.stamp.worker).stamp)

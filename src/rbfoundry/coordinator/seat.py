@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import dataclass, field
-from typing import Any
 
 from rbfoundry.catalog.records import Stamp
 from rbfoundry.net import timing
@@ -33,9 +32,13 @@ class Seat:
     """When it was last given one that a request waits for."""
     lost_with: tuple[str, tuple[str, ...]] | None = None
     """While it is absent, its machine and the jobs that it had. None if it hosted another's shard."""
+    lost_hosting: tuple[str, str] | None = None
+    """While it is absent, its machine and the job of another worker of which it held a large shard."""
     lent_to: str | None = None
-    """The worker for whose sharded check it is a host, as of `lent_at`."""
+    """The subject of the sharded check for which it has been a host since `lent_at`."""
     lent_at: float = 0.0
+    born: float = -math.inf
+    """When its process was seen to have started again, if it was."""
 
     orders: Orders = field(default_factory=Orders)
     number: int = 0
@@ -50,8 +53,13 @@ class Seat:
         return self.address.rpartition(":")[0]
 
     @property
-    def progress(self) -> dict[str, Any]:
-        return self.poll.progress if self.poll else {}
+    def shard(self) -> str:
+        """The subject of the shard that it holds, if any."""
+        return self.poll.shard[0] if self.poll else ""
+
+    @property
+    def directs(self) -> bool:
+        return any(self.report(job_id).progress for job_id in self.jobs)
 
     @property
     def trouble(self) -> str:

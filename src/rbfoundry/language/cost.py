@@ -1,21 +1,25 @@
 """What a protocol costs: its messages and steps, and whether liars can make it send without limit.
 
-`steps` is the worst case over placements of silent nodes. All placements run at once, each in its own
+`steps` is the worst case over placements of silent nodes. Many placements run at once, each in its own
 bit (a lane) of a Python integer.
 """
 
 import itertools
+from array import array
 from collections.abc import Iterator
 from functools import lru_cache
 from math import comb
 from typing import NamedTuple
 
+from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Action, Protocol, Rule, Test, ranks
 
 MAX_PLACEMENTS = 1_000_000
 MAX_FLOOD_TRIES = 100_000
+LANES = 1 << 15
+"""A run keeps a bit of each for every rule and every inbox at every node, so this bounds its memory."""
 
 
 class Cost(NamedTuple):
@@ -23,16 +27,36 @@ class Cost(NamedTuple):
     steps: int | None
 
 
-def cost(protocol: Protocol, model: Model) -> Cost:
-    """Raises InputError if there are more than MAX_PLACEMENTS different placements to try."""
-    every_lane, alive = _lanes(protocol.classes(), model.f)
-    steps: int | None = None
-    sent: dict[tuple[int, int], int] = {}  # (sender, type) -> receivers, in lane 0, which has no silent node
-    for number, delivered in enumerate(_rounds(protocol, every_lane, alive, sent)):
-        if steps is None and delivered == alive:
-            steps = number
-    messages = sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items())
-    return Cost(messages, steps)
+def cost(protocol: Protocol, model: Model, deadline: Deadline = NEVER) -> Cost:
+    """Raises InputError if there are more than MAX_PLACEMENTS different placements to try, or TimeUpError."""
+    slowest: int | None = 0
+    sent: dict[tuple[int, int], int] = {}
+    for index, (every_lane, alive) in enumerate(_lanes(protocol.classes(), model.f)):
+        steps = None
+        for number, delivered in enumerate(
+            _rounds(protocol, every_lane, alive, {} if index else sent, deadline)
+        ):
+            if steps is None and delivered == alive:
+                steps = number
+        slowest = None if slowest is None or steps is None else max(slowest, steps)
+    return Cost(_count(sent), slowest)
+
+
+def messages_of(protocol: Protocol) -> int:
+    """The part of the cost that needs no placements, and so is always quick."""
+    sent: dict[tuple[int, int], int] = {}
+    for _ in _rounds(protocol, 1, [1] * protocol.n, sent, NEVER):
+        pass
+    return _count(sent)
+
+
+def require_few_placements(protocol: Protocol, model: Model) -> None:
+    """Refuse at once what `cost` would."""
+    _lanes(protocol.classes(), model.f)
+
+
+def _count(sent: dict[tuple[int, int], int]) -> int:
+    return sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items())
 
 
 def floodable(protocol: Protocol, model: Model) -> bool:
@@ -78,23 +102,30 @@ def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator
 
 
 @lru_cache(maxsize=256)
-def _lanes(classes: tuple[int, ...], f: int) -> tuple[int, list[int]]:
-    """The set of all lanes, and for each rank the lanes in which it is not silent."""
+def _lanes(classes: tuple[int, ...], f: int) -> list[tuple[int, list[int]]]:
+    """For each run: the set of all its lanes, and for each rank the lanes in which it is not silent.
+
+    The first lane of the first run has no silent node.
+    """
     n = sum(part.bit_count() for part in classes)
     if len(classes) == n and sum(comb(n - 1, silent) for silent in range(f + 1)) > MAX_PLACEMENTS:
         raise _too_many(n, f)
-    placements = [0]
+    placements = array("Q", [0])
     for part in classes[1:]:
         members = ranks(part)
         firsts = [part & ((2 << rank) - 1) for rank in members]
-        placements += [
-            placement | silent for placement in placements for silent in firsts[: f - placement.bit_count()]
-        ]
+        for placement in placements[:]:
+            for silent in firsts[: f - placement.bit_count()]:
+                placements.append(placement | silent)
         if len(placements) > MAX_PLACEMENTS:
             raise _too_many(n, f)
-    rows = "".join([f"{placement:0{n}b}" for placement in reversed(placements)])
-    every_lane = (1 << len(placements)) - 1
-    return every_lane, [every_lane & ~int(rows[n - 1 - rank :: n], 2) for rank in range(n)]
+    runs = []
+    for start in range(0, len(placements), LANES):
+        some = placements[start : start + LANES]
+        rows = "".join([f"{placement:0{n}b}" for placement in reversed(some)])
+        every_lane = (1 << len(some)) - 1
+        runs.append((every_lane, [every_lane & ~int(rows[n - 1 - rank :: n], 2) for rank in range(n)]))
+    return runs
 
 
 def _too_many(n: int, f: int) -> InputError:
@@ -105,9 +136,16 @@ def _too_many(n: int, f: int) -> InputError:
 
 
 def _rounds(
-    protocol: Protocol, every_lane: int, alive: list[int], sent: dict[tuple[int, int], int]
+    protocol: Protocol,
+    every_lane: int,
+    alive: list[int],
+    sent: dict[tuple[int, int], int],
+    deadline: Deadline,
 ) -> Iterator[list[int]]:
-    """Run in rounds until nothing changes. Yields, after each, the lanes in which each rank has delivered."""
+    """Run in rounds until nothing changes. Yields, after each, the lanes in which each rank has delivered.
+
+    `sent` gets the receivers of each sender and type in the first lane.
+    """
     n, classes = protocol.n, protocol.classes()
     # Interchangeable nodes get the same messages, so each class has one inbox: [type][sender] -> lanes.
     inboxes = [[[0] * n for _ in protocol.types] for _ in classes]
@@ -118,6 +156,8 @@ def _rounds(
     while True:
         firing: list[tuple[Rule, int, int]] = []
         for slot, (rule, index) in enumerate(work):
+            if not slot % 256:
+                deadline.require_time()
             lanes, news = every_lane, 0
             for kind, _, _ in rule.tests:
                 news |= changed[kind]

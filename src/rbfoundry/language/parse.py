@@ -45,6 +45,11 @@ def parse(text: str, model: Model) -> Protocol:
     """The protocol that `text` means under `model`. Raises SourceError, with the line and column."""
     if len(text) > MAX_SOURCE:
         raise SourceError(f"the protocol is longer than the limit of {MAX_SOURCE:,} characters")
+    return parse_of_any_length(text, model)
+
+
+def parse_of_any_length(text: str, model: Model) -> Protocol:
+    """For a text that was printed from a protocol, and may be longer than the file that it came from."""
     numbered = (Line(number, line) for number, line in enumerate(_NEWLINE.split(text), 1))
     lines = [line for line in numbered if line.token]
     if not lines:

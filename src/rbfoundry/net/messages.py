@@ -92,6 +92,7 @@ class JobReport(Struct, array_like=True, frozen=True):
     undecided: bool = False
     computed: float = 0.0
     still: float = 0.0
+    progress: dict[str, Any] = {}
 
 
 class Orders(Struct, array_like=True, frozen=True):
@@ -114,7 +115,8 @@ class Poll(Message, frozen=True):
 
     `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
-    ledger that it writes to, and the newest epoch that it has heard of.
+    ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
+    that it holds, and its bytes.
     """
 
     stamp: Stamp
@@ -125,8 +127,7 @@ class Poll(Message, frozen=True):
     holding: tuple[str, ...] = ()
     work: dict[str, Work] = {}
     jobs: dict[str, JobReport] = {}
-    has_shard: bool = False
-    progress: dict[str, Any] = {}
+    shard: tuple[str, int] = ("", 0)
     stalled: str = ""
     lead: Lead = Lead()
 
@@ -153,10 +154,17 @@ class Polled(Struct, array_like=True, frozen=True):
 
 
 class BorrowHosts(Message, frozen=True):
-    """Reserve up to `most` workers as shard hosts, for as long as it keeps asking."""
+    """Reserve up to `most` workers as shard hosts, for as long as it keeps asking.
+
+    `subject` names the state space, which is part of `job`. With `most` at 0 it reserves none, and asks only
+    who holds its shards. A `firm` loan is for a check that has run out of memory on fewer.
+    """
 
     worker: str
     most: int
+    job: str = ""
+    subject: str = ""
+    firm: bool = False
 
 
 class Publish(Message, frozen=True):

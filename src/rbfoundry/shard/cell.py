@@ -71,14 +71,18 @@ class Cell:
             self._noticed = end
 
     def expand(self, frontier: Frontier, most: int, router: Router) -> tuple[int, bytes | None]:
-        """Expand up to `most` states. Returns how many, and any violating one. Arrivals must be noticed."""
+        """Expand up to `most` states, or until the sink pauses. Arrivals must be noticed.
+
+        Returns how many, and any violating one.
+        """
         done, violation = 0, None
-        while frontier and done < most and violation is None:
+        while frontier and done < most and violation is None and not router.sink.paused:
             taken, posted = frontier.take(most - done), router.posted
-            violation = self.store.expand(taken.start, taken.stop, router.sink)
-            done += len(taken)
+            expanded, violation = self.store.expand_slice(taken, router.sink)
+            frontier.put_back(taken[len(expanded) :])
+            done += len(expanded)
             if frontier is self.arrivals or router.posted > posted:
-                self._add_to_border(taken, most)
+                self._add_to_border(expanded, most)
         self.store.insert(router.sink.take())
         self.notice(self.interior)
         return done, violation
@@ -90,13 +94,17 @@ class Cell:
         self.debts = {part: self.debts.get(part, 0) | as_bits for part in self.border}
 
     def repay(self, router: Router) -> int:
-        """Expand one slice again, for the ranges that are owed it. Returns its size."""
+        """Expand one slice again, for the ranges that are owed it. Returns how many states it got through."""
         part, ranges = self.debts.popitem()
         router.serve(ranges)
         with self._off_the_books():
-            self.store.expand(part.start, part.stop, router.sink)
+            paid, _ = self.store.expand_slice(part, router.sink)
         router.sink.take()
-        return len(part)
+        if rest := part[len(paid) :]:  # From now on the two owe different ranges, so they are two slices.
+            self.border[self.border.index(part)] = paid
+            self.border.append(rest)
+            self.debts[rest] = ranges
+        return len(paid)
 
     def pack(self, slice_states: int) -> None:
         """Compress all but the border, and close the store to new states. Nothing may be waiting or owed."""

@@ -46,7 +46,8 @@ from rbfoundry.shard.progress import Progress
 MAX_SHARDS = MAX_RANGES // 4
 SECONDS_BETWEEN_POLLS_PER_MEMBER = 0.0015
 SECONDS_BETWEEN_MOVES = 0.1
-MAX_TENURES = 40
+MAX_TENURES = 250
+"""A label has one byte for a tenure."""
 SECONDS_TO_REINDEX_A_STATE = 1e-7
 
 
@@ -56,6 +57,7 @@ class _Watch:
 
     heard_at: float
     assigned_at: float
+    lent_at: float
     report: Report | None = None
 
     @property
@@ -74,9 +76,10 @@ class _Audit:
 
 
 class Director:
-    """`workers` may be replaced at any time. `identity` is unique, and higher for a later appointment.
+    """`workers` may be replaced at any time, and a member that stays out of them is let go.
 
-    `split` is for the first plan. A check that is already running keeps its own.
+    `identity` is unique, and higher for a later appointment. `split` is for the first plan. A check
+    that is already running keeps its own.
     """
 
     def __init__(
@@ -107,6 +110,7 @@ class Director:
         self._lost: set[int] = set()
         self._latest_known = identity
         self._polls = 0
+        self._is_deserted = False
         self._begin_by = timing.gather
         self._audit: _Audit | None = None
         self._now: float | None = None
@@ -135,6 +139,7 @@ class Director:
         self._clock += min(max(now - (now if self._now is None else self._now), 0), self._timing.silence / 10)
         self._now = now
         if self._clock - self._heard_at > self._timing.abandon:
+            self._is_deserted = True
             self.stop(Reason.LOST, f"no worker has held a shard for {self._timing.abandon:g} s")
             return []
         outgoing = self._replan() if self.plan else self._begin()
@@ -155,6 +160,8 @@ class Director:
 
     def dismiss(self) -> Outgoing:
         """Let the workers drop their shards. Those that a later director has taken over ignore this."""
+        if self._is_deserted:  # They may be alive and out of its reach, and the next director wants them.
+            return []
         members = [member.address for member in self.plan.members] if self.plan else []
         return [
             (address, End(self._check, self._epoch)) for address in dict.fromkeys([*self.workers, *members])
@@ -191,14 +198,16 @@ class Director:
             address: refusal.reason for address, refusal in self._refusals.items() if not refusal.for_now
         }
         waiting = set(self.workers[:MAX_SHARDS]) - self._offers.keys() - unfit.keys()
-        if waiting and self._clock < self._begin_by:
+        plans = [offer.plan for offer in self._offers.values() if offer.plan]
+        # One that joins late gets no share of a first plan, so a worker that says "not yet" has more time.
+        extra = 3 * self._timing.silence if not plans and waiting & self._refusals.keys() else 0.0
+        if waiting and self._clock < self._begin_by + extra:
             return []
         if not self._offers:
             if not waiting:
                 reason = next(iter(unfit.values()), "none is running")
                 self.ending = Stopped(Reason.LOST, f"no worker can hold a shard: {reason}")
             return []
-        plans = [offer.plan for offer in self._offers.values() if offer.plan]
         self._latest_known = max([self._latest_known, *(plan.epoch.director for plan in plans)])
         self.plan = max(plans, key=lambda plan: plan.epoch, default=None)
         self._epoch = Epoch(
@@ -212,16 +221,29 @@ class Director:
         if self.plan is None or self._clock < self._replan_at:
             return []
         self._replan_at = self._clock + self._poll_interval
-        lost = self._lost | self._silent() | self._cut_off()
+        recalled = self._recalled(self.plan)
+        ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
+        lost = self._lost | self._silent() | self._cut_off() | {member.life for member in recalled}
+        return ends + self._replace(self.plan, lost)
+
+    def _recalled(self, plan: Plan) -> list[Member]:
+        """A new coordinator may leave a worker out of the loan for a moment, which must cost no states."""
+        lent = set(self.workers)
+        for member in plan.members:
+            if member.address in lent:
+                self._watches[member.life].lent_at = self._clock
+        return [m for m in plan.members if self._clock - self._watches[m.life].lent_at > self._timing.silence]
+
+    def _replace(self, plan: Plan, lost: set[int]) -> Outgoing:
         if not lost and not self._offers:
-            return self._rebalance(self.plan)
-        survivors = [member for member in self.plan.members if member.life not in lost]
+            return self._rebalance(plan)
+        survivors = [member for member in plan.members if member.life not in lost]
         newcomers, outcasts = self._sort_offers(survivors)
         if not survivors and not newcomers:
             self._lost = lost
             return [(offer.address, End(self._check, self._epoch)) for offer in outcasts]
         if not lost and not newcomers:
-            return self._cast_out(self.plan, outcasts)
+            return self._cast_out(plan, outcasts)
         self._fenced |= lost
         return self._announce(survivors + newcomers, outcasts)
 
@@ -294,7 +316,9 @@ class Director:
         self._move_at = self._clock + max(SECONDS_BETWEEN_MOVES, 1.5 * self._poll_interval)
         self._lost.clear()
         self._audit = None
-        self._watches = {m.life: self._watches.get(m.life) or _Watch(self._clock, 0.0) for m in members}
+        self._watches = {
+            m.life: self._watches.get(m.life) or _Watch(self._clock, 0.0, self._clock) for m in members
+        }
         for watch in self._watches.values():
             watch.assigned_at = self._clock
         assigned: Outgoing = [(member.address, Assign(self._check, member.life, plan)) for member in members]

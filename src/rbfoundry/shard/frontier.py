@@ -14,6 +14,7 @@ class Frontier:
         self.intervals: deque[range] = deque()
         self._reserve = reserve
         self._size = 0
+        self._goes_deep = False
 
     def __len__(self) -> int:
         return self._size
@@ -25,7 +26,8 @@ class Frontier:
 
     def take(self, most: int) -> range:
         """Remove up to `most` adjacent positions. The frontier must not be empty."""
-        if self._size > self._reserve:
+        self._goes_deep = self._size > self._reserve
+        if self._goes_deep:
             newest = self.intervals.pop()
             taken, left = newest[-most:], newest[:-most]
             self.intervals.extend([left] if left else [])
@@ -35,3 +37,12 @@ class Frontier:
             self.intervals.extendleft([left] if left else [])
         self._size -= len(taken)
         return taken
+
+    def put_back(self, rest: range) -> None:
+        """Return the end of what was taken last."""
+        if rest and self._goes_deep:
+            self.add(rest)
+        elif rest:
+            joins = bool(self.intervals) and self.intervals[0].start == rest.stop
+            self.intervals.appendleft(range(rest.start, self.intervals.popleft().stop) if joins else rest)
+            self._size += len(rest)

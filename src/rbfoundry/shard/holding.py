@@ -10,6 +10,7 @@ import numpy as np
 
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import Room
+from rbfoundry.core.deadline import Deadline
 from rbfoundry.shard.books import WIRE, Books, new_tallies
 from rbfoundry.shard.cell import Cell
 from rbfoundry.shard.plan import Plan
@@ -18,8 +19,10 @@ from rbfoundry.shard.router import Router
 SLICE_STATES = 16_384
 SENDING_SLICE_STATES = 4096
 """Where most successors travel, a whole slice would swell the outboxes."""
-SWEEPING_SLICE_STATES = 32
-"""A swept state can take 20 ms, and a shard must answer polls between slices."""
+SLICE_BYTES = 4 << 20
+"""Of successors. A state has two in most spaces, but thousands in some."""
+SEEDING_BYTES = 16 << 20
+"""Seeding one cell goes through all the initial states. This much of that is a slice."""
 RESERVE_STATES = 32_000
 SMALL_SLICES = 8
 """So few states are not worth packing, and are expanded again without delay."""
@@ -28,7 +31,10 @@ THIN_BORDER = 8
 
 
 class Holding:
-    """Does nothing until it is given a plan."""
+    """Does nothing until it is given a plan.
+
+    A slice ends after `slice_states`, `slice_bytes` of successors or `slice_seconds`, whichever comes first.
+    """
 
     def __init__(
         self,
@@ -37,6 +43,8 @@ class Holding:
         max_bytes: int,
         slice_states: int = SLICE_STATES,
         reserve: int = RESERVE_STATES,
+        slice_bytes: int = SLICE_BYTES,
+        slice_seconds: float | None = None,
     ) -> None:
         self.space = space
         self.room = Room(max_bytes)
@@ -45,7 +53,9 @@ class Holding:
         self.owed = 0
         """How many stored states must be expanded again for new cells."""
         self._life = life
-        self._slice_states = min(slice_states, SWEEPING_SLICE_STATES) if space.sweeps else slice_states
+        self._slice_states = slice_states
+        self._slice_bytes, self._slice_seconds = slice_bytes, slice_seconds
+        self._unseeded: list[Cell] = []
         self._reserve = reserve
         self._tenures = b""
         self._router: Router | None = None
@@ -78,7 +88,7 @@ class Holding:
 
     @property
     def has_work(self) -> bool:
-        return self.owed > 0 or bool(self.queue())
+        return self.owed > 0 or bool(self._unseeded or self.queue())
 
     @property
     def unsent_bytes(self) -> int:
@@ -110,9 +120,11 @@ class Holding:
         adopted = [index for index in plan.ranges_of(self._life) if index not in self.cells]
         for index in adopted:
             self.cells[index] = Cell(index, len(plan.owners), self.space, self.room, self._reserve)
-        self._router = Router(plan, self.space.width, {index: c.store for index, c in self.cells.items()})
-        for index in adopted:
-            self.seed(self.cells[index])
+        stores = {index: cell.store for index, cell in self.cells.items()}
+        self._router = Router(plan, self.space.width, stores, self.room.size // 2 + 2 * SLICE_BYTES)
+        self._unseeded = [cell for cell in self._unseeded if not moved[cell.index]]
+        self._unseeded += [self.cells[index] for index in adopted]
+        self._seed_some()
 
     def seed(self, cell: Cell) -> None:
         cell.seed(self.router)
@@ -123,6 +135,11 @@ class Holding:
 
     def work(self) -> int:
         """Expand about a slice of states, and return how many."""
+        if self._unseeded:
+            self._seed_some()
+            return 0
+        sink = self.router.sink
+        sink.begin_slice(self._slice_bytes, Deadline(self._slice_seconds))
         if self.owed and (self.sends_little or not self.frontier):
             return self._repay()  # a long pass waits for a lull, so that it can serve several losses
         self.router.serve(None)
@@ -133,7 +150,7 @@ class Holding:
             self._slice_states if self.sends_little else min(self._slice_states, SENDING_SLICE_STATES)
         )
         for cell, frontier in turns:
-            if frontier and left and self.violation is None:
+            if frontier and left and self.violation is None and not sink.paused:
                 done, self.violation = cell.expand(frontier, left, self.router)
                 left -= done
         self._packing_delay = max(0, self._packing_delay - (most - left))
@@ -154,10 +171,16 @@ class Holding:
         ever = sum(cell.store.books.generated.states for cell in cells)
         return Books(generated.astype(WIRE).tobytes(), held.tobytes(), ever, self.stored)
 
+    def _seed_some(self) -> None:
+        count, self._queue = 1 + SEEDING_BYTES // max(self.space.initial_bytes, 1), None
+        now, self._unseeded = self._unseeded[:count], self._unseeded[count:]
+        for cell in now:
+            self.seed(cell)
+
     def _repay(self) -> int:
         done = 0
         for cell in self.cells.values():
-            while cell.debts and done < self._slice_states:
+            while cell.debts and done < self._slice_states and not self.router.sink.paused:
                 done += cell.repay(self.router)
         self.owed -= done
         self._pack_finished()

@@ -11,6 +11,7 @@ from rbfoundry.shard.messages import (
     Batch,
     Bundle,
     End,
+    Found,
     Gone,
     Invite,
     Job,
@@ -18,6 +19,7 @@ from rbfoundry.shard.messages import (
     Outgoing,
     Poll,
     Refusal,
+    Seek,
     Timing,
     ToHost,
 )
@@ -25,8 +27,12 @@ from rbfoundry.shard.relay import ARRIVED, Relay
 from rbfoundry.shard.shard import Shard
 
 
+class NotReadyError(Exception):
+    """The shard's state space is still being built."""
+
+
 class Host:
-    """`open_shard` makes a shard with a life never used before."""
+    """`open_shard` makes a shard with a life never used before. It may raise NotReadyError."""
 
     def __init__(self, open_shard: Callable[[Job], Shard], timing: Timing) -> None:
         self.shard: Shard | None = None
@@ -34,6 +40,13 @@ class Host:
         self._timing = timing
         self._directed_at = 0.0
         self._relay = Relay()
+        self._job: Job | None = None
+        self._subject = ""
+
+    @property
+    def subject(self) -> str:
+        """That of the job whose shard it holds, if any."""
+        return self._subject if self.shard else ""
 
     def receive(self, message: ToHost, now: float) -> Outgoing:
         if not isinstance(message, Bundle):
@@ -46,8 +59,11 @@ class Host:
                 self._relay.forward(address, batch)
         return outgoing
 
-    def _receive(self, message: Invite | Assign | Poll | End | Batch, now: float) -> Outgoing:
+    def _receive(self, message: Seek | Invite | Assign | Poll | End | Batch, now: float) -> Outgoing:
         shard = self.shard if self.shard and self.shard.check == message.check else None
+        if isinstance(message, Seek):
+            job = self._job if self.shard and self.shard.plan and self._subject == message.check else None
+            return [(message.reply_to, Found(message.check, job))] if job else []
         if isinstance(message, Invite):
             return [(message.reply_to, self._answer(message, now))]
         if isinstance(message, End):
@@ -88,7 +104,8 @@ class Host:
 
     def _answer(self, invite: Invite, now: float) -> Offer | Refusal:
         if self.shard and self.shard.check != invite.check:
-            if now - self._directed_at < self._timing.resend:
+            # States are kept for as long as a lost director's successor may take to come.
+            if self._is_directed(now) if self.shard.plan else now - self._directed_at < self._timing.resend:
                 return Refusal(
                     invite.check, invite.address, "it holds a shard of another check", for_now=True
                 )
@@ -96,7 +113,9 @@ class Host:
         if self.shard is None:
             try:
                 self.shard = self._open_shard(invite.job)
-                self._relay = Relay()
+                self._relay, self._job, self._subject = Relay(), invite.job, invite.job.subject
+            except NotReadyError:
+                return Refusal(invite.check, invite.address, "it is building the state space", for_now=True)
             except (InputError, MemoryError) as error:
                 return Refusal(invite.check, invite.address, str(error), for_now=False)
         if self.shard.plan is None:

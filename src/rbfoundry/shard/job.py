@@ -1,52 +1,41 @@
-"""Between a protocol and its shards: the job that names its state space, and the verdict at the end.
+"""Between a protocol and its shards: the job that names its state space.
 
 A job travels as text, so a worker builds its state space only from what its own parser has accepted.
 """
 
-from contextlib import suppress
 from dataclasses import replace
 
-from msgspec import structs
-
 from rbfoundry.check import build_id
-from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.check.orders import Order
 from rbfoundry.check.space import Space
-from rbfoundry.core.accounts import Accounts, Reduction
+from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.parse import parse
+from rbfoundry.language.parse import parse_of_any_length
 from rbfoundry.language.printer import action_text, render, trigger_text
-from rbfoundry.shard.key import choose_split
+from rbfoundry.language.tokens import is_name
 from rbfoundry.shard.messages import Job
-from rbfoundry.shard.plan import Split
 
 
-def job_for(protocol: Protocol, model: Model, reduce: Reduction) -> Job:
-    """One rule a line: `render` would regroup them, and the count of states depends on their order."""
-    lines = [f"{trigger_text(protocol, r.at, r.tests)}: {action_text(protocol, r)}\n" for r in protocol.rules]
-    job = Job(render(replace(protocol, rules=())) + "".join(lines), model, reduce, build_id())
-    with suppress(InputError):  # the workers will say what is wrong with it
-        job = structs.replace(job, orders=tuple(map(int, open_space(job).orders)))
-    return job
+def draft_job(protocol: Protocol, model: Model, reduce: Reduction, owner: str = "") -> Job:
+    """A job whose orders are still to be chosen.
+
+    It has one rule a line: `render` would regroup them, and the count of states depends on their order. That
+    repeats their triggers, so short names keep it under a megabyte.
+    """
+    roles = (r._replace(name=f"r{at}") if is_name(r.name) else r for at, r in enumerate(protocol.roles))
+    types = tuple(f"T{kind}" for kind in range(len(protocol.types)))
+    short = replace(protocol, name="p", types=types, roles=tuple(roles))
+    lines = [f"{trigger_text(short, r.at, r.tests)}: {action_text(short, r)}\n" for r in short.rules]
+    source = render(replace(short, rules=())) + "".join(lines)
+    if parse_of_any_length(source, model).rules != protocol.rules:
+        raise ValueError("the text for the shards does not read back as the protocol's rules")
+    return Job(source, model, reduce, build_id(), owner=owner)
 
 
 def open_space(job: Job) -> Space:
     if job.build != build_id():
         raise InputError(f"its checker is build {build_id()}: expected {job.build}")
-    return Space(parse(job.source, job.model), job.model, job.reduce, tuple(map(Order, job.orders)))
-
-
-def split_for(job: Job, shards: int) -> Split:
-    """A space that is refused needs no key: the workers will say what is wrong with it."""
-    try:
-        return choose_split(open_space(job), max(shards, 1))
-    except InputError:
-        return Split()
-
-
-def verdict_of(job: Job, ending: Accounts | bytes | Stopped, states: int) -> Verdict:
-    """Balance the accounts, or build and replay the trace to a violating state."""
-    return conclude(parse(job.source, job.model), job.model, job.reduce, ending, states=states)
+    protocol = parse_of_any_length(job.source, job.model)
+    return Space(protocol, job.model, job.reduce, tuple(map(Order, job.orders)))

@@ -4,6 +4,7 @@ The states that agree on them form a *region*, and a step inside a region needs 
 on a small sample, and affects speed alone: under any key, equal states have the same range.
 """
 
+import time
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,8 @@ STATES_PER_REGION = 8
 """With fewer than this, there is little to gain."""
 _BEAM = 1280
 _SAMPLE_BYTES = 16 << 20
+_LEVEL_BYTES = 2 << 20
+_SAMPLE_CPU_SECONDS = 2.0
 _MAX_DEPTH = 400
 _RAREST = 0.03
 _MEASURABLE_BITS = 4.0
@@ -42,7 +45,10 @@ def choose_split(space: Space, shards: int) -> Split:
     """A large space that has good regions gets more ranges, whose smaller indexes suit the cache."""
     if space.sweeps:  # A sample would cost as much as the check, and so few states are cheap to send.
         return Split()
-    sample = sample_of(space)
+    try:
+        sample = sample_of(space)
+    except MemoryError:  # One state alone has more successors than a sample may hold.
+        return Split()
     for each in (MORE_RANGES_PER_SHARD, RANGES_PER_SHARD):
         key, thin = key_for(sample, REGIONS_PER_RANGE * min(MAX_RANGES, each * shards))
         if thin and sample.size > LARGE_RANGE_STATES * RANGES_PER_SHARD * shards:
@@ -91,16 +97,18 @@ def sample_of(space: Space) -> _Sample:
     dice, sink = np.random.default_rng(0), Sink()
     Store(space, Room(0)).seed(sink)
     level = np.frombuffer(sink.take(), np.uint8).reshape(-1, space.width)
+    sink = Sink(capacity=_SAMPLE_BYTES)
     levels: list[_Bytes] = []
     weights: list[_Weights] = []
     flips, depths = np.zeros((2, 8 * space.width))
-    weight, made = 1.0, 0
+    weight, made, deadline = 1.0, 0, time.thread_time() + _SAMPLE_CPU_SECONDS
     while len(level) and made < _SAMPLE_BYTES and len(levels) < _MAX_DEPTH and weight < 1e200:
         beam = (
             level if len(level) <= _BEAM else level[np.unique(_spread_out(np.ones(len(level)), _BEAM, dice))]
         )
         weight *= len(level) / len(beam)
-        beam, level, counts = _successors(space, beam, sink)
+        beam, level, counts, share = _successors(space, beam, sink)
+        weight /= share
         changed = np.unpackbits(level ^ np.repeat(beam, counts, axis=0), axis=1)
         here = weight * changed.sum(axis=0, dtype=np.uint32)
         flips += here
@@ -108,8 +116,10 @@ def sample_of(space: Space) -> _Sample:
         levels.append(beam)
         weights.append(np.full(len(beam), weight))
         made += level.size
+        if time.thread_time() > deadline:
+            break
     states, each = np.concatenate(levels), np.concatenate(weights)
-    typical = states[_spread_out(each, 4 * _BEAM, dice)]
+    typical = states[_spread_out(each, min(4 * _BEAM, _LEVEL_BYTES // space.width), dice)]
     return _Sample(typical, flips, depths / np.maximum(flips, 1), float(each.sum()))
 
 
@@ -119,8 +129,8 @@ def _spread_out(weights: _Weights, count: int, dice: np.random.Generator) -> NDA
     return np.asarray(np.searchsorted(np.cumsum(weights)[:-1], points))
 
 
-def _successors(space: Space, states: _Bytes, sink: Sink) -> tuple[_Bytes, _Bytes, NDArray[np.int64]]:
-    """The distinct states, their successors, and how many each has."""
+def _successors(space: Space, states: _Bytes, sink: Sink) -> tuple[_Bytes, _Bytes, NDArray[np.int64], float]:
+    """The distinct states that fit in a level, their successors, how many each has, and what share fit."""
     store = Store(space, Room(1 << 62))
     store.insert(states.tobytes())
     position, made, ends = ffi.new("uint64_t *"), sink.native.made, [0]
@@ -128,8 +138,11 @@ def _successors(space: Space, states: _Bytes, sink: Sink) -> tuple[_Bytes, _Byte
         position[0] = index
         lib.store_expand(store.native, position, index + 1, sink.native)
         ends.append(made.used)
+        if made.used > _LEVEL_BYTES:
+            break
+    count = len(ends) - 1
     parents, successors = (
         np.frombuffer(data, np.uint8).reshape(-1, space.width)
-        for data in (store.states(0, len(store)), sink.take())
+        for data in (store.states(0, count), sink.take())
     )
-    return parents, successors, np.diff(ends) // space.width
+    return parents, successors, np.diff(ends) // space.width, count / len(store)

@@ -38,15 +38,32 @@ class Job(msgspec.Struct, frozen=True):
     build: str
     orders: tuple[int, ...] = ()
     """As the director's sample chose them, which spares each shard a sample of its own."""
+    owner: str = ""
+    """Keeps two checks of one text apart."""
 
     @property
     def name(self) -> str:
         """The same for every director, so that a new one finds the shards of a lost one."""
         return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:24]
 
+    @property
+    def subject(self) -> str:
+        """The name that it had before its orders were chosen, which may have taken a minute."""
+        return msgspec.structs.replace(self, orders=()).name
+
 
 class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
     check: str
+
+
+class Seek(_Message, frozen=True):
+    """Asks for the job, if the worker is at work on one whose subject is `check`."""
+
+    reply_to: str
+
+
+class Found(_Message, frozen=True):
+    job: Job
 
 
 class Invite(_Message, frozen=True):
@@ -140,8 +157,8 @@ class Bundle(_Message, frozen=True):
     batches: tuple[tuple[str, Batch], ...]
 
 
-ToHost = Invite | Assign | Poll | End | Batch | Bundle
+ToHost = Seek | Invite | Assign | Poll | End | Batch | Bundle
 ToDirector = Offer | Refusal | Report | Gone
-Message = ToHost | ToDirector
+Message = ToHost | ToDirector | Found
 Outgoing = list[tuple[str, Message]]
 """A machine's effects: messages, each with the address to send it to."""

@@ -23,9 +23,9 @@ _DROP = -1
 
 
 class Router:
-    """`stores` holds the ranges that are here."""
+    """`stores` holds the ranges that are here. `capacity` is that of its sink."""
 
-    def __init__(self, plan: Plan, width: int, stores: Mapping[int, Store]) -> None:
+    def __init__(self, plan: Plan, width: int, stores: Mapping[int, Store], capacity: int = 0) -> None:
         if len(plan.key) not in (0, width):
             raise ValueError(f"a key of {len(plan.key)} bytes: expected {width}, or none")
         self._width, self._stores = width, dict(stores)
@@ -48,7 +48,7 @@ class Router:
         for index, store in stores.items():
             self._parts["stores"][index] = store.native
         self._native = ffi.new("Router *", {"ranges": len(plan.owners), **self._parts})
-        self.sink = Sink(self._native)
+        self.sink = Sink(self._native, capacity)
 
     @property
     def posted(self) -> int:

@@ -7,7 +7,7 @@ import math
 from typing import Self
 
 from rbfoundry.check.space import Space
-from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.link import WINDOW, Link
 from rbfoundry.shard.messages import Batch, Bundle, Outgoing, Poll, Report, Timing
 from rbfoundry.shard.plan import Epoch, Plan
@@ -19,6 +19,8 @@ SECONDS_PER_SMALL_BATCH = 0.0003
 """A shard would otherwise spend its peers' time on messages that hold a few states each."""
 SECONDS_BETWEEN_ROUNDS_PER_LINK = 0.002
 SPEED_MEMORY_SECONDS = 3.0
+SLICE_SECONDS = 0.02
+"""A state may take a microsecond or half a second, and a shard answers polls only between slices."""
 
 
 class _Speedometer:
@@ -72,7 +74,11 @@ class Shard:
     def within(cls, max_bytes: int, check: str, life: int, space: Space, timing: Timing) -> Self:
         """A shard whose states and unacknowledged batches together fit in about `max_bytes`."""
         max_backlog = min(max_bytes // 8, MAX_BACKLOG_BYTES)
-        return cls(check, life, Holding(life, space, max_bytes - max_backlog), timing, max_backlog)
+        slice_bytes = min(max_backlog, SLICE_BYTES)
+        holding = Holding(
+            life, space, max_bytes - max_backlog, slice_bytes=slice_bytes, slice_seconds=SLICE_SECONDS
+        )
+        return cls(check, life, holding, timing, max_backlog)
 
     @property
     def epoch(self) -> Epoch:

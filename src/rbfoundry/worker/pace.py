@@ -8,6 +8,7 @@ import contextlib
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
+from typing import Any
 
 import psutil
 
@@ -16,7 +17,10 @@ QUIET_SECONDS = 1.0
 
 
 class Pace:
-    def __init__(self) -> None:
+    def __init__(self, job: str = "") -> None:
+        self.job = job
+        self.progress: dict[str, Any] = {}
+        """Of the sharded check that it directs, if any."""
         self._children: dict[psutil.Process, tuple[float, float]] = {}
         """The CPU time of each, and when it last grew."""
         self._ended = self._helped = 0.0

@@ -105,7 +105,8 @@ class _Job(NamedTuple):
         computed, still = self.pace.read()
         if self.task.done():
             return replace(self.task.result(), handed=self.order.handed, still=still)
-        return JobReport(self.order.handed, awaited=self.order.awaited, computed=computed, still=still)
+        handed, awaited = self.order.handed, self.order.awaited
+        return JobReport(handed, awaited=awaited, computed=computed, still=still, progress=self.pace.progress)
 
 
 class _Shift:
@@ -188,8 +189,7 @@ class _Shift:
             holding=tuple(self._searches),
             work={scope: work for scope, search in self._searches.items() if (work := search.take_work())},
             jobs={job_id: job.report() for job_id, job in self._jobs.items()},
-            has_shard=self._host.busy,
-            progress=self._prover.progress,
+            shard=self._host.shard,
             stalled=self._trouble(),
             lead=self._lead,
         )
@@ -249,7 +249,7 @@ class _Shift:
             else:
                 task.cancel()
         for job_id, order in ordered.items():
-            its_pace = pace.Pace()
+            its_pace = pace.Pace(job_id)
             self._jobs[job_id] = _Job(order, self._tasks.create_task(self._do(order, its_pace)), its_pace)
 
     async def _do(self, order: JobOrder, its_pace: pace.Pace) -> JobReport:

@@ -6,14 +6,19 @@ It decides nothing. The ledger compares the two results, and only it can call th
 import asyncio
 import contextlib
 import signal
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
+from functools import cache
 from typing import Any, NoReturn
+
+from msgspec import structs
 
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
+from rbfoundry.check.local import NO_MEMORY
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
@@ -22,19 +27,22 @@ from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.recheck import build_id, recheck
+from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
-from rbfoundry.worker.offload import Offload, Unable
+from rbfoundry.worker.offload import ChildFailed, Offload, Unable
 from rbfoundry.worker.shards.host import PROGRESS_SECONDS, ShardHost
 
 LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
-"""A check that passes either limit moves to shards."""
+LOCAL_SECONDS = 60.0
+"""A check that passes any of these limits moves to shards."""
 RECHECK_SECONDS = 600.0
 """Of CPU time."""
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
-SHARDED_ATTEMPTS = 3
+MOST_FILLS = 4
+"""How often a check may fill a shard while it has fewer hosts than it could."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -103,15 +111,13 @@ def evidence_of(
 
 
 class Prover:
-    """Proves texts for one worker. `progress` describes the sharded check that it directs, if any."""
+    """Proves texts for one worker."""
 
     def __init__(
         self, worker: str, host: ShardHost, coordinator: CoordinatorClient, offload: Offload
     ) -> None:
         self.offload = offload
-        self.progress: dict[str, Any] = {}
         self._worker, self._host, self._coordinator = worker, host, coordinator
-        self._directing = asyncio.Lock()
 
     async def quick_evidence(self, source: str, model: Model) -> Evidence | None:
         """For a text that the search has passed within one of its own steps. None if it takes longer."""
@@ -141,71 +147,117 @@ class Prover:
 
         def locally() -> Evidence:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
-            protocol = parse(source, model)
+            protocol, seconds = parse(source, model), None if local else LOCAL_SECONDS
             verdict = check(
-                protocol, model, reduce=reduce, max_states=most, seconds=None, max_bytes=LOCAL_BYTES
+                protocol, model, reduce=reduce, max_states=most, seconds=seconds, max_bytes=LOCAL_BYTES
             )
+            if local and verdict.detail == NO_MEMORY:
+                raise Unable(NO_MEMORY)
+            if local and verdict.reason is Reason.ERROR:
+                raise ChildFailed(verdict.detail)
             return evidence_of(source, verdict, note, recheck_seconds)
 
+        @cache
+        def loan() -> BorrowHosts:
+            job = pace.current().job
+            subject = draft_job(parse(source, model), model, reduce, job).subject
+            return BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject)
+
         if shards is None:
-            evidence = await self.offload.in_child("check", locally, Evidence, nice)
-            reason = evidence.verdict.result().reason
-            capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
-            if local or not (capped or reason == Reason.MEMORY_LIMIT):
-                return evidence
+            here = self.offload.in_child("check", locally, Evidence, nice)
+            if evidence := await (here if local else self._unless_on_shards(here, loan)):
+                reason = evidence.verdict.result().reason
+                capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
+                if local or not (capped or reason in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT)):
+                    return evidence
         with pace.current().delegated():
-            async with self._directing:
-                verdict = await self._on_shards(source, model, reduce, max_states, shards or ALL_HOSTS)
-        if verdict.reason is Reason.LOST:
+            verdict = await self._on_shards(parse(source, model), model, reduce, max_states, loan())
+        if verdict.reason is Reason.LOST:  # Another worker may reach them, or be reached.
             raise Unable(f"its shards were lost: {verdict.detail}")
         return await self.offload.in_child(
             "recheck", lambda: evidence_of(source, verdict, note, recheck_seconds), Evidence
         )
 
-    def _note_progress(self, progress: Progress) -> None:
-        pace.current().advance(PROGRESS_SECONDS * (progress.states > self.progress.get("states", 0)))
-        self.progress.update(progress.to_json())
+    async def _unless_on_shards(
+        self, here: Awaitable[Evidence], loan: Callable[[], BorrowHosts]
+    ) -> Evidence | None:
+        """None if an earlier try has moved the check to shards, which would not wait for this to end."""
+        checking = asyncio.ensure_future(here)
+
+        async def await_shards() -> None:
+            await asyncio.sleep(timing.RENEW_LOAN)
+            while not await self._ask(structs.replace(loan(), most=0)):
+                await asyncio.sleep(timing.RENEW_LOAN)
+
+        seeking = asyncio.create_task(await_shards())
+        either: list[asyncio.Future[Any]] = [checking, seeking]
+        try:
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            return checking.result() if checking.done() else None
+        finally:
+            checking.cancel()
+            seeking.cancel()
 
     async def _on_shards(
-        self, source: str, model: Model, reduce: Reduction, max_states: int | None, most: int
+        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: BorrowHosts
     ) -> Verdict:
-        hosts = await self._borrow(most)
+        its_pace, strengths = pace.current(), set[int]()
+        hosts = await self._borrow(loan)
+
+        def note(progress: Progress) -> None:
+            its_pace.advance(PROGRESS_SECONDS * (progress.states > its_pace.progress.get("states", 0)))
+            its_pace.progress = progress.to_json()
+            if progress.shards:  # A lost shard's ranges stay with the others, even if its worker comes back.
+                strengths.add(progress.shards - progress.fenced)
 
         async def renew() -> None:
             while True:
                 await asyncio.sleep(timing.RENEW_LOAN)
-                hosts[:] = await self._borrow(most)
+                hosts[:] = await self._ask(loan) or hosts
 
         renewing = asyncio.create_task(renew())
         try:
-            losses, pause = 0, RETRY_SECONDS
+            fills, pause = 0, RETRY_SECONDS
             while True:
                 verdict = await self._host.check(
                     lambda: list(hosts),
-                    parse(source, model),
+                    protocol,
                     model,
                     reduce=reduce,
                     max_states=max_states,
-                    progress=self._note_progress,
+                    progress=note,
+                    owner=loan.job,
+                    apart=self.offload.in_child,
                 )
-                losses += verdict.reason is Reason.LOST
-                if verdict.reason not in (Reason.LOST, Reason.CANCELLED) or losses == SHARDED_ATTEMPTS:
+                if verdict.reason is Reason.MEMORY_LIMIT:
+                    # That says something of the protocol only if it had all the hosts that it can have.
+                    fills, loan = fills + 1, structs.replace(loan, firm=True)
+                    hosts[:] = await self._borrow(loan)
+                    if fills == MOST_FILLS or len(hosts) <= min(strengths, default=len(hosts)):
+                        return verdict
+                    strengths.clear()
+                elif verdict.reason is Reason.CANCELLED:
+                    # Being displaced by another director says nothing of the protocol. Whichever of the two
+                    # no longer holds the job is told so meanwhile, and the other carries on.
+                    await asyncio.sleep(pause)
+                    pause = min(2 * pause, LONGEST_RETRY_SECONDS)
+                else:
                     return verdict
-                # Being displaced by another director says nothing of the protocol. Whichever of the two no
-                # longer holds the job is told so meanwhile, and the other carries on with the same shards.
-                await asyncio.sleep(pause)
-                pause = min(2 * pause, LONGEST_RETRY_SECONDS)
         finally:
             renewing.cancel()
-            self.progress.clear()
+            its_pace.progress = {}
 
-    async def _borrow(self, most: int) -> list[str]:
+    async def _borrow(self, loan: BorrowHosts) -> list[str]:
         """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
-        while True:
-            with contextlib.suppress(Unreachable):
-                hosts: list[str] = await self._coordinator.call(
-                    BorrowHosts(self._worker, most), list[str], 2.0
-                )
-                if hosts:
-                    return hosts
-                await asyncio.sleep(0.5)
+        while not (hosts := await self._ask(loan)):
+            pace.current().progress = {"delay": "it waits for a worker that holds no other check's shard"}
+            await asyncio.sleep(timing.RENEW_LOAN / 2)
+        pace.current().progress = {}
+        return hosts
+
+    async def _ask(self, loan: BorrowHosts) -> list[str]:
+        try:
+            hosts: list[str] = await self._coordinator.call(loan, list[str], 2.0)
+        except Unreachable:
+            return []
+        return hosts

@@ -17,6 +17,7 @@ enum Goal { INTEGRITY, CONSISTENCY, FINAL };
 enum Branch { HONEST_ORIGIN, LYING_ORIGIN, TWO_VALUES, BRANCHES };
 enum Order { RIVALRY_FIRST = 1, HELP_FIRST = 2, INFLUENCE_FIRST = 4, DOWNSTREAM_FIRST = 8, SWEEP_FIRST = 16 };
 enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY };
+enum NoEstimate { OUT_OF_MEMORY = -1, OUT_OF_TIME = -2 };
 
 typedef struct {
     Nodes liars, crashers;
@@ -66,6 +67,11 @@ typedef struct {
     Router *router;
     int status;
     uint64_t swept; /* the time spent on sweeps, as a number of states that would take as long */
+    size_t capacity; /* the most bytes that `made` may hold, or 0 for any number */
+    /* While `sliced`, expansion pauses once it has made `allowance` bytes, or at the time `pause_at`. */
+    bool sliced, paused;
+    int64_t allowance;
+    double pause_at;
 } Sink;
 
 /* The most faulty messages with value 0 that each node takes, of one type from these senders. */
@@ -96,13 +102,13 @@ Space *space_new(int n, int types, int liars, int crashes, bool uniform, int sta
                  int rules, const Placement *placements, uint32_t placement_count, const uint64_t *weights);
 size_t space_width(const Space *space);
 void space_set_order(Space *space, int branch, int order);
-int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough);
+int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough, double deadline);
 bool space_attack(const Space *space, const uint8_t *state, Attack *attack);
 
 int store_insert(Store *store, const uint8_t *batch, size_t count);
 void store_seed(Store *store, Sink *sink);
 int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink);
-int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating);
+int store_search(Store *store, Buffer *stack, uint64_t quota, double deadline, uint64_t *violating);
 
 uint32_t router_range(const Router *router, const uint8_t *state, size_t width);
 int router_deliver(const Router *router, const uint8_t *batch, size_t width, size_t *next, size_t end);

@@ -50,7 +50,7 @@ static uint64_t appeal_of(const Outlook *look) {
 /* Adds the successors of about `beam` of one sample's states to the next, and takes the cost of their sweeps
    from `allowance`. Returns false on meeting a violation. */
 static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t dice, Sample *next,
-                   int64_t *allowance) {
+                   int64_t *allowance, double deadline) {
     uint8_t state[MAX_WIDTH];
     Choices choices;
     Outlook look = {.space = space, .state = state, .choices = &choices};
@@ -60,6 +60,7 @@ static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint
     uint64_t step = sample->count <= beam ? 1 : total / beam + 1;
     uint64_t passed = dice % step;
     for (uint64_t index = 0; index<sample->count && * allowance> 0; index++) {
+        if (next->sink.swept && is_past(deadline)) break;
         Share share = sample->share[index];
         passed += share.weight * share.appeal;
         uint64_t picks = passed / step;
@@ -76,8 +77,8 @@ static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint
     return true;
 }
 
-/* Returns 0 on meeting a violation, and -1 without memory. It stops once it has counted `enough`. */
-int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough) {
+/* Returns 0 on meeting a violation, or a NoEstimate. It stops once it has counted `enough`. */
+int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough, double deadline) {
     INVARIANT(space->stage == FULL && beam > 0 && beam <= MAX_BEAM && enough <= 1ull << 32);
     Sample samples[2];
     EACH (side, BOTH) {
@@ -93,16 +94,16 @@ int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t e
         if (!samples[side].count || samples[side].sink.status != DONE) break;
         for (uint64_t index = 0; index < samples[side].count; index++)
             allowance -= (int64_t)samples[side].share[index].weight;
-        if (allowance <= 0) break;
+        if (allowance <= 0 || is_past(deadline)) break;
         samples[!side].sink.made.used = 0;
         samples[!side].count = 0;
         dice = dice * 6364136223846793005 + 1442695040888963407;
-        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side], &allowance)) continue;
+        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side], &allowance, deadline)) continue;
         allowance = (int64_t)enough;
         break;
     }
     EACH (side, BOTH)
         free(samples[side].sink.made.bytes);
-    return samples[0].sink.status == DONE && samples[1].sink.status == DONE ? (int64_t)enough - allowance
-                                                                            : -1;
+    if (samples[0].sink.status != DONE || samples[1].sink.status != DONE) return OUT_OF_MEMORY;
+    return is_past(deadline) ? OUT_OF_TIME : (int64_t)enough - allowance;
 }

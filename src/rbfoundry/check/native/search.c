@@ -73,15 +73,15 @@ int router_deliver(const Router *router, const uint8_t *batch, size_t width, siz
 /* Generates the initial states of the store's range, into a sink that is empty. */
 void store_seed(Store *store, Sink *sink) {
     size_t width = store->space->width;
-    size_t kept = 0;
-    emit_initial(store->space, sink);
-    for (size_t at = 0; at < sink->made.used; at += width) {
-        if (sink->router && router_range(sink->router, sink->made.bytes + at, width) != store->range)
-            continue;
-        count_generated(store, memmove(sink->made.bytes + kept, sink->made.bytes + at, width), store->range);
-        kept += width;
+    for (uint32_t index = 0; index < store->space->placement_count; index++) {
+        emit_initial(store->space, index, sink);
+        if (sink->status != DONE) return;
+        const uint8_t *state = sink->made.bytes + sink->made.used - width;
+        if (sink->router && router_range(sink->router, state, width) != store->range)
+            sink->made.used -= width;
+        else
+            count_generated(store, state, store->range);
     }
-    sink->made.used = kept;
 }
 
 static int expand(const Space *space, uint8_t *state, Choices *choices, Sink *sink) {
@@ -89,17 +89,26 @@ static int expand(const Space *space, uint8_t *state, Choices *choices, Sink *si
     return expand_decisions(space, state, is_initial(space, state), choices, sink);
 }
 
-/* Expands the states from `*next` up to `end`. A violation leaves `*next` at the state that shows it. */
+#define STATES_BETWEEN_LOOKS 16 /* at the clock; it is also read after every sweep */
+
+/* Expands the states from `*next` up to `end`, or until the sink pauses, and leaves `*next` at the first that
+   is not expanded. After a violation, that is the state that shows it. */
 int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
     INVARIANT(end <= store->count);
     const Space *space = store->space;
     uint8_t state[MAX_WIDTH];
     Choices choices;
-    for (; *next < end && sink->status == DONE; ++*next) {
+    for (; *next < end && sink->status == DONE && !sink->paused; ++*next) {
         const uint8_t *packed = store->states.bytes + *next * space->width;
         size_t first = sink->made.used;
         if (!open_state(space, packed, state, &choices)) continue;
+        uint64_t swept = sink->swept;
         int goal = expand(space, state, &choices, sink);
+        if (sink->sliced) {
+            sink->allowance -= (int64_t)(sink->made.used - first);
+            bool looks = sink->swept != swept || *next % STATES_BETWEEN_LOOKS == 0;
+            sink->paused = sink->allowance <= 0 || (looks && is_past(sink->pause_at));
+        }
         dispatch(store, packed, sink, first);
         if (goal != NOTHING) return VIOLATION;
         add_to(&store->books.expanded, hash_of(state, NULL, space->width));
@@ -114,12 +123,14 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
     return sink->status;
 }
 
-#define SMALL_SEARCH 100000 /* states */
+#define SMALL_SEARCH 100000        /* states */
+#define LEAST_CAPACITY (16u << 20) /* bytes of successors that may wait, however small the store */
+#define BATCH_BYTES (1u << 20)
 
-/* Searches depth first for `quota` more states, or as long in sweeps. `stack` holds the positions of the
- * frontier. */
-int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violating) {
-    Sink sink = {.status = DONE};
+/* Searches depth first for `quota` more states, or as long in sweeps, or until a sweep ends after `deadline`.
+ * `stack` holds the positions of the frontier. */
+int store_search(Store *store, Buffer *stack, uint64_t quota, double deadline, uint64_t *violating) {
+    Sink sink = {.status = DONE, .capacity = (size_t)*store->room + store->states.used + LEAST_CAPACITY};
     int status = DONE;
     if (!store->count) store_seed(store, &sink);
     for (uint64_t goal = store->books.expanded.states + quota; status == DONE;) {
@@ -135,11 +146,12 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, uint64_t *violatin
                 status = NO_MEMORY;
         }
         if (status != DONE || !stack->used) break;
-        if (store->books.expanded.states + sink.swept >= goal) status = MORE;
+        if (store->books.expanded.states + sink.swept >= goal || (sink.swept && is_past(deadline)))
+            status = MORE;
         /* A small search goes straight down to a counterexample. A large one waits on memory, so it takes
            batches. */
         for (int taken = store->count < SMALL_SEARCH || sink.swept ? 1 : BATCH;
-             taken && stack->used && status == DONE; taken--) {
+             taken && stack->used && status == DONE && sink.made.used < BATCH_BYTES; taken--) {
             stack->used -= sizeof position;
             memcpy(&position, stack->bytes + stack->used, sizeof position);
             *violating = position;

@@ -215,11 +215,9 @@ size_t space_width(const Space *space) {
 }
 
 /* An initial state is a placement and nothing else. */
-static void emit_initial(const Space *space, Sink *sink) {
-    uint8_t state[MAX_WIDTH];
-    memset(state, 0, space->width + 8);
-    for (uint32_t index = 0; index < space->placement_count; index++)
-        emit_flipped(space, sink, state, space->placement, 0, index);
+static void emit_initial(const Space *space, uint32_t placement, Sink *sink) {
+    static const uint8_t nothing[MAX_WIDTH];
+    emit_flipped(space, sink, nothing, space->placement, 0, placement);
 }
 
 /* `state` is followed by 8 zero bytes. */

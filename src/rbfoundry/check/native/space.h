@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 #include "api.h"
 
@@ -119,6 +120,13 @@ typedef struct {
     Nodes fate[2][MAX_RULES];
 } Choices;
 
+/* The clock of Python's time.monotonic. It decides only when to pause or give up, never what is found. */
+static inline bool is_past(double deadline) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec > deadline;
+}
+
 static inline Nodes only(uint32_t node) {
     return (Nodes)1 << node;
 }
@@ -191,7 +199,8 @@ static inline void copy_state(uint8_t *to, const uint8_t *from, size_t width) {
 
 /* Returns the successor's own copy, or NULL. */
 static inline uint8_t *emit(const Space *space, Sink *sink, const uint8_t *state) {
-    uint8_t *successor = sink ? extend(&sink->made, space->width) : NULL;
+    bool fits = sink && (!sink->capacity || sink->made.used < sink->capacity);
+    uint8_t *successor = fits ? extend(&sink->made, space->width) : NULL;
     if (successor)
         copy_state(successor, state, space->width);
     else if (sink)

@@ -7,14 +7,22 @@ milliseconds on the event loop that it was started on. While it has nothing to d
 from __future__ import annotations
 
 import asyncio
+import json
 import logging
 import secrets
 import socket
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
 
 from rbfoundry.check import check
+from rbfoundry.check.conclude import Ending, conclude
+from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.deadline import Deadline
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
@@ -22,20 +30,29 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.transport import Channel, Peer, Refused, Server
 from rbfoundry.shard.director import Director
-from rbfoundry.shard.host import Host
-from rbfoundry.shard.job import job_for, open_space, split_for, verdict_of
-from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
+from rbfoundry.shard.host import Host, NotReadyError
+from rbfoundry.shard.job import draft_job, open_space
+from rbfoundry.shard.messages import Found, Invite, Job, Message, Outgoing, Seek, Timing, ToDirector
 from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
+from rbfoundry.shard.start import Start, prepare
 from rbfoundry.worker.placement import LiveCall, NodeHost
 
 DEFAULT_MAX_BYTES = 2 << 30
-FIRST_LOOK_STATES = 200_000
 TICK_SECONDS = 0.004
 PROGRESS_SECONDS = 0.5
 KEEP_CONNECTIONS_SECONDS = 10.0
+LONG_SLICE_SECONDS, REST_SECONDS = 0.1, 0.01
+"""One state can outlast a slice. The loop then gets time for whole exchanges, such as a worker's poll."""
+
+Apart = Callable[[str, Callable[[], Any], Any], Awaitable[Any]]
+"""Computes off the loop. It takes a name for the work, the work, and the type of its result."""
 
 _log = logging.getLogger(__name__)
+
+
+async def on_thread(name: str, compute: Callable[[], Any], kind: Any) -> Any:
+    return await asyncio.to_thread(compute)
 
 
 class ShardHost:
@@ -55,6 +72,9 @@ class ShardHost:
         self._timing = timing or Timing()
         self._machine = Host(self._open_shard, self._timing)
         self._directors: dict[str, Director] = {}
+        self._sought: dict[str, asyncio.Future[Job]] = {}
+        self._building: tuple[Job, asyncio.Future[Space]] | None = None
+        self._invite: Invite | None = None
         self._server = Server(credentials, Message | LiveCall, self._dispatch)
         self._channels: dict[str, Channel] = {}
         self._stirred = asyncio.Event()
@@ -64,6 +84,11 @@ class ShardHost:
     def busy(self) -> bool:
         """Whether it holds a shard. Other work on this core then slows the whole check."""
         return self._machine.shard is not None
+
+    @property
+    def shard(self) -> tuple[str, int]:
+        """The subject of the shard that it holds, if any, and the bytes of its states."""
+        return self._machine.subject, self._machine.shard.holding.room.used if self._machine.shard else 0
 
     async def start(self, host: str = "127.0.0.1", port: int = 0, advertise: str | None = None) -> str:
         """Listen, and return the address at which other workers reach this one."""
@@ -92,22 +117,72 @@ class ShardHost:
         max_states: int | None = None,
         seconds: float | None = None,
         progress: Callable[[Progress], None] | None = None,
+        owner: str = "",
+        apart: Apart = on_thread,
     ) -> Verdict:
         """Direct a check on the hosts at `workers`, or take over the one that they are already running.
 
         `workers` may be a function, which is asked again as the check runs. If this call is cancelled,
         the shards wait for another director for `Timing.abandon` seconds.
         """
-        # Depth first, nearly every violation comes at once. In the shards' order it may lie millions away.
-        most = FIRST_LOOK_STATES if max_states is None else min(max_states, FIRST_LOOK_STATES)
-        look = await asyncio.to_thread(check, protocol, model, reduce=reduce, max_states=most, seconds=1)
-        if look.outcome is Outcome.FAILED:
-            return look
-        job = await asyncio.to_thread(job_for, protocol, model, reduce)
-        current = workers if callable(workers) else lambda: workers
-        identity = time.time_ns()
-        split = await asyncio.to_thread(split_for, job, len(current()))
-        director = Director(job, self.address, identity, current(), self._timing, max_states, split)
+        deadline, current = Deadline(seconds), workers if callable(workers) else lambda: workers
+        draft = draft_job(protocol, model, reduce, owner)
+        afresh = partial(prepare, protocol, draft, len(current()), max_states, self._max_bytes, deadline)
+        start = await self._found_or(draft, current, apart("check", afresh, Start))
+        ending: Ending | None = start.ending
+        states = start.states
+        if ending is None:
+            ending, states = await self._direct(start, current, max_states, deadline, progress)
+
+        def decide() -> str:
+            verdict = conclude(protocol, model, reduce, ending, states=states, deadline=deadline)
+            if verdict.reason in (Reason.STATE_LIMIT, Reason.MEMORY_LIMIT):
+                # One process takes the states in another order, and may meet a violation within the limits.
+                most = self._max_bytes
+                alone = check(
+                    protocol,
+                    model,
+                    reduce=reduce,
+                    max_states=max_states,
+                    seconds=deadline.left,
+                    max_bytes=most,
+                )
+                verdict = alone if alone.outcome is Outcome.FAILED else verdict
+            return json.dumps(verdict.to_json())
+
+        return Verdict.from_json(json.loads(await apart("check", decide, str)))
+
+    async def _found_or(
+        self, draft: Job, workers: Callable[[], Sequence[str]], afresh: Awaitable[Start]
+    ) -> Start:
+        """Shards that are at work on it already would not wait for all of it to be prepared again."""
+        subject, preparing = draft.subject, asyncio.ensure_future(afresh)
+        found = self._sought[subject] = asyncio.get_running_loop().create_future()
+        either: list[asyncio.Future[Any]] = [preparing, found]
+        try:
+            while not (preparing.done() or found.done()):
+                self._send([(address, Seek(subject, self.address)) for address in workers()])
+                await asyncio.wait(either, timeout=PROGRESS_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            preparing.cancel()
+            if self._sought.get(subject) is found:
+                del self._sought[subject]
+            self._stirred.set()
+        return Start(replace(draft, orders=found.result().orders)) if found.done() else preparing.result()
+
+    async def _direct(
+        self,
+        start: Start,
+        current: Callable[[], Sequence[str]],
+        max_states: int | None,
+        deadline: Deadline,
+        progress: Callable[[Progress], None] | None,
+    ) -> tuple[Ending, int]:
+        """Returns how the search ended, and after how many states."""
+        job = start.job
+        director = Director(
+            job, self.address, time.time_ns(), current(), self._timing, max_states, start.split
+        )
         if earlier := self._directors.get(job.name):
             earlier.stop(Reason.CANCELLED, "another director has taken this check over")
         self._directors[job.name] = director
@@ -117,8 +192,8 @@ class ShardHost:
             while director.ending is None:
                 now = time.monotonic()
                 self._send(director.tick(now))
-                if seconds is not None and now - started > seconds:
-                    director.stop(Reason.TIME_LIMIT, f"stopped at the limit of {seconds:g} s")
+                if deadline.left < 0:
+                    director.stop(Reason.TIME_LIMIT, f"stopped at the limit of {deadline.seconds:g} s")
                 if now - shown >= PROGRESS_SECONDS:
                     director.workers = current()
                     latest, shown = director.progress().after(latest, now - started), now
@@ -133,10 +208,24 @@ class ShardHost:
         latest = director.progress().after(latest, time.monotonic() - started)
         if progress:
             progress(latest)
-        return await asyncio.to_thread(verdict_of, job, director.ending, latest.states)
+        return director.ending, latest.states
 
     def _open_shard(self, job: Job) -> Shard:
-        return Shard.within(self._max_bytes, job.name, secrets.randbits(63), open_space(job), self._timing)
+        """A space can take seconds to build. One is built at a time, and kept for a shard that is fenced."""
+        if self._building is None or (self._building[0] != job and self._building[1].done()):
+            self._building = job, asyncio.get_running_loop().run_in_executor(None, open_space, job)
+            self._building[1].add_done_callback(self._answer_again)
+        built, space = self._building
+        if built != job or not space.done():
+            raise NotReadyError
+        if space.exception():
+            self._building = None
+        return Shard.within(self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing)
+
+    def _answer_again(self, _: object) -> None:
+        if self._invite and not (self._pumping and self._pumping.cancelling()):
+            self._run(partial(self._machine.receive, self._invite))
+            self._stirred.set()
 
     def _dispatch(self, message: Message | LiveCall, peer: Peer) -> Awaitable[bytes] | None:
         if not isinstance(message, LiveCall):
@@ -152,7 +241,11 @@ class ShardHost:
         if isinstance(message, ToDirector):
             if director := self._directors.get(message.check):
                 director.receive(message)
+        elif isinstance(message, Found):
+            if (found := self._sought.get(message.check)) and not found.done():
+                found.set_result(message.job)
         else:
+            self._invite = message if isinstance(message, Invite) else self._invite
             self._run(lambda now: self._machine.receive(message, now))
             self._stirred.set()
 
@@ -160,14 +253,17 @@ class ShardHost:
         """Work in slices. The loop reads its sockets between them, so input goes before expansion."""
         while True:
             while self.busy:
+                began = time.monotonic()
                 self._run(self._machine.turn)
-                await asyncio.sleep(0 if self._machine.can_work(time.monotonic()) else TICK_SECONDS / 4)
+                if (now := time.monotonic()) - began > LONG_SLICE_SECONDS:
+                    await asyncio.sleep(REST_SECONDS)
+                await asyncio.sleep(0 if self._machine.can_work(now) else TICK_SECONDS / 4)
             self._stirred.clear()
             try:
                 async with asyncio.timeout(KEEP_CONNECTIONS_SECONDS if self._channels else None):
                     await self._stirred.wait()
             except TimeoutError:
-                if not self._directors:
+                if not (self._directors or self._sought):
                     self._hang_up()
 
     def _run(self, step: Callable[[float], Outgoing]) -> None:

@@ -38,6 +38,7 @@ LOOPBACK = "127.0.0.1"
 class Pool:
     credentials: Credentials
     timing: Timing
+    max_bytes: int
     pids: dict[str, int]
     """The process of the host at each address."""
 
@@ -45,7 +46,7 @@ class Pool:
         """Direct a check from this process. The options are those of `ShardHost.check`."""
 
         async def direct() -> Verdict:
-            director = ShardHost(self.credentials, timing=self.timing)
+            director = ShardHost(self.credentials, max_bytes=self.max_bytes, timing=self.timing)
             await director.start(LOOPBACK)
             try:
                 return await director.check(list(self.pids), protocol, model, **options)
@@ -78,7 +79,7 @@ def local_pool(hosts: int, max_bytes: int, timing: Timing) -> Iterator[Pool]:
                 if not answer:
                     raise OSError(f"{hosts} shard processes could not be started")
                 pids = msgspec.json.decode(answer, type=dict[str, int])
-                yield Pool(Credentials(folder, Role.WORKER), timing, pids)
+                yield Pool(Credentials(folder, Role.WORKER), timing, max_bytes, pids)
             finally:
                 os.killpg(launcher.pid, signal.SIGKILL)
 

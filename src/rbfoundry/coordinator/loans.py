@@ -1,0 +1,108 @@
+"""Which workers host the shards of which check. Pure: it is told the time.
+
+A loan belongs to the check and not to its director, so the next director gets the same hosts. Hosts are dealt
+out in turn, engineer by engineer. A check that must give some up keeps those that it has had longest.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from rbfoundry.coordinator.seat import Seat
+from rbfoundry.net import timing
+from rbfoundry.net.messages import BorrowHosts
+
+
+class _Loan(NamedTuple):
+    ask: BorrowHosts
+    engineer: str
+    asked_at: float
+
+
+class Loans:
+    def __init__(self, seats: dict[str, Seat]) -> None:
+        self._seats = seats
+        self._loans: dict[str, _Loan] = {}
+        """By subject, oldest first."""
+        self._searching_since, self._dealt_at = math.inf, -math.inf
+
+    def job_on(self, seat: Seat) -> str | None:
+        """The job whose shard it hosts for another worker, or "" if that one's director has gone."""
+        if loan := self._loans.get(seat.shard or seat.lent_to or ""):
+            return None if loan.ask.worker == seat.stamp.worker else loan.ask.job
+        return "" if seat.shard else None
+
+    def review(self, searching: bool, now: float) -> None:
+        """End the loans that were not renewed."""
+        self._searching_since = min(self._searching_since, now) if searching else math.inf
+        self._loans = {name: loan for name, loan in self._loans.items() if now - loan.asked_at <= timing.LOAN}
+        for seat in self._seats.values():
+            if seat.lent_to not in self._loans:
+                seat.lent_to = None
+
+    def end(self, job: str) -> None:
+        self._loans = {name: loan for name, loan in self._loans.items() if loan.ask.job != job}
+
+    def lend(self, ask: BorrowHosts, engineer: str, usable: Sequence[Seat], now: float) -> list[str]:
+        """The addresses of its hosts, which may be none yet."""
+        if not ask.most:
+            return [seat.address for seat in usable if seat.shard == ask.subject]
+        earlier, self._loans[ask.subject] = self._loans.get(ask.subject), _Loan(ask, engineer, now)
+        if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
+            self._deal_again(usable, now)
+        return [seat.address for seat in usable if seat.lent_to == ask.subject]
+
+    def _deal_again(self, usable: Sequence[Seat], now: float) -> None:
+        self._dealt_at = now
+        half, searched = len(usable) - len(usable) // 2, now - self._searching_since
+        # A host that is taken back loses its states, so a short search only shares its processor.
+        may_keep = self._shares(len(usable), half if searched >= timing.RECALL else len(usable))
+        may_take = self._shares(len(usable), half if searched >= 0 else len(usable))
+        for seat, subject in self._deal(usable, may_keep, may_take):
+            if seat.lent_to != subject:
+                seat.lent_to, seat.lent_at = subject, now
+
+    def _shares(self, workers: int, allowed: int) -> Counter[str]:
+        """Each loan gets one host, then firm ones get all they ask, and the rest share what is `allowed`."""
+        shares: Counter[str] = Counter()
+        totals: Counter[str] = Counter()
+
+        def deal(hosts: int, wanted: dict[str, int]) -> None:
+            """Each goes to the engineer with the fewest, and to the smallest and oldest of their loans."""
+            for _ in range(hosts - shares.total()):
+                hungry = (name for name, most in wanted.items() if shares[name] < most)
+                name = min(hungry, key=lambda n: (totals[self._loans[n].engineer], shares[n]), default=None)
+                if name is None:
+                    return
+                shares[name] += 1
+                totals[self._loans[name].engineer] += 1
+
+        deal(workers, dict.fromkeys(self._loans, 1))
+        deal(workers, {name: loan.ask.most for name, loan in self._loans.items() if loan.ask.firm})
+        deal(allowed, {name: loan.ask.most for name, loan in self._loans.items()})
+        return shares
+
+    def _deal(
+        self, usable: Sequence[Seat], may_keep: Counter[str], may_take: Counter[str]
+    ) -> list[tuple[Seat, str | None]]:
+        dealt: list[tuple[Seat, str | None]] = []
+        counts: Counter[str] = Counter()
+
+        def give(seat: Seat, subject: str | None, most: Counter[str]) -> bool:
+            if subject is None or counts[subject] >= most[subject]:
+                return False
+            dealt.append((seat, subject))
+            counts[subject] += 1
+            return True
+
+        directed = {loan.ask.worker: name for name, loan in self._loans.items()}
+        free = sorted(usable, key=lambda s: (s.lent_to != s.shard, s.lent_at, s.stamp.worker not in directed))
+        free = [seat for seat in free if not give(seat, seat.shard, may_keep)]
+        free = [seat for seat in free if not give(seat, seat.lent_to, may_keep)]
+        free = [s for s in free if s.shard or not give(s, directed.get(s.stamp.worker), may_take)]
+        free.sort(key=lambda seat: (bool(seat.shard), bool(seat.jobs), seat.stamp.worker), reverse=True)
+        for name in self._loans:
+            while free and give(free[-1], name, may_take):
+                free.pop()
+        return dealt + [(seat, None) for seat in free]

@@ -1,0 +1,113 @@
+"""Which workers a sharded check gets, and what becomes of one that kills them."""
+
+from msgspec.structs import replace
+
+from rbfoundry.catalog.records import CheckJob
+from rbfoundry.coordinator import retries
+from rbfoundry.net import timing
+from rbfoundry.net.messages import BorrowHosts
+from tests.coordinator.test_trouble import die
+from tests.coordinator.world import World
+
+
+class Lending(World):
+    """Each check's director asks for hosts, and those hold a shard of `size` bytes at once."""
+
+    size, states = 1 << 30, 1
+
+    def __init__(self, workers):
+        self.shards = {}
+        super().__init__(workers)
+
+    def poll(self, name, cpu_seconds=0):
+        poll = super().poll(name, cpu_seconds)
+        jobs = {job: replace(report, progress={"states": self.states}) for job, report in poll.jobs.items()}
+        shard = self.shards.get(name, ""), self.size
+        return replace(poll, shard_address=f"{name}:1", shard=shard, jobs=jobs)
+
+    def order(self, job):
+        held = ((name, order) for name, orders in self.orders.items() for order in orders.jobs)
+        return next(((name, order) for name, order in held if order.job.id == job), (None, None))
+
+    def borrow(self, job, most=100, firm=False):
+        ask = BorrowHosts(self.order(job)[0], most, job, job, firm)
+        hosts = {address.partition(":")[0] for address in self.scheduler.lend(ask, self.now)}
+        self.shards |= dict.fromkeys(hosts if most else (), job)
+        self.run(0)
+        return hosts
+
+    def hold(self, job, seconds, **options):
+        for _ in range(round(seconds)):
+            self.run(1)
+            hosts = self.borrow(job, **options)
+        return hosts
+
+
+def lending(workers, *checks):
+    world = Lending(workers)
+    for job in checks:
+        world.check(job, engineer=job.rstrip("0123456789"))
+    world.run(1)
+    return world
+
+
+def test_each_engineer_gets_a_share_of_the_hosts():
+    world = lending(8, "ada1", "ada2", "bob")
+    assert len(world.borrow("ada1")) == 8
+    world.borrow("ada2")
+    loans = [world.borrow(job) for job in ("bob", "ada1", "ada2")]
+    assert [len(hosts) for hosts in loans] == [4, 2, 2]
+    assert len(set.union(*loans)) == 8
+
+
+def test_a_long_search_takes_half_back_and_always_the_same_half():
+    world = lending(4, "ada")
+    world.borrow("ada")
+    world.submit("r", seconds=99)
+    assert len(world.hold("ada", timing.RECALL - 2)) == 4
+    kept = world.hold("ada", 4)
+    assert len(kept) == 2
+    assert world.hold("ada", 3) == kept
+    assert len(world.borrow("ada", firm=True)) == 4
+
+
+def test_the_next_director_and_the_next_coordinator_find_the_same_hosts():
+    world = lending(6, "ada")
+    hosts = world.borrow("ada", 3)
+    director, _ = world.order("ada")
+    del world.shards[director]
+    die(world, director)
+    world.fail_over()
+    world.run(timing.SILENT + 1)
+    assert world.borrow("ada", 0) == hosts - {director}
+    assert world.borrow("ada", 3) > hosts - {director}
+
+
+def kill_hosts(world, growth=1):
+    """Returns the reason for which the check is given up, if it is."""
+    for turn in range(3 * retries.MOST_DEATHS):
+        world.run(retries.TOGETHER_SECONDS)
+        director, order = world.order("ada")
+        if order.give_up:
+            return order.give_up
+        world.states *= growth
+        guests = sorted(world.borrow("ada") - {director})
+        die(world, guests[turn % len(guests)])
+    return ""
+
+
+def test_a_check_that_kills_host_after_host_is_given_up():
+    assert "8 workers died with its shards" in kill_hosts(lending(3, "ada"))
+
+
+def test_hosts_that_die_do_not_count_against_a_check_that_grows_or_is_small():
+    assert kill_hosts(lending(3, "ada"), growth=2) == ""
+    small = lending(3, "ada")
+    small.size = 1 << 20
+    assert kill_hosts(small) == ""
+
+
+def test_restarting_every_host_once_does_not_count_against_a_check():
+    world = lending(3 * retries.MOST_DEATHS + 1, "ada")
+    assert kill_hosts(world) == ""
+    assert len(world.holders(CheckJob)) == 1

@@ -1,0 +1,113 @@
+"""A shard's slices are short whatever its states are like, and its states outlast its director."""
+
+import pytest
+
+from rbfoundry.check.space import Space
+from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Outcome, Reason
+from rbfoundry.language.parse import parse
+from rbfoundry.shard import holding, shard
+from rbfoundry.shard.director import Director
+from rbfoundry.shard.messages import Timing
+from rbfoundry.shard.plan import Epoch, Member, Split, first_plan
+from testbed.known import source
+from testbed.shard.simulator import TIMING, World
+from testbed.shard.spaces import GRAPH, RARE, TREE
+from testbed.shard.storm import keyed_storm, storm
+from tests.shard.test_simulation import alone, assert_like_one_process, half_way
+
+
+def lone_shard(n, fault, reduce, max_bytes):
+    model = Model.parse(n, fault)
+    space = Space(parse(source("bracha"), model), model, reduce)
+    one = shard.Shard.within(max_bytes, "check", 1, space, Timing())
+    one.follow(first_plan(Epoch(1), [Member(1, "here")], Split()), 0)
+    return one.holding
+
+
+def run_until(world, seconds):
+    end = world.now + seconds
+    while world.now < end:
+        world.step()
+
+
+def work(held):
+    """The states of one slice, and the bytes of their successors."""
+    done, made = held.work(), held.unsent_bytes
+    for _, batch in held.take_batches(flush=[1]):
+        held.insert(batch)
+    return done, made
+
+
+def test_a_slice_ends_when_its_time_is_up(monkeypatch):
+    monkeypatch.setattr(shard, "SLICE_SECONDS", -1, raising=False)
+    held = lone_shard(10, "byzantine:2", Reduction.ORDER, 1 << 30)
+    assert max(work(held)[0] for _ in range(200)) <= 16 * len(held.cells)
+    assert held.frontier > 16 * len(held.cells)
+
+
+def test_a_slice_makes_few_successors_however_many_a_state_has(monkeypatch):
+    monkeypatch.setattr(shard, "SLICE_SECONDS", None, raising=False)
+    held = lone_shard(32, "byzantine:10", Reduction.PLACEMENTS, 32 << 20)
+    assert 1 << 20 < max(work(held)[1] for _ in range(3)) < 5 << 20
+
+
+@pytest.mark.parametrize("job", [TREE, GRAPH, *RARE.values()], ids=["tree", "graph", *RARE])
+@pytest.mark.parametrize("weather", [storm, keyed_storm])
+@pytest.mark.parametrize("seed", range(8))
+def test_slices_that_pause_and_seeds_that_wait_change_no_tally(job, weather, seed, monkeypatch):
+    monkeypatch.setattr(holding, "SEEDING_BYTES", 0)
+    world = weather(job, seed)
+    world.slice_bytes = 60 + 50 * seed
+    if job in RARE.values():
+        assert world.run().outcome is Outcome.FAILED
+    else:
+        assert_like_one_process(world)
+
+
+def test_a_director_that_hears_nobody_leaves_the_shards_to_the_next():
+    world = World(GRAPH, 3, slice_states=4)
+    half_way(world, lambda: world.cut(world.addresses, [world.director_address], 1e9))
+    assert world.run().reason is Reason.LOST
+    before = world.shards
+    world.start_director()
+    assert_like_one_process(world)
+    assert len(before) == 3 and world.shards == before
+
+
+def test_another_check_does_not_take_the_shards_between_two_directors():
+    world, before = World(GRAPH, 3, slice_states=4), {}
+
+    def lose_director():
+        before.update(world.shards)
+        world.kill(world.director_address)
+        world.directors["other"] = Director(TREE, "other", 1, world.addresses, TIMING)
+        world.after(1.5 * TIMING.silence, world.start_director)
+
+    half_way(world, lose_director)
+    assert_like_one_process(world)
+    assert world.shards == before
+
+
+@pytest.mark.parametrize(("seconds", "left"), [(TIMING.silence / 2, 3), (1e9, 2)])
+def test_a_worker_that_stays_out_of_the_loan_is_let_go(seconds, left):
+    world = World(GRAPH, 3, slice_states=1)
+    run_until(world, 0.2)
+    world.director.workers = world.addresses[:2]
+    world.after(seconds, lambda: setattr(world.director, "workers", world.addresses))
+    assert_like_one_process(world)
+    assert len(world.shards) == world.director.progress().shards == left
+
+
+@pytest.mark.xfail(strict=True, reason="shards keep no checkpoint, so a check that loses all starts again")
+def test_a_check_keeps_its_progress_when_all_its_workers_restart():
+    world = World(GRAPH, 3, slice_states=1)
+    while world.stored < alone(GRAPH).states // 2:
+        world.step()
+    before = world.stored
+    for address in world.addresses:
+        world.restart(address)
+    while not world.stored:
+        world.step()
+    assert world.stored > before // 2
