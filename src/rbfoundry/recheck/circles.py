@@ -9,7 +9,8 @@ from collections.abc import Iterable, Sequence
 from rbfoundry.recheck.program import FALSE, Program
 
 # A circle of whole families stands for the many that differ only in their nodes, but it is costly to state.
-MOST_FAMILY_CIRCLES = 64
+# So there are at most this many at first, and one more for every few calls of the solver.
+MOST_FAMILY_CIRCLES, CALLS_PER_FAMILY_CIRCLE = 64, 4
 # Without a family of this size, the smallest circles teach the solver more.
 SMALLEST_FAMILY = 3
 
@@ -25,6 +26,7 @@ class Circles:
         self._facts = program.facts.keys()
         self._families = families
         self._family_circles: list[list[int]] = []
+        self._calls = 0
         self._thresholds: dict[int, int] = {}
         self._users: dict[int, list[int]] = defaultdict(list)
         stack = list(program.facts)
@@ -57,7 +59,9 @@ class Circles:
     def _of_families(self, true: set[int], missing: Missing) -> list[list[int]]:
         """For each group, its missing gates and the whole of each family in which no gate is derived."""
         circles: list[list[int]] = []
-        for group in self._families if len(self._family_circles) < MOST_FAMILY_CIRCLES else ():
+        self._calls += 1
+        allowed = MOST_FAMILY_CIRCLES + self._calls // CALLS_PER_FAMILY_CIRCLE
+        for group in self._families if len(self._family_circles) < allowed else ():
             circle: set[int] = set()
             largest = 0
             for family in group:
