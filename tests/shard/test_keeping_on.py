@@ -66,6 +66,19 @@ def test_slices_that_pause_and_seeds_that_wait_change_no_tally(job, weather, see
         assert_like_one_process(world)
 
 
+@pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
+def test_ranges_that_move_while_a_slice_is_half_repaid_get_each_successor_once(job):
+    world = World(job, 3)
+
+    def move(index):
+        for one in world.shards.values():
+            one.holding._slice_bytes = 1
+        world.move({index: world.director.plan.members[index % 3].life})
+
+    half_way(world, lambda: [world.after(0.05 * index, lambda at=index: move(at)) for index in range(8)])
+    assert_like_one_process(world)
+
+
 def test_a_director_that_hears_nobody_leaves_the_shards_to_the_next():
     world = World(GRAPH, 3, slice_states=4)
     half_way(world, lambda: world.cut(world.addresses, [world.director_address], 1e9))

@@ -87,7 +87,7 @@ def test_shards_that_reach_their_limit_fail_what_one_process_fails(monkeypatch):
 
 
 def test_a_short_file_with_long_names_and_many_actions_a_line_is_not_too_long():
-    names = [f"{'feeder_bay_controller' * 20}_{rank}" for rank in range(3)]
+    names = [f"{'feeder_bay_controller' * 60}_{rank}" for rank in range(3)]
     text = "protocol flood\n" + "".join(f"role {name} = 1\n" for name in names)
     text += "on broadcast: send M to all\non M from all: send M to all, deliver\n"
     trigger = " and ".join(f"M from {names[index % 3]}+{names[index % 2]}" for index in range(8))
