@@ -18,4 +18,5 @@ Seeds are filtered as they are made, placements are packed words, and a level of
 - `test_listing_placements_takes_little_more_memory_than_the_list` in [test_bounded_work.py](../../tests/check/test_bounded_work.py)
 - `test_costs_are_the_same_in_runs_of_few_placements` in [test_bounded_work.py](../../tests/check/test_bounded_work.py)
 
-**Costs and choices.** The director's sample still makes all the initial states at once, which is at most 128 MiB and one copy.
+**Costs and choices.** The director's sample still makes all the initial states at once, which is at most 128 MiB and one copy. The ring at n=32 under `crash:6`, with
+906,192 placements and `--memory 64`, takes 149 MiB a shard where it took 241, so 25 more than the manual's estimate.

@@ -18,3 +18,4 @@ After one very slow state the loop gets 10 ms to itself. The clock decides only 
 
 **Costs and choices.** Sizing each slice by the time of the last was rejected: cheap states are often followed by swept ones that take half a second each.
 A shard still answers nothing while it doubles the index of one range, or unpacks one.
+Bracha at n=14 under `--reduce order` on two shards took 17.3 to 19.9 s, against 13.8 to 19.8 s for 0.4.0, in three alternating runs on a busy machine. That noise could hide a cost of a fifth.
