@@ -28,7 +28,14 @@ def with_column(title, odd, usual=""):
             (remark, LEFT_OUT)
             for remark in (
                 *("Retired", "Decommissioned 03/2024", "Removed from service in May", "Faulty, removed"),
-                *("Flood damage; scrapped", "Retired - replaced by N-9", "Cold spare", "Planned for 2091"),
+                *(
+                    "Flood damage; scrapped",
+                    "Retired - replaced by N-9",
+                    "Cold spare",
+                    "Retired - not in service",
+                    "On order, with a new modem",
+                    "Planned for 2091",
+                ),
                 *("Awaiting installation", "Not yet commissioned", "2024-05-01: removed", "Spare unit"),
                 *(
                     "Decommissioned due to fire",
@@ -43,7 +50,19 @@ def with_column(title, odd, usual=""):
             for remark in (
                 *(
                     "Old modem failed, removed in May",
-                    "New battery needed, on order",
+                    *(
+                        "Was out of service in March, back in service",
+                        "Removed in 2023, reinstalled 2024",
+                        "Was spare",
+                    ),
+                    *(
+                        "Out of service 3-5 May",
+                        "Decommissioned?",
+                        "Spare - none",
+                        "Obsolete",
+                        "Do not count",
+                    ),
+                    *("Duplicate of N-2", "Spare bay controller", "Site decommissioned in 2024"),
                     "To be retired in 2091",
                 ),
                 *("Spare in stock at depot", "Removed from watch list", "Will be removed", "Retiring soon"),
@@ -60,7 +79,14 @@ def with_column(title, odd, usual=""):
         *(
             (remark, COUNTED)
             for remark in (
-                *("Planned: firmware upgrade", "Telnet (disabled)", "Do not retire", "Moved to rack 3"),
+                *(
+                    "Planned: firmware upgrade",
+                    "New battery needed, on order",
+                    "Jumper removed after test",
+                    "Telnet (disabled)",
+                    "Do not retire",
+                    "Moved to rack 3",
+                ),
                 *(
                     "Moved from South",
                     "Replaced 2024",
@@ -93,6 +119,9 @@ def test_a_remark(tmp_path, remark, expected):
         ("Cooling", "Out of service", "In service", UNCLEAR),
         ("Network status", "Decommissioned", "Up", UNCLEAR),
         ("Audit notes", "Removed in May", "", UNCLEAR),
+        ("Protection status", "Out of service", "In service", UNCLEAR),
+        ("Archived", "Y", "N", LEFT_OUT),
+        ("Installed by", "TBD", "ABB", COUNTED),
         ("Heater", "Removed", "", UNCLEAR),
         ("Location", "In storage", "Hut", UNCLEAR),
         ("Funding", "Proposed", "Agreed", COUNTED),
@@ -231,7 +260,12 @@ def test_a_heading(tmp_path, heading):
 
 @pytest.mark.parametrize(
     "remark",
-    ["Retired units are not listed", "Spare fuses are kept in the hut", "Note: N-9 was removed in May"],
+    [
+        "Retired units are not listed",
+        "Excludes retired units",
+        "Spare fuses are kept in the hut",
+        "Note: N-9 was removed in May",
+    ],
 )
 def test_a_remark_that_is_no_heading(tmp_path, remark):
     assert sizes(read(tmp_path, f"{HEADER}\n{rows()}{remark}\n{rows('South')}")) == {"North": 7, "South": 7}

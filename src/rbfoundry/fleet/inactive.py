@@ -231,7 +231,7 @@ class _Judge:
                 if "status" in layout.overrides and event(title) != "gone"
                 else _by_event(title, text, is_working)
             )
-        elif subject(title) == "part" and not words.is_of_a_whole(text):
+        elif subject(title) == "part" and not _may_be_of_the_controller(title, text):
             return None
         elif moved := self._by_move(entry, cell, _has(entry, column)):
             return moved
@@ -241,7 +241,7 @@ class _Judge:
                 if is_working or self._is_everywhere(layout, column):
                     return None
                 said = said if _STATUS_TITLE.fullmatch(plain_name(title)) else "unclear"
-            if said and subject(title) != "controller":
+            if said and (subject(title) != "controller" or text == "obsolete"):
                 said = None if re.match("future|proposed", text) else "unclear"
         return (
             _Doubt(_has(entry, column), None if said == "gone" and not is_working else cell) if said else None
@@ -384,6 +384,12 @@ def _by_event(title: str, text: str, is_working: bool) -> words.Wording:
 def _spaced(status: str) -> str:
     """For the codes of a database: "IN_SERVICE", "OutOfService"."""
     return fold(re.sub(r"_|(?<=[a-z])(?=[A-Z])", " ", status))
+
+
+def _may_be_of_the_controller(title: str, text: str) -> bool:
+    """Under a part's title, such as "Protection status"."""
+    is_a_status = _STATUS_TITLE.fullmatch(plain_name(title)) and re.match("out of|removed", text)
+    return bool(is_a_status) or words.is_of_a_whole(text)
 
 
 def _is_own(layout: Layout, column: int) -> bool:

@@ -71,7 +71,26 @@ _MAY_SAY_GONE = re.compile(
     rf"|^\W*(?:future|proposed){_HOW_OF_A_PART}"
     r"|\b(?:returned|moved|sent) to (?:the )?(?:stock|stor|depot|wareh)"
 )
-_IN_PASSING = re.compile(rf"\b(?:{_GONE_FOR_SURE})\b(?:{_HOW})")
+_IN_PASSING = re.compile(
+    rf"\b(?:(?:taken|put|got|went|and|\w+ly) (?:{_GONE_FOR_SURE})|decommissioned|retired|scrapped|dismantled)"
+    rf"\b(?:{_HOW})"
+)
+_LEFT_OUT = re.compile(
+    r"\b(?:not (?:part of|a member|in (?:the|this) group)|do not (?:count|include)|excluded from (?:the )?"
+    r"(?:group|scheme|count))|^\W*(?:duplicate|disconnected|powered (?:off|down)|sold|test (?:bench|unit))"
+    rf"(?:$| ?[^\w\s]| (?:of|in|since|only|{_DATE})\b)|^spare(?:: yes|(?: \w+){{1,2}} {UNIT}\b)"
+)
+# Whatever else the cell says may take the words back.
+_TAKEN_BACK = re.compile(
+    rf"\?|\b(?:back|again|restored|re-?(?:install|commission|instat|deploy|fit|energi|activat)\w+"
+    rf"|(?<!not )(?<!longer )(?<!yet )(?<!never )(?:{PUT_TO_WORK})"
+    r"|none|no$|test\w*|maintenance|check|confirm|tbc)\b"
+)
+_NOT_PLAIN = re.compile(
+    rf"(?<![\d-])\d\d? ?(?:-|to) ?\d\d? {_MONTH}"
+    r"|\bwas (?:a )?(?:spare|planned|inactive|disabled|out of|not|in |on )|^obsolete ."
+)
+_SUPPLY = re.compile(r"\b(?:in stock|on order)\b(:)?")
 _OF_ANOTHER = re.compile(r"replaces|replacement for|replaced (?!by)")
 _DENIED = re.compile(rf"\b(?:not|never|n't)(?: (?:yet|to|be|been|a))* (?:{_OF_A_WHOLE}|removed?|spare)\b")
 _ENDS_GONE = re.compile(rf"\b{_GONE}\W*$")
@@ -86,7 +105,7 @@ _HEADING = re.compile(
     rf"(?:$| ?[^\w\s]| (?:{_GENERIC}|{_GONE}|{_DATE}|spares"
     r"|and|or|in|from|for|since|during|at|as|not|held)\b)"
 )
-_SENTENCE = re.compile(r"=|\b(?:is|are|was|were|has|have|shown|marked|excluded|omitted)\b")
+_SENTENCE = re.compile(r"=|\b(?:is|are|was|were|has|have|shown|marked|(?:ex|in)clud\w+|omit\w*)\b")
 _MENTIONS_GONE = re.compile(rf"\b(?:{_GONE}|replaced by|superseded)")
 
 
@@ -96,14 +115,18 @@ def wording(text: str) -> Wording:
     text = text[:300].replace("_", " ")
     if _OF_ANOTHER.match(text) or _DENIED.search(text):
         return None
+    supply = _SUPPLY.search(text)
+    if supply and _PART.search(text[: None if supply[1] else supply.start()].replace("spare", "")):
+        text = _SUPPLY.sub("", text)
     later = _LATER_SAYS_GONE.search(text)
-    if _SAYS_GONE.match(text) or (later and not _PART.search(text[: later.start()])):
+    if said := _SAYS_GONE.match(text) or (None if later and _PART.search(text[: later.start()]) else later):
         is_leaving = re.search(rf"\b({_OF_A_WHOLE}|removed|withdrawn|out of)\b", text)
-        is_ahead = _UNDER_WAY.search(text) or when(text) == "ahead"
-        return "unclear" if is_leaving and is_ahead else "gone"
-    passing = _IN_PASSING.search(text)
+        is_ahead = is_leaving and (_UNDER_WAY.search(text) or when(text) == "ahead")
+        is_taken_back = _TAKEN_BACK.search(text, said.end() - 1) or _NOT_PLAIN.search(text)
+        return "unclear" if is_ahead or is_taken_back else "gone"
+    passing = None if "replace" in text else _IN_PASSING.search(text)
     may_be_its = passing and not _PART.search(text[: passing.start()])
-    return "unclear" if may_be_its or _MAY_SAY_GONE.search(text) else None
+    return "unclear" if may_be_its or _MAY_SAY_GONE.search(text) or _LEFT_OUT.search(text) else None
 
 
 def is_of_a_whole(text: str) -> bool:
@@ -158,10 +181,10 @@ def event(title: str) -> Literal["gone", "leaving", "working", "start"] | None:
     core = core.replace("out_of", "out of")
     if re.fullmatch(r"retirement|removal|disposal|deletion|withdrawal|decommission(ing)?", core):
         return "leaving"
-    if re.fullmatch(rf"(to be )?{_GONE}( from service)?", core):
+    if re.fullmatch(rf"(to be )?{_GONE}( from service)?|archived|excluded", core):
         return "gone"
-    if re.fullmatch(rf"{PUT_TO_WORK}|active|enabled|live|fitted|present", core):
-        return "working"
+    if re.fullmatch(rf"{PUT_TO_WORK}|active|enabled|live|fitted|present|included?|in (group|scope)", core):
+        return None if re.search(r"\bby\b", all_words(title)) else "working"
     return "start" if re.fullmatch(_START, core) else None
 
 
