@@ -11,7 +11,7 @@ from rbfoundry.controller.group import Roster, check_change
 from rbfoundry.core.errors import InputError
 from testbed.controller import health, shares
 from testbed.controller.groups import ANY_FAMILY
-from testbed.controller.judge import Violation
+from testbed.controller.judge import Violation, in_flight
 from testbed.controller.liar import Liar
 from testbed.controller.scenario import NAMES, Run, title
 from testbed.controller.themes import CHANGING_THEMES
@@ -79,6 +79,7 @@ class ChangingRun(Run):
             judge.on_overdrawn()
 
     def retire(self, node):
+        self.judge.excused |= in_flight(node)  # only members that count for nothing could confirm them now
         fate = self.rng.random() * self.mildness
         if fate < 0.4 and node.lives:
             self.turn(node)

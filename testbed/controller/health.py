@@ -41,7 +41,8 @@ def _check_view(judge, origin, running, since):
     for peer in running:
         program = judge.program(peer)
         lacking = confirmed - program.first.keys() - program.missable - program.spurned.keys()
-        lacks = lacking and peer is not origin and peer.reading and lacking - stored(peer, lacking)
+        known = peer.started_at < judge.world.now - 0.1  # the end of its last life takes a moment to show
+        lacks = lacking and known and peer is not origin and peer.reading and lacking - stored(peer, lacking)
         if lacks and origin.machine.health().members.get(peer.name) == "up":
             raise Violation("honest health", f"{origin.name} shows {peer.name} as up, and it lacks history")
 
