@@ -1,5 +1,6 @@
 """Holds what members say of their health against what their programs have seen."""
 
+import math
 from collections import Counter
 
 from testbed.controller.judge import Violation, stored
@@ -55,6 +56,9 @@ def _check_own_state(judge, node, running, seconds):
         events = (event for event in theirs.on_this_disk if event.origin not in moving)
         lacking = {event.id for event in events if _lacks(judge, program, event)}
         holders.update(key for key in lacking if theirs.first[key][1] < since)
+    links = (judge.world.connected_since(node.name, name) for name in judge.world.parties)
+    if any(judge.world.now - 0.5 < since < math.inf for since in links):
+        return  # what it has warned of may just have ended
     if any(count > judge.groups[node.epoch - 1].roster.liars for count in holders.values()):
         health = node.machine.health()
         if health.members[node.name] == "up" and not _present_warnings(health):

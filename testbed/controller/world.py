@@ -90,6 +90,9 @@ class Node(Party):
         self.machine = self.machine_class(config, self.disk, surroundings, first_start=first_start)
         self.up, self._flush_due, self._tick_at, self.lives = True, False, float("inf"), self.lives + 1
         self.started_at, self.paused_until = world.now, 0.0
+        self.sent_once = {
+            key for key in self.sent_once if not self.machine.origin.is_pending(bytes.fromhex(key))
+        }
         after = self.position if resume else None
         try:
             self._cursor = self.machine.bookmark.begin(after)
