@@ -427,6 +427,8 @@ class Judge:
                 dated = [key for key in sent if key not in self.undated]
                 if dated != sorted(dated, key=versions.get):
                     raise Violation("in order", f"the versions of {origin.name} fall at {node.name}")
+                if sent != sorted(sent, key=versions.get):
+                    self.open_bugs.add("lost-disk-wrong-clock")
                 if origin.name in self.interrupted:  # the manual then promises only that these are marked
                     sent = [key for key in dated if _looks_current(program.first[key][0])]
                 # A member cannot know which ids it has skipped, so it must take them if they are sent again.
