@@ -255,10 +255,7 @@ class Judge:
             doubtful = event.origin in self.forgetful or when >= self.stale_at.get(event.origin, when + 1)
             certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
             if certain and not fresh:
-                again = event.id in program.first and event.id not in origin.sent_once
-                if not (again and len(self.groups) > 1 and not self._within_share(event.origin)):
-                    raise Violation("no needless replay", what)
-                self.open_bugs.add("epoch-repeats-pruned")
+                raise Violation("no needless replay", what)
         if not fresh and event.id in program.missable and event.origin != node.name:
             program.replayed_late.add(event.id)
         program.events.append(event)
