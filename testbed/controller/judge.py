@@ -85,7 +85,7 @@ class Judge:
         )  # counted, not raised: each has its file in journal/bugs, and a test that fails
         self.away = set()  # correct, but nobody waits for them just now
         self.slow_until = {}  # by name: until when a link of its own, or its disk, may have been slow
-        self.stale_at = {}  # by removed member: from when its broadcasts may come as `replayed`
+        self.removed = set()  # their broadcasts may come as `replayed`, once they are old
         self.forgetful = set()  # have lost a disk
         self.interrupted = set()  # have lost one with broadcasts in flight, or got one back that had some
         self.misdated = set()  # have had a wrong clock
@@ -143,9 +143,6 @@ class Judge:
         program = self.program(node)
         stop = len(program.events) if harmless or self.uniform else 0
         program.binding = slice(program.binding.start, stop)
-
-    def on_removed(self, name):
-        self.stale_at[name] = self.world.now + self.world.limits.timing.stale
 
     def on_sealed(self, node, epoch):
         """That member has sealed every epoch before this one."""
@@ -252,7 +249,8 @@ class Judge:
                 raise Violation("no old command as fresh", what)
             if fresh and event.late and event.origin not in self.interrupted:
                 raise Violation("in order", f"{what} as late")
-            doubtful = event.origin in self.forgetful or when >= self.stale_at.get(event.origin, when + 1)
+            is_old = when > origin.accepted.get(event.id, 0) + self.world.limits.timing.stale
+            doubtful = event.origin in self.forgetful or (is_old and event.origin in self.removed)
             certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
             if certain and not fresh:
                 raise Violation("no needless replay", what)

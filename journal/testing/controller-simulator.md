@@ -1,0 +1,94 @@
+# The controllers' simulator, widened
+
+The simulator passed 100,000 seeds on a release with dozens of ways to forge, split or stall. It never changed the fault model, never
+started a new member first, and stopped checking a member after any `missed`. This part was written apart from the redesign of epochs and
+catch-up, from the promises.
+
+## What a run does now
+
+`--kind steady` is the old run, with pauses, deaf spells, long absences over short histories, damaged rows, and a first epoch without
+signers. Before the repair, as many members as the model allows stay away until the rest have finished.
+
+`--kind changing` ([changes.py](../../testbed/controller/changes.py)) makes any change that `keys` accepts: any family of protocols
+to any other, several at once, and ten in a row. Files are given out in any order, new members start first, and members sleep through
+epochs and boot with old files or new. Once an epoch has ended, its removed members run on or join the liars with their keys, beside the f
+liars of the new one. Liars also carry parcels, claim any seal or handover, and connect under old keys only.
+
+Two things are narrower than what `keys` accepts. After an epoch without signers the run takes the manual's upgrade step first. And
+changes that overlap must each be acceptable after every epoch that has not ended.
+
+## What the judge adds
+
+| Promise | It demands |
+|---|---|
+| `missed` is only for what is gone | At each skip it looks at the disks of the peers that have been connected, awake and quick for half a second. A broadcast that one of them holds, and that more of them know than can lie, must still arrive. |
+| A true count | At least what the program lacks, by id. At most that, and one for each time that a broadcast was sent again. |
+| Order, settings, no needless `replayed` | These go on after a `missed`. With `--after`, no broadcast comes twice. |
+| A stuck member says so | It is not `up` without a warning. The warning about `missed`, which stays, does not count. |
+| `up` means level | An origin does not show a member as `up` that lacks what was confirmed long ago. |
+| Void keys | A removed member's broadcast is no `delivery` long after the seal, and is nothing at all once the present liars have handed over. |
+| A change stops nothing | After each member's move, and each blip, the next broadcast reaches all the members that stay. |
+
+## Corrections of the new judge
+
+Each followed a failing seed, so each needs a second reader.
+
+| The judge was wrong to | Why |
+|---|---|
+| demand order of a broadcast that was missed, and then came as `replayed` | A member cannot know which ids it skipped, so it must take one that its origin sends again. The first, wider exemption also hid [skip-breaks-order](../bugs/skip-breaks-order.md). It now holds only for ids that were really sent twice, and never at the origin. |
+| demand order across a lost disk, for what the old disk had missed | The new disk may rightly fetch it. |
+| count a peer as a holder of what lies before a gap of its own | A report names one range. Such values stay only for the peer's own program. |
+| call a member stuck while that origin's broadcasts still arrived, or just as a link came back | Slow is not stuck, and a warning may end with its cause. |
+| demand that a crash shows in the same instant | A reset takes up to 50 ms to be noticed. |
+| owe what a removed member had confirmed after its epoch ended | Only void members confirmed it. |
+| date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch. |
+| demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
+
+Twice the simulator's own network was at fault: frames overtook each other when a deaf spell was extended, and when a slow uplink was
+lifted. Both showed as members that were stuck for good.
+
+## Fixes taken out
+
+[mutants.py](../../testbed/controller/mutants.py) has 19 more, and CI demands that each is found and that its seed passes with the fix.
+
+| Kind of fault in 0.4.0 | Mutants |
+|---|---|
+| Forgery through a sealed epoch | `void_keys_forge` |
+| A removed member still broadcasts | `removed_member_is_fresh`, `removed_member_fires`, `ahead_never_seals` |
+| One frame ends a member; one liar fills a disk | `seal_as_receipt`, `payload_leak` |
+| Split sets | `nothing_is_carried`, `too_few_witnesses` |
+| A seal comes too early | `new_member_seals`, `blip_seals` |
+| Catch-up | `never_skips`, `blip_skips`, `pruned_values_have_no_witness`, `skip_breaks_order`, `missed_undercounts`, `missed_overcounts` |
+| A flipped bit; false health | `rot_is_served`, `stuck_shows_up`, `new_member_is_up_early` |
+
+Output that is marked handled too early, and files read halfway through a copy, lie outside the machine and are not simulated. The
+simulated disk only stands in for the real one's checksums. Four mutants went unseen at first, which showed gaps in the runs: no member
+kept an older history than the rest, and a sleeper never woke among enough removed members to recover.
+
+## The earlier easings
+
+| Easing | Verdict |
+|---|---|
+| A lost disk stays a fault until that member and each correct one show each other as `up` (eddd5cb) | Upheld: it is the manual's rule. It rested on `up` being true, which nothing judged. That is judged now. |
+| Order by version is not demanded after a lost disk with a wrong clock (4a1270a, a543277) | It hides a real fault, [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md), which has a failing test. The runs that show it are now counted in the output. |
+| Settings are compared by origin (51db353) | It hides [liars-clock](../bugs/liars-clock.md), which has a failing test. The rest of that change was stricter. |
+| Health need not know what only a lost disk had (07825e6) | Upheld. |
+| A longer wait after `missed`; `late` from an origin that is still faulty (2aa3a77) | The second is the manual's rule. The first covered for a judge that went by counts, and which excused everything after a `missed`. It now goes by ids. |
+| No timing of slow uplinks with few slots (540815e) | Had been undone (57097b0). The other half, about n <= 2f, is the manual's rule. |
+| No test that health is silent about values that nobody will deliver (65481f4) | Nothing is hidden. It has two scripted successors in test_lost_disks.py, and every run ends with no warning. |
+| No test that a new witness is asked before a skip (65481f4) | That was a gap: no judge saw a needless skip. The first row of the table above closes it. |
+| The live test of a lost machine (298226e) | Stricter. |
+| The test of resets counts votes as they arrive (5b86b05) | Upheld. A finished instance keeps no more votes, so the old count cannot hold. All 27 messages of each broadcast must still arrive, and with reports off only they can deliver it. |
+
+## The ported scripts
+
+The twelve files in [scripts/liars](../bugs/scripts/liars) differ from their originals in layout, in signing the liar's own values, and
+in the liar's saying that it is ready for a seal. No limit or verdict changed. To see that the liars still attack, each ran against
+nodes with its fix taken out.
+
+| Script | With the fix taken out |
+|---|---|
+| `payload_leak`, `removed_liar_fires`, `held_recovering`, `more_liars_split`, `cpu_share`, `slow_source`, `forgery_after_seal` | The bug shows. |
+| `two_versions` | It shows with nothing taken out, and is open. |
+| `large_flood` | The liar floods at 45 MiB/s, and alarms take up to 4.4 s. The median was 449 ms against a limit of 500, so one run may miss it. |
+| `straggler_old_keys`, `removed_liar_votes` | Not shown: several guards each stop them, and no plant took out all. The old keys are let in, and the frames are the originals'. |
