@@ -62,7 +62,7 @@ lifted. Both showed as members that were stuck for good.
 | A flipped bit; false health | `rot_is_served`, `stuck_shows_up`, `new_member_is_up_early` |
 
 Output that is marked handled too early, and files read halfway through a copy, lie outside the machine and are not simulated. The
-simulated disk only stands in for the real one's checksums. Four mutants went unseen at first, which showed gaps in the runs: no member
+simulated disk only stands in for the real one's checksums. Several mutants went unseen at first, which showed gaps in the runs: no member
 kept an older history than the rest, and a sleeper never woke among enough removed members to recover.
 
 ## The earlier easings
