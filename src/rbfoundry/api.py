@@ -215,12 +215,16 @@ class Request(Struct, frozen=True):
 
 
 class Point(Struct, frozen=True):
-    """A protocol on a cell's front. `lower_bound` is that for protocols of no more than its steps."""
+    """A protocol on a cell's front. `lower_bound` is that for protocols of no more than its steps.
+
+    `keys` has its key under each of the cell's fault models, and `steps` is the most under any of them.
+    """
 
     key: str
     messages: int
     steps: int
     lower_bound: int | None = None
+    keys: tuple[str, ...] = ()
 
 
 class Cell(Struct, frozen=True):
@@ -359,6 +363,7 @@ class ReplicaStatus(Struct, frozen=True):
     leader: bool = False
     view: int = 0
     committed: int = 0
+    restarts: int = 0  # in the last ten minutes
 
 
 class CoordinatorStatus(Struct, frozen=True):
