@@ -54,3 +54,4 @@ not on the list is taken for a remark, as in 0.4.0.
 
 Reading 100,000 rows of CSV with eight columns took 8.1 and 8.6 CPU seconds on a busy machine, against 4.6 twice for 0.4.0. The example fleet took 0.24 s against 0.19.
 A workbook with dates, formulas or any colour is now parsed a second time, as one with grey cells already was.
+Reading remarks by their subject then took a like file from 7.5 to 10.2 CPU seconds.

@@ -227,7 +227,10 @@ def test_the_atlas_has_each_cell_that_is_proven_or_asked_for(bench, monkeypatch)
         (9, 24, 0, 0, "optimal"),
         (7, 12, None, 1, "open"),
     ]
-    assert (first.cells[0].front, first.cells[0].effort.cpu_seconds) == ((api.Point(KEY, 90, 3, 18),), 64)
+    assert (first.cells[0].front, first.cells[0].effort.cpu_seconds) == (
+        (api.Point(KEY, 90, 3, 18, (KEY,)),),
+        64,
+    )
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ import resource
 import shutil
 import signal
 import time
+from contextlib import closing
 from functools import partial
 
 import pytest
@@ -116,6 +117,31 @@ async def test_two_destroyed_and_a_third_restarted_waits_for_replacements(rig, c
     await assert_silent(client)
     await start_settled(rig, client, 1, 2)
     assert await read(client, saved) == saved
+
+
+async def restart_all_three_times(rig: Rig, client: LedgerClient) -> None:
+    for _ in range(3):
+        await start_settled(rig, client, *ALL)
+        await until(client, lambda health: all(replica.recovered for replica in health.replicas))
+        rig.kill(*ALL)
+    health = await client.health()
+    assert not [warning for warning in health.warnings if "Errno" in warning]
+    await start_settled(rig, client, *ALL)
+    await until(client, lambda health: all(replica.recovered for replica in health.replicas))
+
+
+@trial
+async def test_whoever_watches_counts_restarts_that_the_replicas_forget(rig, client):
+    await restart_all_three_times(rig, client)
+    assert "replica 1 has restarted" in (await client.health()).explanation
+
+
+@pytest.mark.xfail(strict=True, reason="restarts are counted in memory alone")
+@trial
+async def test_restarts_of_all_five_that_nobody_watched(rig, client):
+    await restart_all_three_times(rig, client)
+    with closing(rig.client()) as newcomer:
+        assert "replica 1 has restarted" in (await newcomer.health()).explanation
 
 
 @trial

@@ -66,7 +66,8 @@ def _cell(tables: Tables, fronts: Fronts, scope: str) -> api.Cell:
         found = fronts.found(entry.digest, models)
         if found is None:
             return None
-        return api.Point(found.key, found.messages, found.steps, lower_bound(models, found.steps))
+        keys = tuple(proof.key for proof in found.proofs)
+        return api.Point(found.key, found.messages, found.steps, lower_bound(models, found.steps), keys)
 
     front = tuple(filter(None, map(point, fronts.front(scope))))
     optimal = [(point.messages, point.steps) for point in front] == bounds(models)

@@ -36,7 +36,13 @@ async def gather(coordinator: Coordinator) -> api.Status:
         warnings=tuple(warnings),
         replicas=tuple(
             api.ReplicaStatus(
-                f"replica-{r.number}", r.address, r.state, r.number == health.leader, r.view, r.commit
+                f"replica-{r.number}",
+                r.address,
+                r.state,
+                r.number == health.leader,
+                r.view,
+                r.commit,
+                r.restarts,
             )
             for r in health.replicas
         ),

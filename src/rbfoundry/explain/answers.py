@@ -122,11 +122,10 @@ def against_bound(messages: int, lower_bound: int | None) -> str:
 def cheaper_in_words(request: Request) -> str | None:
     if (found := request.cheaper) is None:
         return None
-    fits = "within" if found.messages <= request.question.budget else "still over"
-    return (
-        f"A cheaper protocol is now known: {cost_in_words(found)} (key {found.key[:12]}), {fits} the budget. "
-        "This answer stays as it was; ask again to get the new one."
-    )
+    known = f"A cheaper protocol is now known: {cost_in_words(found)} (key {found.key[:12]})"
+    if found.messages <= request.question.budget:
+        return f"{known}, within the budget. This answer stays as it was; ask again to get the new one."
+    return f"{known}, still over the budget. To get it, ask again with a budget of {found.messages:,}."
 
 
 def live_result(found: Found) -> str:
@@ -135,8 +134,8 @@ def live_result(found: Found) -> str:
     return min(outcomes, key=("violated", "inconclusive", "not run", "confirmed").index, default="not run")
 
 
-def none_found(request: Request) -> list[str]:
-    """What was searched, and what to try next."""
+def none_found(request: Request, time_option: str = "--time") -> list[str]:
+    """What was searched and known when the request closed, and what to try next."""
     question, answer = request.question, request.answer or Answer("none-found")
     effort = answer.searched if answer.searched.proposed else request.effort
     if question.seconds == 0:
@@ -151,16 +150,20 @@ def none_found(request: Request) -> list[str]:
         sentences.append("Then the request was cancelled.")
     if answer.retracted:
         sentences.append("What it found has since been disputed or withdrawn, or awaits a new proof.")
-    sentences.append("That does not prove that none exists: a longer search, with --time, may find one.")
+    sentences.append(
+        f"That does not prove that none exists: a longer search, with {time_option}, may find one."
+    )
     if answer.lower_bound is not None:
         sentences.append(f"None can send fewer than {counted(answer.lower_bound, 'message')}.")
     if over := answer.cheapest_over_budget:
-        sentences.append(
-            f"The cheapest proven protocol known outside these limits takes {cost_in_words(over)} "
-            f"(key {over.key[:12]})."
-        )
-    elif not (answer.retracted or request.cheaper):
-        sentences.append("No proven protocol is known over the budget either.")
+        which = "cheapest proven protocol known then"
+        if not question.in_time(over.steps):
+            which = "quickest proven protocol known then is outside these limits: it"
+        elif question.max_steps is not None:
+            which += f", of those with at most {counted(question.max_steps, 'step')},"
+        sentences.append(f"The {which} takes {cost_in_words(over)} (key {over.key[:12]}).")
+    elif not answer.retracted:
+        sentences.append("No proven protocol was known over the budget either.")
     if published := textbook(question.models()):
         best = published[0]
         sentences.append(

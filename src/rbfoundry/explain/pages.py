@@ -9,6 +9,7 @@ from rbfoundry.explain.plot import atlas_plot, plot
 
 _HELPERS = (
     answers.against_textbook,
+    answers.cheaper_in_words,
     answers.cost_in_words,
     answers.explain,
     answers.live_result,

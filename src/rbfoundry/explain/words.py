@@ -95,9 +95,10 @@ def _action(protocol: Protocol, rule: Rule) -> str:
         return "delivers"
     verb = f"{rule.action.name.lower()}s {protocol.types[rule.type]} to"
     if rule.next:
-        following = "node" if rule.next == 1 else f"{rule.next} nodes"
+        following = "next node" if rule.next == 1 else f"next {rule.next} nodes"
+        following = f"the {following}" if rule.next <= protocol.n else "all the following nodes"
         among = _among(protocol, rule.to).replace(" other than the origin", " (skipping the origin)")
-        return f"{verb} the next {following} round the ring{among}"
+        return f"{verb} {following} round the ring{among}"
     return f"{verb} {_who(protocol, rule.to, 'every')}"
 
 
@@ -106,6 +107,8 @@ def _heard(protocol: Protocol, at: int, test: Test) -> str:
     if test.count == 1:
         is_own = size == 1 and test.senders == at
         return f"{name} from {'itself' if is_own else _who(protocol, test.senders, 'any', 'any of')}"
+    if test.count > protocol.n:  # The parser keeps no such number exactly.
+        return f"{name} from more nodes than the group's {protocol.n} (which never happens)"
     if (named := _named(protocol, test.senders)) is not None:
         return f"{name} from {test.count} different nodes{named}"
     return f"{name} from {'each' if test.count == size else test.count} of {node_list(ranks(test.senders))}"

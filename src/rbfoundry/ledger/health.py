@@ -3,6 +3,8 @@
 Owns the wording and the choice of recovery command. It only advises: no decision of the protocol rests on it.
 """
 
+import math
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -16,6 +18,25 @@ from rbfoundry.ledger.space import Room
 RECENT_SECONDS = 600
 """For this long a restart is counted, and a disk error that has passed is still reported."""
 MANY_RESTARTS = 3
+MAX_LIVES_COUNTED = 1000
+
+
+class Restarts:
+    """Counts the lives of a replica, which cannot count its own: it may return with an empty disk."""
+
+    def __init__(self) -> None:
+        self._lives: dict[int, float] = {}
+
+    def heard(self, life: int) -> None:
+        if life not in self._lives:
+            self._lives[life] = time.monotonic() if self._lives else -math.inf
+            if len(self._lives) > MAX_LIVES_COUNTED:
+                del self._lives[next(iter(self._lives))]
+
+    @property
+    def recent(self) -> int:
+        since = time.monotonic() - RECENT_SECONDS
+        return sum(first_heard > since for first_heard in self._lives.values())
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
@@ -42,7 +63,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     restarts_seen: tuple[int, ...] = (0,) * REPLICAS
     """How often it has lately seen each of the five start again."""
     restarts: int = 0
-    """The most that any replica has seen of this one. `assess` fills it in."""
+    """The most that any replica, or whoever inspects them, has seen of this one. `assess` fills it in."""
     problem: str | None = None
     format: int = 4
     """That of its release. Those up to format 4 did not say."""
@@ -145,7 +166,10 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
     The recovery command is one that is safe to run whatever the unreachable replicas hold. So it is never
     `attest`, which rests on what only the operator can know.
     """
-    replicas = [replace(r, restarts=max(o.restarts_seen[r.number - 1] for o in replicas)) for r in replicas]
+    replicas = [
+        replace(r, restarts=max(r.restarts, *(o.restarts_seen[r.number - 1] for o in replicas)))
+        for r in replicas
+    ]
     identity = main_identity(replicas)
     holders = [r for r in replicas if r.running and not r.blank and r.identity == identity]
     voters = [r for r in holders if r.recovered]

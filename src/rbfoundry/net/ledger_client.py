@@ -17,7 +17,7 @@ import msgspec
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import REPLICAS
-from rbfoundry.ledger.health import Health, ReplicaStatus, assess
+from rbfoundry.ledger.health import Health, ReplicaStatus, Restarts, assess
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.ledger.timing import (
     ATTEMPT_SECONDS,
@@ -52,6 +52,8 @@ class LedgerClient:
             f"--credentials {shlex.quote(str(credentials.folder))}"
         )
         self._credentials = credentials
+        self._restarts = [Restarts() for _ in addresses]
+        """The replicas count each other's too, but forget them when they restart themselves."""
         self._name = os.urandom(16)
         self._numbers = itertools.count()
         self._open: dict[int, None] = {}
@@ -313,7 +315,11 @@ class LedgerClient:
                 raise Refused(f"{channel.address} is replica {status.number}; list the addresses in order")
         except (Unreachable, Refused) as error:
             status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
-        return msgspec.structs.replace(status, address=str(channel.address))
+        if status.life:
+            self._restarts[index].heard(status.life)
+        return msgspec.structs.replace(
+            status, address=str(channel.address), restarts=self._restarts[index].recent
+        )
 
 
 async def _locate(channel: Channel, timeout: float, suspect: int | None = None) -> wire.Redirect | None:

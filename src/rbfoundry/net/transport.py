@@ -328,8 +328,11 @@ class Channel:
                 _log.error("%s is not trusted: %s", self.address, problem)
             self._distrust = problem
             raise Unreachable(problem) from None
+        except ConnectionRefusedError:
+            raise Unreachable("the connection was refused, so nothing listens there") from None
         except (OSError, UnicodeError) as error:
-            raise Unreachable(str(error) or "the connection was closed during the TLS handshake") from None
+            problem = getattr(error, "strerror", None) or str(error)
+            raise Unreachable(problem or "the connection was closed during the TLS handshake") from None
         self._connect_seconds = timeouts.CONNECT
         if (role := role_of(writer.get_extra_info("peercert"))) is not self._server_role:
             writer.transport.abort()

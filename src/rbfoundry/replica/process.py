@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import errno
 import logging
-import math
 import os
 import shutil
 import signal
@@ -26,7 +25,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
-from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus
+from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.messages import Standing
 from rbfoundry.ledger.space import LAST_RESERVE_BYTES
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
@@ -44,28 +43,9 @@ from rbfoundry.system.processes import allow_many_files
 RETRY_SECONDS = 1.0
 SUPERSEDED_SECONDS = 10.0
 """It then starts anew, since the other process may be gone."""
-MAX_LIVES_COUNTED = 1000
 _PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
 _log = logging.getLogger(__name__)
-
-
-class _Restarts:
-    """Counts the lives of another replica, which cannot count its own: it may return with an empty disk."""
-
-    def __init__(self) -> None:
-        self._lives: dict[int, float] = {}
-
-    def heard(self, life: int) -> None:
-        if life not in self._lives:
-            self._lives[life] = time.monotonic() if self._lives else -math.inf
-            if len(self._lives) > MAX_LIVES_COUNTED:
-                del self._lives[next(iter(self._lives))]
-
-    @property
-    def recent(self) -> int:
-        since = time.monotonic() - RECENT_SECONDS
-        return sum(first_heard > since for first_heard in self._lives.values())
 
 
 class _Replica:
@@ -87,7 +67,7 @@ class _Replica:
         self._problem_at = 0.0
         self._superseded: str | None = None
         self._senders: dict[Peer, int] = {}
-        self._restarts = [_Restarts() for _ in range(REPLICAS)]
+        self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
         self._before_fault: ReplicaStatus | None = None
         """What the disk held when the last life ended. An attestation must not overlook it."""

@@ -9,11 +9,16 @@ from pathlib import Path
 from typing import TypeVar
 
 from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
+from msgspec.structs import replace
 
+from rbfoundry import api
+from rbfoundry.core.errors import InputError
 from rbfoundry.web import pages
 from rbfoundry.web.calls import Call
 
 PAGE_SIZE = 50
+BRIEF_WAIT = 0.05
+"""A call that waits is refused if waiting would not help. A page then shows the reason."""
 
 T = TypeVar("T")
 
@@ -42,6 +47,27 @@ async def _listing(call: Call) -> pages.Listing:
     return pages.Listing(found[:PAGE_SIZE], len(found) > PAGE_SIZE, call.query, call.engineer.name)
 
 
+async def _answer(call: Call) -> api.Request | api.Check:
+    """An alarm names requests and checks alike."""
+    try:
+        return await call.service.request(call.name, BRIEF_WAIT)
+    except api.NotFound as missing:
+        try:
+            return await _check(call)
+        except api.NotFound:
+            raise missing from None
+    except InputError as why:
+        return replace(await call.service.request(call.name), delay=str(why))
+
+
+async def _check(call: Call) -> api.Check:
+    try:
+        return await call.service.check(call.name, wait=0.5)
+    except InputError as why:
+        check = await call.service.check(call.name)
+        return replace(check, progress=check.progress | {"delay": str(why)})
+
+
 def _page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
     async def handle(request: Request) -> Response:
         html = await asyncio.to_thread(render, await read(Call(request)))
@@ -54,13 +80,18 @@ table = [
     get("/", static),
     get("/static/{name}", static),
     _page("requests", _listing, pages.requests),
-    _page("requests/{name}", lambda call: call.service.request(call.name), pages.request),
+    _page("requests/{name}", _answer, pages.request),
     _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
     _page("atlas", lambda call: call.service.atlas(call.query.after), pages.atlas),
     _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
     _page("check", lambda call: asyncio.sleep(0), pages.check_form),  # An empty form reads nothing.
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_form),
-    _page("checks/{name}", lambda call: call.service.check(call.name, wait=0.5), pages.check),
+    _page("checks/{name}", _check, pages.check),
     _page("health", lambda call: call.service.status(), pages.health),
     _page("alarms", lambda call: call.service.alarms(), pages.alarms),
+    _page(
+        "withdrawals/{name}",
+        lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
+        pages.withdrawal,
+    ),
 ]

@@ -20,6 +20,7 @@ from rbfoundry.explain.saved import (
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
+from rbfoundry.ledger.health import RECENT_SECONDS
 from rbfoundry.web.calls import Query
 
 if TYPE_CHECKING:
@@ -58,11 +59,15 @@ def _form(question: api.Question) -> dict[str, object]:
     liars, crashes = max(model.liars for model in models), max(model.crashes for model in models)
     uniform = any(model.uniform and model.crashes for model in models)
     fields = _FaultFields(liars, crashes, len(models) == 1 and liars * crashes > 0, uniform)
-    fits = len(models) == 1 or set(models) == {
-        Model(question.n, liars),
-        Model(question.n, 0, crashes, uniform),
+    fits = len(models) == 1 or models == (Model(question.n, liars), Model(question.n, 0, crashes, uniform))
+    return {
+        "question": question,
+        "fields": fields if fits else None,
+        "seconds": "" if question.seconds is None else str(question.seconds).removesuffix(".0"),
+        "max_nodes": MAX_NODES,
+        "max_budget": api.MAX_BUDGET,
+        "max_seconds": api.MAX_SECONDS,
     }
-    return {"question": question, "fields": fields if fits else None, "max_nodes": MAX_NODES}
 
 
 def ask_again(earlier: api.Request) -> str:
@@ -85,7 +90,9 @@ def requests(listing: Listing) -> str:
     )
 
 
-def request(shown: api.Request) -> str:
+def request(shown: api.Request | api.Check) -> str:
+    if isinstance(shown, api.Check):
+        return check(shown)
     winners = shown.answer.protocols[:1] if shown.answer else ()
     awaits_live_run = any(live_result(winner) == "not run" for winner in winners)
     return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run)
@@ -132,11 +139,15 @@ def check(shown: api.Check) -> str:
 
 
 def health(status: api.Status) -> str:
-    return _render("health", status=status, silence=SILENCE_SECONDS)
+    return _render("health", status=status, silence=SILENCE_SECONDS, recent_minutes=RECENT_SECONDS // 60)
 
 
 def alarms(found: list[api.Alarm]) -> str:
     return _render("alarms", alarms=found)
+
+
+def withdrawal(shown: api.Withdrawal) -> str:
+    return _render("withdrawal", withdrawal=shown)
 
 
 def _protocol_page(

@@ -45,6 +45,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
     )
     click.echo(
         "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
+        "\nWith a gap of 0 the cheapest is optimal, and a cell is open only for those with fewer steps."
     )
 
 

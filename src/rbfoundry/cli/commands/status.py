@@ -56,7 +56,7 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
     click.echo()
     if counts := status.counts:
         click.echo(
-            f"Requests   {counts.requests:,} in all, {counts.open_requests:,} open; "
+            f"Requests   {counts.requests:,} in all; {counts.open_requests:,} requests or checks open; "
             f"{status.searches:,} searches, {status.jobs:,} jobs"
         )
         click.echo(

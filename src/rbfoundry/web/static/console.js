@@ -6,6 +6,7 @@ const SLOW_REFRESH_MS = 2000; // of an answer, which changes only if it is put i
 const RETRY_MS = 2000;
 const ALARM_REFRESH_MS = 5000;
 const CALL_TIMEOUT_MS = 20000;
+const MAX_BODY = 1 << 20;
 
 const find = (selector, root = document) => root.querySelector(selector);
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -13,18 +14,19 @@ const page = find("#page");
 let visit = 0; // counts navigations, so that a page that was left stops refreshing
 let pressing = Promise.resolve();
 
-class Refused extends Error {}
+class Refused extends Error {} // The cluster did nothing. After any other error it may have acted.
 
 const UNREACHABLE = "The cluster does not answer. Check that it is running and that this machine can reach it.";
 
 // Every failure leaves here as a sentence for the engineer, never as the browser's own message.
 async function call(method, path, body) {
+  const { token } = sessionStorage;
   let response, text;
   try {
     response = await fetch(path, {
       method,
-      headers: { Authorization: `Bearer ${sessionStorage.token}` },
-      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${token}` },
+      body,
       signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
     });
     text = await response.text();
@@ -32,10 +34,10 @@ async function call(method, path, body) {
     throw new Error(UNREACHABLE);
   }
   if (response.ok) return text;
-  if (response.status === 401) signOut();
   const isOurs = response.headers.get("Content-Type")?.includes("json");
   const error = (isOurs && JSON.parse(text).error) || `Something between here and the cluster refused the call (HTTP ${response.status}).`;
-  throw response.status <= 500 ? new Refused(error) : new Error(error);
+  if (response.status === 401 && token === sessionStorage.token) signOut(`You are signed out: ${error}`);
+  throw response.status < 500 ? new Refused(error) : new Error(error);
 }
 
 function say(element, text) {
@@ -43,8 +45,18 @@ function say(element, text) {
   element.hidden = !text;
 }
 
-function signOut() {
+// News outlasts the page that it came from.
+function tell(text, hash) {
+  const news = find("#news");
+  say(news, text);
+  if (hash) news.append(" ", Object.assign(document.createElement("a"), { href: hash, textContent: "Open it" }));
+}
+
+function signOut(reason) {
   visit += 1;
+  report(null);
+  tell(null);
+  say(find("#sign-in [data-error]"), reason);
   sessionStorage.removeItem("token");
   page.replaceChildren();
   find("nav").hidden = true;
@@ -58,6 +70,8 @@ async function signIn(token) {
   find("#sign-out").textContent = `Sign out ${name}`;
   find("nav").hidden = false;
   find("#sign-in").hidden = true;
+  say(find("#sign-in [data-error]"), null);
+  tellUnsure();
   showPage();
   countAlarms();
 }
@@ -75,7 +89,7 @@ async function countAlarms() {
 async function showPage() {
   if (!sessionStorage.token) return;
   const thisVisit = ++visit;
-  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?[\w.@=&%+*-]*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
+  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?.*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = route[1].startsWith(link.hash.slice(2)) ? "page" : null;
   }
@@ -87,9 +101,10 @@ async function showPage() {
         const html = await call("GET", `/console${route[0].slice(1)}`);
         await pressing;
         if (thisVisit !== visit) return;
-        if (html !== shown) draw(html, shown === null);
+        if (html !== shown) draw(html, shown === null, route[1] + (route[2] ?? ""));
         shown = html;
         report(null);
+        if (noteLookedUp(route[0].slice(2))) forget(route[0].slice(2));
         const live = find("[data-live]", page);
         if (!live) return;
         if (live.dataset.live === "slowly") pause = SLOW_REFRESH_MS;
@@ -98,6 +113,7 @@ async function showPage() {
       if (thisVisit !== visit) return;
       if (error instanceof Refused) {
         page.replaceChildren();
+        noteLookedUp(route[0].slice(2));
         return report(error.message);
       }
       report(`${error.message}\nUntil it answers, this page may be out of date. Trying again.`);
@@ -112,11 +128,12 @@ function report(trouble) {
   page.classList.toggle("stale", Boolean(trouble));
 }
 
-function draw(html, isNewPage) {
+function draw(html, isNewPage, path) {
   const fresh = document.createElement("div");
   fresh.innerHTML = html;
   if (isNewPage) {
     page.replaceChildren(...fresh.childNodes);
+    restoreDraft(path);
     scrollTo(0, 0);
   } else {
     const live = find("[data-live]", fresh);
@@ -125,6 +142,32 @@ function draw(html, isNewPage) {
   }
   document.title = `${find("h1", page).firstChild.textContent.trim()} · rbfoundry`;
   if (find("[data-stepper]")) stepTo(0, false);
+}
+
+// What was typed into a page's form is kept for this tab, until its engineer signs out.
+function saveDraft(form) {
+  try {
+    sessionStorage[form.dataset.draft] = JSON.stringify(Object.fromEntries(new FormData(form)));
+  } catch {
+    tell("This text is too long to be kept if you leave the page.");
+  }
+}
+
+function restoreDraft(path) {
+  const form = find("[data-form=request], [data-form=check]", page);
+  if (!form) return;
+  form.dataset.draft = `draft ${path}`;
+  const draft = JSON.parse(sessionStorage[form.dataset.draft] ?? null);
+  for (const field of draft ? form.querySelectorAll("[name]") : []) {
+    if (field.type === "checkbox") field.checked = field.name in draft;
+    else field.value = draft[field.name] ?? field.value;
+  }
+  showBoth(form);
+}
+
+function showBoth(form) {
+  const both = find("[data-when-both]", form);
+  if (both) both.hidden = !(Number(form.elements.liars.value) && Number(form.elements.crashes.value));
 }
 
 // A refresh changes only the nodes that differ, so the focus, the selection and opened sections stay.
@@ -194,27 +237,63 @@ function faultModels({ faults, liars, crashes, both, uniform }) {
   return models.map((model, index) => (uniform && index === models.length - 1 ? `${model},uniform` : model));
 }
 
-// A form keeps its id until it is edited, so sending it again after a lost reply makes no second request.
-async function create(form, collection, body) {
-  const bytes = crypto.getRandomValues(new Uint8Array(8));
-  form.dataset.id ??= [...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join("");
-  const id = form.dataset.id;
-  await call("PUT", `/api/v1/${collection}/${id}`, body);
-  location.hash = `#/${collection}/${id}`;
+// A call's id is kept until its fate is known, so sending the same again, even after a reload, makes no second request.
+const unsure = () => JSON.parse(sessionStorage.unsure ?? "[]");
+const forget = (path) => (sessionStorage.unsure = JSON.stringify(unsure().filter((one) => one.path !== path)));
+const noun = (path) => (path.startsWith("checks") ? "check" : "request");
+
+function tellUnsure() {
+  const path = unsure().findLast((one) => !one.isLookedUp)?.path;
+  if (!path) return tell(null);
+  tell(`Your ${noun(path)} got no reply, but may have been saved. Sending it again unchanged makes no second one.`, `#/${path}`);
 }
+
+// One that is not found may still arrive, so only its notice goes.
+function noteLookedUp(path) {
+  if (!unsure().some((one) => one.path === path)) return false;
+  sessionStorage.unsure = JSON.stringify(unsure().map((one) => (one.path === path ? { ...one, isLookedUp: true } : one)));
+  tellUnsure();
+  return true;
+}
+
+async function create(form, collection, body) {
+  if (body.length > MAX_BODY) throw new Error("This text is too long to send.");
+  const earlier = unsure().find((one) => one.body === body);
+  const id = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+  const path = earlier?.path ?? `${collection}/${id}`;
+  forget(path);
+  sessionStorage.unsure = JSON.stringify([...unsure(), { path, body }]);
+  try {
+    await call("PUT", `/api/v1/${path}`, body);
+  } catch (error) {
+    if (!(error instanceof Refused)) tellUnsure();
+    else if (!earlier) forget(path);
+    throw error;
+  }
+  forget(path);
+  if (!form.isConnected) return tell(`Your ${noun(path)} is saved.`, `#/${path}`);
+  tellUnsure();
+  location.hash = `#/${path}`;
+}
+
+// A seed may have more digits than a Number holds.
+const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(seed)}}` : json);
 
 const optional = (text) => (text === "" ? null : Number(text));
 
 const forms = {
   signIn: ({ token }) => signIn(token),
-  key: ({ key }) => (location.hash = `#/keys/${key.trim().replace(/\W/g, "_")}`),
-  filter: (values) => {
-    const filled = Object.entries(values).map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
-    location.hash = `#/requests?${new URLSearchParams(filled)}`;
+  key: ({ key }) => {
+    if (!/^\w{1,64}$/.test(key.trim())) throw new Error(`"${key}" is not a key: expected the letters and digits that one starts with.`);
+    location.hash = `#/keys/${key.trim()}`;
   },
-  check: ({ source, n, fault }, form) => create(form, "checks", { source, n: Number(n), fault }),
-  request: (values, form) =>
-    create(form, "requests", {
+  filter: (values) => {
+    const tidy = { ...values, n: values.n && String(Number(values.n)), text: values.text.trim() };
+    location.hash = `#/requests?${new URLSearchParams(Object.entries(tidy).filter(([, value]) => value))}`;
+  },
+  check: ({ source, n, fault }, form) => create(form, "checks", JSON.stringify({ source, n: Number(n), fault })),
+  request: (values, form) => {
+    const question = {
       n: Number(values.n),
       faults: faultModels(values),
       budget: Number(values.budget),
@@ -222,30 +301,36 @@ const forms = {
       seconds: optional(values.seconds),
       first: "first" in values,
       label: values.label,
-    }),
+    };
+    return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
+  },
 };
 
 document.addEventListener("submit", async (event) => {
   event.preventDefault();
   const form = event.target;
-  const message = find("[data-error]", form) ?? find("#trouble");
+  const message = find("[data-error]", form);
+  const isOnPage = page.contains(form);
   try {
-    say(message, null);
+    if (message) say(message, null);
     await forms[form.dataset.form](Object.fromEntries(new FormData(form)), form);
-    if (!page.contains(form)) form.reset();
+    if (!isOnPage) form.reset();
   } catch (error) {
-    say(message, error.message);
+    if (message?.isConnected) say(message, error.message);
+    else if (!message || (error instanceof Refused && sessionStorage.token)) tell(error.message);
   }
 });
 
 document.addEventListener("input", ({ target: { form } }) => {
-  delete form.dataset.id;
-  const both = find("[data-when-both]", form);
-  if (both) both.hidden = !(Number(form.elements.liars.value) && Number(form.elements.crashes.value));
+  if (form.dataset.draft) saveDraft(form);
+  showBoth(form);
 });
 
 document.addEventListener("click", ({ target }) => {
-  if (target.id === "sign-out") signOut();
+  if (target.id === "sign-out") {
+    sessionStorage.clear();
+    signOut();
+  }
   if (target.dataset.step) step(target.dataset.step);
   if (target.dataset.cancel) {
     call("POST", `/api/v1/${target.dataset.cancel}/cancel`).catch((error) => alert(`It was not cancelled: ${error.message}`));
@@ -275,6 +360,10 @@ function start() {
   });
 }
 
-addEventListener("hashchange", () => (location.hash.startsWith("#token=") ? start() : showPage()));
+addEventListener("hashchange", () => {
+  if (location.hash.startsWith("#token=")) return start();
+  if (unsure().every((one) => one.isLookedUp)) tell(null);
+  showPage();
+});
 setInterval(countAlarms, ALARM_REFRESH_MS);
 start();
