@@ -1,0 +1,118 @@
+"""A member that is down, or has old files, while its group goes on to another epoch."""
+
+import pytest
+
+from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine.wire import Report
+from testbed.controller.world import World
+from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, come_back, turn
+from tests.controller.test_scenarios import payloads, stream, value
+
+
+def oversleep(origin):
+    """d sleeps while c is removed. Returns the stream of `origin`, whose second line d may lack."""
+    world = begin(RING, "crash:3", "abcd")
+    world[origin].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams.by_origin[origin]
+    world["d"].stop()
+    if origin != "d":
+        world[origin].broadcast(b"second")
+    world.run(1)
+    change(world, BRACHA, ONE, "abde")
+    return world, used.id
+
+
+def test_a_removed_liar_cannot_make_a_member_with_old_files_skip():
+    world, used = oversleep("d")
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.say("d", Report([(used, 5, 5)]))
+    world.run(30)
+    world["d"].move()
+    world.run(30)
+    world["d"].broadcast(b"alarm")
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"first", b"alarm"]] * 4
+    assert not any(isinstance(event, Missed) for event in world["d"].events)
+
+
+def test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot():
+    world, used = oversleep("c")
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.vote("d", used, 1, 0, value(1 << 62, b"other"))
+    world.run(3)
+    world["d"].move()
+    world.run(60)
+    assert b"second" in payloads(world["d"])
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
+
+
+def test_a_member_with_old_files_says_that_it_lacks_what_new_members_have_sent():
+    world = begin(RING, "crash:1", "abcd")
+    change(world, RING, "crash:1", "abcde", movers="abc", seconds=1)
+    world["e"].broadcast(b"alarm")
+    world.run(60)
+    assert payloads(world["a"]) == [b"alarm"]
+    health = world["d"].machine.health()
+    assert payloads(world["d"]) or health.warnings or health.members["d"] != "up"
+
+
+@pytest.mark.xfail(strict=True, reason="what follows a gap can be neither carried nor believed")
+def test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars():
+    world = begin(RING, "crash:3", "abcd", history_bytes=20_000)
+    world.isolate("b")
+    for number in range(100):
+        world["b"].broadcast(b"%d" % number)
+        world.run(0.02)
+    change(world, BRACHA, ONE, "abcd", movers="acd")
+    world["b"].move()
+    world.partition([])
+    world.run(60)
+    assert all(b"99" in payloads(node) for node in world.nodes)
+
+
+@pytest.mark.xfail(strict=True, reason="an epoch without signers is closed only when all members compare it")
+def test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade():
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world["b"].crash()
+    world.signs = True
+    change(world, RING, "crash:3", "abcd")
+    world["d"].stop()
+    change(world, RING, "crash:3", "adef")
+    turn(world, "c", 2).claims[stream("a", 5)] = value(1, b"OPEN")
+    world["d"].start()
+    world.run(30)
+    assert not payloads(world["d"])
+
+
+@pytest.mark.xfail(strict=True, reason="it learns of the seal first, and sends its pruned lines again")
+def test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=3000)
+    world["a"].stall(5, paused=False)
+    for number in range(8):
+        world["a"].broadcast(b"%d" % number * 200)
+    world.run(2)
+    world["a"].crash()
+    change(world, BRACHA, ONE, "abcd")
+    come_back(world["a"])
+    world.run(30)
+    assert payloads(world["a"]) == sorted(payloads(world["a"]))
+
+
+@pytest.mark.xfail(strict=True, reason="a member that pruning keeps overtaking skips further than it must")
+def test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep():
+    world = begin(RING, "crash:1", "abc", history_bytes=20_000)
+    world["c"].stop()
+    world.delay = lambda sender, receiver, _: 0.4 if "c" in (sender, receiver) else 0.001
+    for number in range(200):
+        if number == 50:
+            world["c"].start()
+        world["a"].broadcast((b"%d" % number).ljust(2000))
+        world.run(0.05)
+    world.run(60)
+    kept = [event.payload for event in world["b"].machine.read(0)[0] if not isinstance(event, Missed)]
+    assert set(kept) <= set(payloads(world["c"]))
