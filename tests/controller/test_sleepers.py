@@ -1,5 +1,7 @@
 """A member that is down, or has old files, while its group goes on to another epoch."""
 
+import itertools
+
 import pytest
 
 from rbfoundry.controller.events import Missed
@@ -108,11 +110,14 @@ def test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep():
     world = begin(RING, "crash:1", "abc", history_bytes=20_000)
     world["c"].stop()
     world.delay = lambda sender, receiver, _: 0.4 if "c" in (sender, receiver) else 0.001
-    for number in range(200):
-        if number == 50:
-            world["c"].start()
-        world["a"].broadcast((b"%d" % number).ljust(2000))
-        world.run(0.05)
-    world.run(60)
-    kept = [event.payload for event in world["b"].machine.read(0)[0] if not isinstance(event, Missed)]
-    assert set(kept) <= set(payloads(world["c"]))
+    numbers = itertools.count()
+    for burst in range(40, 50):  # it depends on when the load ends
+        for sent in range(50 + burst):
+            if sent == 50:
+                world["c"].start()
+            world["a"].broadcast((b"%d" % next(numbers)).ljust(2000))
+            world.run(0.05)
+        world.run(30)
+        kept = [event.payload for event in world["b"].machine.read(0)[0] if not isinstance(event, Missed)]
+        assert set(kept) <= set(payloads(world["c"]))
+        world["c"].stop()

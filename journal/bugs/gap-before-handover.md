@@ -1,0 +1,14 @@
+# A broadcast that follows a gap at its only holder reaches nobody else
+
+Status: open
+
+Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
+
+**How it showed.** Four members run `crash:3`, so one is a quorum. One is cut off, confirms its lines alone and prunes the first of them. The group moves to
+`byzantine:1`. The others never get the lines that it still holds, nor a `missed`. It shows them as `behind`, and warns.
+
+**Cause.** A parcel lands only in the next slot of its stream, and the slots before it are gone. With liars, one peer's word is too little for a skip.
+
+**What might fix it.** Prune only what n - f members of the newest epoch hold, or let a parcel carry a gap. Neither was tried.
+
+**Test.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
