@@ -1,0 +1,13 @@
+# A removed liar makes a sleeper skip slots that never were, and blocks its broadcasts for good
+
+Status: open
+
+Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
+
+**How it showed.** A member sleeps through a change, and boots with the old epoch still open on its disk. Removed members, more than that epoch allows to lie,
+report that they have pruned slots which nobody filled. It gives a false `missed`. If the stream is its own, its next broadcast says that those slots
+come first, and no member ever delivers another line of that lane.
+
+**Cause.** Signatures cover values, but a skip rests on counts alone, and the sleeper believes them by void thresholds.
+
+**Test.** `test_a_removed_liar_cannot_make_a_member_with_old_files_skip` in [test_sleepers.py](../../tests/controller/test_sleepers.py).

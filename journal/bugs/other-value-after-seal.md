@@ -1,0 +1,12 @@
+# A removed origin gives a sleeper another value for a slot, and nobody notices
+
+Status: open
+
+Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
+
+**How it showed.** A member sleeps while an origin fills a slot and is removed. It boots with its old files, and the removed origin signs another value for
+that slot. The sleeper alone delivers it, and never gets the confirmed one. All show all as `up`.
+
+**Cause.** Reports hold only counts. They are equal everywhere, so nobody has anything to fetch or to hand over.
+
+**Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
