@@ -35,17 +35,37 @@ Each followed a failing seed, so each needs a second reader.
 
 | The judge was wrong to | Why |
 |---|---|
-| demand order of a broadcast that was missed, and then came as `replayed` | A member cannot know which ids it skipped, so it must take one that its origin sends again. The first, wider exemption also hid [skip-breaks-order](../bugs/skip-breaks-order.md). It now holds only for ids that were really sent twice, and never at the origin. |
+| demand order of a broadcast that was missed, and then came as `replayed` | A member cannot know which ids it skipped, so it must take one that its origin sends again. The first, wider exemption also hid [skip-breaks-order](../bugs/skip-breaks-order.md). It now holds only for ids that were really sent twice. |
 | demand order across a lost disk, for what the old disk had missed | The new disk may rightly fetch it. |
 | count a peer as a holder of what lies before a gap of its own | A report names one range. Such values stay only for the peer's own program. |
 | call a member stuck while that origin's broadcasts still arrived, or just as a link came back | Slow is not stuck, and a warning may end with its cause. |
 | demand that a crash shows in the same instant | A reset takes up to 50 ms to be noticed. |
 | owe what a removed member had confirmed after its epoch ended | Only void members confirmed it. |
 | date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch. |
+| count a peer below 64 KiB a second as a holder, in a group with liars | It cannot be told from a liar, and the manual asks that speed. |
 | demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
 
 Twice the simulator's own network was at fault: frames overtook each other when a deaf spell was extended, and when a slow uplink was
 lifted. Both showed as members that were stuck for good.
+
+## What it found
+
+Runs that show one of the bugs marked *counted* are listed in the output, and do not fail. Every other violation fails its seed.
+
+| Bug | Rank |
+|---|---|
+| [false-skip-after-seal](../bugs/false-skip-after-seal.md), [other-value-after-seal](../bugs/other-value-after-seal.md) | 1 |
+| A liar's unreadable parcel, kept as a vote under a uniform model, ended every member | 1 |
+| A line that only its origin had was never handed over, after two seals in a row | 1 |
+| [gap-before-handover](../bugs/gap-before-handover.md), [unsigned-epoch-stays-open](../bugs/unsigned-epoch-stays-open.md) | 2 |
+| The history of an unsigned epoch had too few witnesses after growth | 2 |
+| Each later seal put off the moment from which a removed member's lines are `replayed` | 3 |
+| [old-files-say-up](../bugs/old-files-say-up.md), [older-stream-after-skip](../bugs/older-stream-after-skip.md) | 3 |
+| [skip-aims-too-high](../bugs/skip-aims-too-high.md), [own-lines-after-missed](../bugs/own-lines-after-missed.md), both counted | 3 |
+
+About 30,000 seeds were run, on several builds and with the judge still changing, at 7 steady or 2.5 changing seeds a second on each busy core. No build
+has had 100,000. On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
+held for Bracha among four and for `crash:2,uniform` among five.
 
 ## Fixes taken out
 

@@ -32,6 +32,11 @@ def test_every_promise_holds_through_any_change(first):
     assert all(counts[kind] for kind in ("changes of model", "changes at once", "slept epochs", "turned"))
 
 
+@pytest.mark.xfail(raises=Violation, strict=False, reason="a skip passes what says which streams come first")
+def test_a_new_member_gets_no_older_line_after_a_newer_one():
+    assert simulate(20035, kind=ChangingRun)["missed"]
+
+
 @pytest.mark.parametrize("kind", [Run, ChangingRun])
 def test_a_seed_gives_the_same_run_again(kind):
     runs = kind(7), kind(7)
