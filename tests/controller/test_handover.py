@@ -3,6 +3,7 @@
 import pytest
 
 from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine import health
 from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, read_value
 from testbed.controller.world import World
@@ -299,3 +300,35 @@ def test_what_was_stable_on_one_disk_is_carried_though_the_member_learns_of_two_
     world["a"].start()
     world.run(30)
     assert [payloads(node) for node in world.nodes] == [[b"alarm"]] * 4
+
+
+def test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried():
+    world = Unsigned(0, BRACHA, ONE, "abcd").start()
+    world["a"].broadcast(b"old")
+    world.signs = True
+    change(world, BRACHA, ONE, "abcd")
+    world["b"].stop()
+    liar = turn(world, "c", 2, 3)
+    liar.status = Status(3, False, ["b"], b"", 2, 3)
+    change(world, BRACHA, TWO, "bcdefgh", seconds=1000)
+    assert health.HISTORY in warnings(world, "d")
+    come_back(world["b"])
+    world.run(30)
+    assert is_sealed(world, "bd")
+    assert [payloads(world[name]) for name in "efgh"] == [[b"old"]] * 4
+
+
+def test_an_origin_takes_its_own_pruned_broadcasts_in_order_after_a_seal():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=1500)
+    sent = [b"%d" % number for number in range(6)]
+    for payload in sent:
+        world["a"].broadcast(payload)
+    assert world.until(lambda: any(world[name].machine.streams.by_id for name in "bcd"), step=0.0005)
+    world.run(0.003)
+    world["a"].crash()
+    change(world, BRACHA, ONE, "abcd")
+    assert payloads(world["b"]) == sent
+    come_back(world["a"])
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [sent] * 4
+    assert not any(stream.instances for stream in world["a"].machine.streams)

@@ -192,3 +192,32 @@ def test_a_member_that_is_an_epoch_ahead_cuts_a_removed_one_off_with_the_rest():
     world["f"].broadcast(b"breaker7=OPEN")
     world.run(10)
     assert not any(payloads(world[name]) for name in "abcde")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_skip_that_void_keys_made_a_member_take_spreads_nowhere_and_blocks_nothing(restarts):
+    world = begin(RING, "crash:4", "abcde")
+    world["d"].broadcast(b"first")
+    world.run(1)
+    own = next(iter(world["d"].machine.streams)).id
+    world.isolate("d")
+    if restarts:
+        world["d"].stop()
+        world["d"].start()
+    change(world, BRACHA, ONE, "abcd", movers="abc", seconds=30)
+    made_up = Report([(own, 3, 3), (stream("a", 5), 3, 3)])
+    removed = turn(world, "e", 1)
+    world.partition(["da", "db", "dc"])
+    world.run(1)
+    removed.say("d", made_up)
+    world.run(15)
+    world["d"].broadcast(b"second")
+    world.run(1)
+    world.partition([])
+    world["d"].move()
+    world.run(10)
+    world["d"].broadcast(b"third")
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"first", b"second", b"third"]] * 4
+    assert {state for node in world.nodes for state in node.machine.health().members.values()} == {"up"}
+    assert world["a"].machine.peers["d"].taken(stream("a", 5)) == 0

@@ -39,8 +39,8 @@ from rbfoundry.controller.machine.wire import (
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
 
 
-def reports(streams: list[Stream]) -> Job:
-    items = ((stream.id, min(stream.floor, stream.saved), stream.saved) for stream in streams if stream.saved)
+def reports(streams: Streams, some: list[Stream]) -> Job:
+    items = (item for item in map(streams.report, some) if item[2])
     return (Report(page) for page in pages(items, lambda item: len(item[0]) + 12))
 
 

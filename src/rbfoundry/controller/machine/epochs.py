@@ -241,14 +241,17 @@ class Epochs:
         write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
         self.save()
 
+    def keeps_holders(self, first: int, last: int) -> bool:
+        """Whether what was stable in the one epoch is sure to have enough witnesses in the other."""
+        return all(
+            old and new and set(old.names) <= set(new.names) and new.liars <= old.liars
+            for old, new in pairwise(map(self.rosters.get, range(first, last + 1)))
+        )
+
     def seal(self, open_from: int) -> None:
         """End every epoch before that one."""
         first, self.open = self.open[0], [epoch for epoch in self.open if epoch.number >= open_from]
-        passed = (self.rosters.get(number) for number in range(first.number, self.open[0].number + 1))
-        self.seals.recount |= not all(
-            old and new and set(old.names) <= set(new.names) and new.liars <= old.liars
-            for old, new in pairwise(passed)
-        )
+        self.seals.recount |= not self.keeps_holders(first.number, self.open[0].number)
         self.seals.open_from = open_from
         self._bridges = [jury for jury in self._bridges if jury.roster.epoch >= open_from]
         self.save()

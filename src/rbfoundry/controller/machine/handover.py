@@ -157,7 +157,7 @@ class Handover:
         for stream, count in held.items():
             if count > max(self._unheld[stream], self._carried.get(stream, 0)):
                 self._unheld[stream], self._spread_at = count, now
-            if count >= stream.taken:
+            if count >= stream.taken or self._streams.is_doubted(stream):
                 del self._unheld[stream]
         for key, kept in list(self._kept.items()):
             if self._is_needless(key, kept):
@@ -191,7 +191,7 @@ class Handover:
         return (
             bool(self._on_the_way)
             or any(instance.broadcast for each in lanes for instance in each.instances.values())
-            or any(count < stream.delivered for stream, count in held.items())
+            or any(held[stream] < stream.delivered for stream in self._unheld)
             or any(
                 kept.why == _DISPUTED or (kept.why == _VOTED and kept.stream.delivered < kept.stream.stable)
                 for kept in self._kept.values()

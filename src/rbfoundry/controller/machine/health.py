@@ -136,7 +136,8 @@ class Watch:
                 for each, count in self._lacking.items()
                 if each.taken < count
             )
-        return any(peer.taken(each.id) < min(delivered, stable) for each, (delivered, stable) in earlier)
+        lacking = (each for each, counts in earlier if peer.taken(each.id) < min(counts))
+        return not all(map(self._streams.is_doubted, lacking))
 
     def _note_lacking(self) -> None:
         """A parcel that is not stable may be one that members ignore."""

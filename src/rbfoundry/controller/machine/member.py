@@ -344,6 +344,11 @@ class Machine:
         self.log.tick(now)
         for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
+        for stream, count in list(self.streams.doubted.items()):
+            if self.streams.shown(stream) > count:
+                del self.streams.doubted[stream]
+                self._unreported.setdefault(stream, 0)
+        self.order.forget_own(self.origin.is_pending)
         self._seal_due = True
         self.sealing.tick(now)
         self.handover.tick(now)
@@ -490,7 +495,8 @@ class Machine:
         return self.recovering, self.sealing.ready, self.handover.finished
 
     def _report(self, now: float) -> None:
-        pieces = [Raw(wire.encode(section)) for section in (*reports(list(self._unreported)), self._status())]
+        sections = *reports(self.streams, list(self._unreported)), self._status()
+        pieces = [Raw(wire.encode(section)) for section in sections]
         for peer in self.peers.values():
             if peer.outbox is not None:
                 peer.outbox.pieces += pieces
@@ -523,7 +529,7 @@ class Machine:
             if (epoch := self.streams.epoch_of(stream.name)) is not was:
                 stream.attach(epoch)
             if is_sealed if epoch is was else was is not None:
-                self.order.shed(stream)
+                self.order.shed(stream, keeps_own=is_sealed)
         self.catch_up.reconsider()
         self.sealing.on_epochs_changed()
         self.handover.on_sealed(now)

@@ -9,6 +9,8 @@ A value says which streams come before it, but a skip passes over such values. S
 what a member lacks in some stream, it delivers that flow's streams in the order of their values' times.
 """
 
+from collections.abc import Callable
+
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Kind, Log, cost
@@ -43,6 +45,9 @@ class Order:
         self.parcels: dict[Stream, None] = {}  # carry lanes that may have a parcel to land
         self._store, self._commits, self._world, self._epochs = store, commits, world, epochs
         self._streams, self._payloads, self._log, self._doubt = streams, payloads, log, doubt
+        self._ended = {
+            each: None for each in streams if each.own and each.epoch is None
+        }  # may hold own values
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
         self._overtaken: dict[bytes, dict[Stream, None]] = {}  # by flow: streams that may lack pruned values
 
@@ -106,14 +111,36 @@ class Order:
         for follower in (stream, *self._followers.pop(stream.id, ())):
             self.advance(follower)
 
-    def shed(self, stream: Stream) -> None:
-        """The stream's epoch has ended, so nothing will come of its votes, or of its members' reports."""
+    def shed(self, stream: Stream, *, keeps_own: bool) -> None:
+        """The stream's epoch has ended, so nothing will come of its votes, or of its members' reports.
+
+        An origin keeps what it has put in a slot, since the peers may have only its digest left.
+        """
         stream.stable, stream.pruned = min(stream.stable, stream.taken), min(stream.pruned, stream.taken)
         stream.witnessed, self._streams.changed[stream] = min(stream.witnessed, stream.taken), None
         for slot in [slot for slot in stream.instances if slot >= stream.taken]:
+            own = stream.instances[slot].broadcast if keeps_own and stream.name.lane != CARRY else None
+            payload = read_payload(self._store, stream.id, slot, own.value) if own and own.held else None
             self._drop(stream, slot, None)
+            if own and payload is not None:
+                instance = stream.instance(slot)
+                instance.broadcast, self._streams.acted[stream, slot] = instance.candidate(own.raw), None
+                self._payloads.hold(stream, slot, instance.broadcast, payload, stream.name.origin)
+                self._ended[stream] = None
         for instance in stream.instances.values():
             instance.recalled = []
+
+    def forget_own(self, is_pending: Callable[[bytes], bool]) -> None:
+        """What `shed` has kept, once it has been confirmed in a later epoch."""
+        for stream in list(self._ended):
+            open_slots = [(slot, each) for slot, each in stream.instances.items() if slot >= stream.taken]
+            kept = [(slot, each.broadcast) for slot, each in open_slots if each.broadcast]
+            for slot, own in kept:
+                if is_pending(own.value.id(stream.flow)):
+                    break
+                self._drop(stream, slot, None)
+            if not kept:
+                del self._ended[stream]
 
     def deliver_next(self, stream: Stream, stray: tuple[bytes, Value] | None) -> None:
         """For a parcel that lands. `stray` is the flow and value in it, if their slot holds another."""

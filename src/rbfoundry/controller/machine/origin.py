@@ -223,11 +223,17 @@ class Origin:
             self._settle_versions([stream for stream in own if stream.name.lane != CARRY])
         for lane in self._lanes:
             stream = lane.stream
-            if lane.pending and (stream is None or stream.epoch is None or stream.epoch is not lane.epoch):
+            if lane.pending and (stream is None or self._must_leave(lane, stream)):
                 self.stuck = False
                 self._enter(lane, self._first_choice(lane, self._epochs.open[0], own))
             while lane.unplaced and lane.stream and self._place_one(lane, lane.stream):
                 pass
+
+    def _must_leave(self, lane: _Lane, stream: Stream) -> bool:
+        """Without liars a stream is of this life alone, and nothing may follow a skip that was made up."""
+        if stream.epoch is None or stream.epoch is not lane.epoch:
+            return True
+        return not stream.epoch.config.liars and self._streams.ends_in_a_skip(stream)
 
     def _awaits_converted(self, stream: Stream) -> bool:
         """A broadcast of 0.3.0 keeps its short id only in a stream of epoch 0, so it should spread there.
@@ -273,7 +279,7 @@ class Origin:
         if (pending := lane.pending.get(lane.unplaced[0])) is None:
             lane.unplaced.popleft()
             return True
-        slot = max(lane.next_slot, stream.taken, stream.witnessed)
+        slot = max(lane.next_slot, stream.taken, stream.witnessed if stream.running_epoch.config.liars else 0)
         while (instance := stream.instances.get(slot)) and (instance.broadcast or instance.decided):
             slot += 1
         lane.next_slot = slot
@@ -339,5 +345,6 @@ class Origin:
         lane.follow = False
         own = self._streams.by_origin[self._name]
         earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.stable]
+        earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]
         earlier.sort(key=lambda stream: stream.latest)
         return tuple((stream.id, min(stream.base, stream.stable)) for stream in earlier[-MAX_AFTER:])

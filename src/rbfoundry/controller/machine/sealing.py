@@ -121,15 +121,10 @@ class Sealing:
             return False
         wait = self._waits.setdefault(epoch, _Wait(now, now))
         if any(jury.vouched(_readiness) >= epoch.number for jury in self._epochs.judges(epoch.number - 1)):
-            return self._has_history(epoch, wait, now)
+            return self._has_history(epoch, wait, now, follows=True)
         overdue = now >= wait.since + limits.overlap_seconds
         if epoch is self._epochs.open[0]:
-            # It ran no earlier epoch, and cannot see who still does. It waits for the word of those who can.
-            statuses = (peer.status for peer in present if peer.status)
-            informed = any(
-                each.oldest < epoch.number or each.oldest_open >= epoch.number for each in statuses
-            )
-            return overdue and informed and self._has_history(epoch, wait, now)
+            return overdue and self._may_lead(epoch) and self._has_history(epoch, wait, now)
         if not overdue:
             behind = [peer for peer in epoch.peers if peer.epoch < epoch.number]
             if any(self._is_in_reach(peer, epoch) for peer in behind):
@@ -145,6 +140,15 @@ class Sealing:
                 return False
         return self._has_history(epoch, wait, now)
 
+    def _may_lead(self, epoch: Epoch) -> bool:
+        """A member that ran no earlier epoch only follows, unless too few who did are left to be believed."""
+        said = [(peer, peer.status) for peer in epoch.present() if peer.status]
+        informed = [peer for peer, each in said if not each.oldest_open < epoch.number <= each.oldest]
+        before = self._epochs.rosters.get(epoch.number - 1)
+        names = [epoch.config.name, *(peer.name for peer, _ in said)]
+        has_stayers = before is None or sum(name in before.names for name in names) > before.liars
+        return has_stayers and bool(informed) and all(_readiness(peer) >= epoch.number for peer in informed)
+
     def _is_in_reach(self, peer: Peer, epoch: Epoch) -> bool:
         def reaches(other: Peer) -> bool:
             status = other.status
@@ -153,28 +157,32 @@ class Sealing:
 
         return peer.outbox is not None or epoch.vouched(reaches) > 0
 
-    def _has_history(self, epoch: Epoch, wait: _Wait, now: float) -> bool:
-        """Waits as long as it spreads. What is left when it has stopped is handed over after the seal."""
+    def _has_history(self, epoch: Epoch, wait: _Wait, now: float, follows: bool = False) -> bool:
+        """Waits as long as it spreads, and for ever for what could not be carried after the seal."""
         if wait.owed is None:
             earlier = (stream for stream in self._streams if stream.name.epoch < epoch.number)
             wait.owed = {each: max(min(each.stable, each.taken), each.witnessed) for each in earlier}
             wait.gained_at = now
         peers = list(dict.fromkeys(peer for each in self._epochs.open for peer in each.peers if peer.outbox))
-        lacking = 0
+        lacking, is_needed = 0, False
+        is_safe = self._epochs.keeps_holders(self._epochs.open[0].number, epoch.number)
         for stream, count in list(wait.owed.items()):
             held = epoch.held(stream.id, stream.saved)
-            if held >= count:
+            if held >= count or self._streams.is_doubted(stream):
                 del wait.owed[stream]
             else:
                 offered = max([stream.taken, *(peer.taken(stream.id) for peer in peers)])
                 lacking += max(min(count, offered) - held, 0)
+                roster = self._epochs.rosters.get(stream.name.epoch)
+                cannot_carry = stream.floor if roster and roster.signers else min(stream.stable, stream.taken)
+                is_needed |= not is_safe and held < min(count, cannot_carry)
         if lacking < wait.lacking or not wait.lacking:
             wait.lacking, wait.gained_at = lacking, now
         # A member that has sealed no longer votes, so the rest must not stay behind for long.
         said = _claim(lambda status: status.oldest_open)
-        hurried = any(said(peer) >= epoch.number for peer in epoch.peers)
+        hurried = follows or any(said(peer) >= epoch.number for peer in epoch.peers)
         patience = self._limits.timing.stall if hurried else self._limits.overlap_seconds
-        waits = lacking > 0 and now < wait.gained_at + patience
+        waits = is_needed or (lacking > 0 and now < wait.gained_at + patience)
         self.busy |= waits
         return not waits
 

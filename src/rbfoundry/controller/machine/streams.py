@@ -169,6 +169,7 @@ class Streams:
         self._store, self._epochs = store, epochs
         self.by_id: dict[bytes, Stream] = {}
         self.by_origin: dict[str, list[Stream]] = {}
+        self.doubted: dict[Stream, int] = {}  # those reported as less than they are, and as how much
         # What the next commit must write. Dictionaries keep the order the same in every run.
         self.changed: dict[Stream, None] = {}
         self.acted: dict[tuple[Stream, int], None] = {}
@@ -223,6 +224,24 @@ class Streams:
         """Of the pruned values from `start` on, as far as they are kept without a gap."""
         kept = (self._store.get(slot_key(tables.DIGEST, stream.id, slot)) for slot in range(start, stop))
         return [digest or b"" for digest in takewhile(bool, kept)]
+
+    def ends_in_a_skip(self, stream: Stream) -> bool:
+        return 0 < stream.floor == stream.taken and not self.digests(stream, stream.taken - 1, stream.taken)
+
+    def shown(self, stream: Stream) -> int:
+        """No signature backs a skip, so void keys can cause one. It counts as far as the new epoch agrees."""
+        newest = self._epochs.newest
+        if stream.name.epoch >= newest.number or not self.ends_in_a_skip(stream):
+            return stream.saved
+        return min(stream.saved, newest.vouched(lambda peer: peer.taken(stream.id)))
+
+    def is_doubted(self, stream: Stream) -> bool:
+        return self.shown(stream) < stream.saved
+
+    def report(self, stream: Stream) -> tuple[bytes, int, int]:
+        if (count := self.shown(stream)) < stream.saved:
+            self.doubted[stream] = min(count, self.doubted.get(stream, count))
+        return stream.id, min(stream.floor, count), count
 
     def write(self) -> None:
         for stream in self.changed:
