@@ -2,7 +2,7 @@
 
 import pytest
 
-from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine import health
 from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, read_value
@@ -332,3 +332,20 @@ def test_an_origin_takes_its_own_pruned_broadcasts_in_order_after_a_seal():
     world.run(30)
     assert [payloads(node) for node in world.nodes] == [sent] * 4
     assert not any(stream.instances for stream in world["a"].machine.streams)
+
+
+def test_what_one_member_pruned_alone_is_missed_and_blocks_nothing():
+    world = begin(RING, "crash:3", "abcd", history_bytes=3000)
+    world.isolate("b")
+    for number in range(20):
+        world["b"].broadcast(b"%d" % number)
+        world.run(0.5)
+    change(world, BRACHA, ONE, "abcd", movers="acd")
+    world.partition([])
+    world["b"].move()
+    world.run(10)
+    world["b"].broadcast(b"alarm")
+    world.run(30)
+    for node in world.nodes:
+        missed = sum(event.count for event in node.events if isinstance(event, Missed))
+        assert (missed + len(payloads(node)), payloads(node)[-2:]) == (21, [b"19", b"alarm"])

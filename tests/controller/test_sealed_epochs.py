@@ -220,4 +220,3 @@ def test_a_skip_that_void_keys_made_a_member_take_spreads_nowhere_and_blocks_not
     world.run(30)
     assert [payloads(node) for node in world.nodes] == [[b"first", b"second", b"third"]] * 4
     assert {state for node in world.nodes for state in node.machine.health().members.values()} == {"up"}
-    assert world["a"].machine.peers["d"].taken(stream("a", 5)) == 0

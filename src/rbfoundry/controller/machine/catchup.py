@@ -8,6 +8,7 @@ the values remembers that pruning too, and says so: the pruner may lose its disk
 it have no digests to vouch with.
 """
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -20,6 +21,7 @@ from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.outbox import Job
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.signatures import is_authentic
 from rbfoundry.controller.machine.skipping import Skipping
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
@@ -27,6 +29,7 @@ from rbfoundry.controller.machine.summaries import BLOCK, SPARE_DIGESTS, Outline
 from rbfoundry.controller.machine.wire import (
     PAGE,
     Ask,
+    Last,
     Report,
     StreamName,
     Summary,
@@ -34,13 +37,14 @@ from rbfoundry.controller.machine.wire import (
     Witness,
     digest,
     pages,
+    read_value,
 )
 
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
 
 
-def reports(streams: Streams, some: list[Stream]) -> Job:
-    items = (item for item in map(streams.report, some) if item[2])
+def reports(streams: list[Stream]) -> Job:
+    items = ((stream.id, min(stream.floor, stream.saved), stream.saved) for stream in streams if stream.saved)
     return (Report(page) for page in pages(items, lambda item: len(item[0]) + 12))
 
 
@@ -55,6 +59,8 @@ class _Lag:
     stalled: bool = False  # everyone has been asked, in vain
     hopeless: bool = False  # twice
     skipped_to: int | None = None
+    shown_at: float = 0.0  # when the last values shown last covered all that is overtaken
+    probed_at: float = -math.inf  # when the peers were last asked for their last values
     outlines: Outlines | None = None
     asked: list[Peer] = field(default_factory=list)
 
@@ -94,7 +100,7 @@ class CatchUp:
             name = stream.name if stream else StreamName.read(stream_id)
             if (before := peer.reports.get(stream_id)) is not None:
                 floor, taken = max(floor, before[0]), max(taken, before[1])
-            peer.reports[stream_id] = floor, taken
+            peer.reports[stream_id], peer.latest_epoch = (floor, taken), max(peer.latest_epoch, name.epoch)
             if stream is not None:
                 if floor > stream.floor and floor > stream.pruned:
                     self._note_pruned(stream)
@@ -181,10 +187,23 @@ class CatchUp:
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now
         timing = self._limits.timing
-        if (
-            not self._awaits_digests(stream, lag, now)
+        real = self._real_slots(stream)
+        if stream.taken < stream.overtaken and real < stream.witnessed and now >= lag.probed_at + timing.lag:
+            lag.probed_at = now
+            for peer in self._sources(stream):
+                if peer.taken(stream.id) > real:
+                    peer.say(Ask(stream.id, 0, 0))
+        if real >= stream.overtaken:
+            lag.shown_at = now
+        if (  # one that is already out of date would make it skip twice
+            real > stream.taken
+            and (real >= stream.overtaken or now > lag.shown_at + timing.ask_again)
+            and not self._awaits_digests(stream, lag, now)
             and (floor := self._skipping.target(stream, now)) is not None
         ):
+            floor = min(floor, real)
+            if stream.last is not None:
+                self._streams.keep_last(stream.last)
             self.missed.append((stream.name.origin, floor - stream.taken))
             self._order.skip(stream, floor)
             lag.target, lag.stop, lag.skipped_to = stream.witnessed, 0, floor
@@ -204,6 +223,26 @@ class CatchUp:
         elif stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered:
             self._ask(stream, lag, everyone=lag.stalled)
 
+    def _real_slots(self, stream: Stream) -> int:
+        """No skip goes past what the origin has signed, since void keys may seem to be enough peers."""
+        roster = self._epochs.rosters.get(stream.name.epoch)
+        if roster is None or not roster.signers:
+            return stream.witnessed
+        return stream.last.slot + 1 if stream.last else 0
+
+    def on_last(self, peer: Peer, last: Last) -> None:
+        name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)
+        alone = min(peer.floor(last.stream), last.slot + 1) if self._epochs.may_prune_alone(peer, name) else 0
+        is_news = stream is not None and stream in self._lags and last.slot >= self._real_slots(stream)
+        if (alone or is_news) and is_authentic(
+            self._epochs, name, last.slot, last.value, read_value(last.value)
+        ):
+            stream = self._streams.open(last.stream)
+            stream.last = last if last.slot >= self._real_slots(stream) else stream.last
+            if alone > stream.taken:
+                stream.witnessed, stream.pruned = max(stream.witnessed, alone), max(stream.pruned, alone)
+                self.reported[stream] = None
+
     def _awaits_digests(self, stream: Stream, lag: _Lag, now: float) -> bool:
         """An origin still has what it put in a pruned slot. If it skipped that, it would send it again."""
         instance = stream.instances.get(stream.taken) if stream.own else None
@@ -222,7 +261,7 @@ class CatchUp:
         if start >= stop:
             return
         judges = self._epochs.judges(stream.name.epoch)
-        peers = list(dict.fromkeys(peer for jury in judges for peer in jury.members()))
+        peers = self._sources(stream)
         pruned = [peer for peer in peers if peer.floor(stream.id) > start]
         offers = [peer for peer in peers if peer.outbox and peer.taken(stream.id) > start]
         # Of twice the liars and one, enough will answer. Neighbours ask different peers first.
@@ -238,6 +277,10 @@ class CatchUp:
         lag.offered = self._offered(stream, lag)
         for peer in offers:
             peer.say(Ask(stream.id, start, stop))
+
+    def _sources(self, stream: Stream) -> list[Peer]:
+        judges = self._epochs.judges(stream.name.epoch)
+        return list(dict.fromkeys(peer for jury in judges for peer in jury.members()))
 
     def _offered(self, stream: Stream, lag: _Lag) -> int:
         return sum(min(peer.taken(stream.id), lag.stop) for peer in self._epochs.newest.peers if peer.outbox)
@@ -327,7 +370,11 @@ class CatchUp:
 
     def on_ask(self, peer: Peer, ask: Ask) -> None:
         stream, outbox = self._streams.by_id.get(ask.stream), peer.outbox
-        if stream is not None and outbox is not None and outbox.has_room_for_jobs:
+        if stream is None or outbox is None or not outbox.has_room_for_jobs:
+            return
+        if not ask.stop:
+            outbox.serve(stream.flow, stream.id, filter(None, map(self._streams.last, [stream])))
+        else:
             job = (self._outline if ask.digests else self._witness)(stream, ask.start, ask.stop)
             outbox.serve(stream.flow, (stream.id, ask.digests), job)
 

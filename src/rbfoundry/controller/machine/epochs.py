@@ -241,6 +241,19 @@ class Epochs:
         write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
         self.save()
 
+    def may_prune_alone(self, peer: Peer, name: StreamName) -> bool:
+        """An origin may have pruned what too few others ever had. A lie harms only its own broadcasts."""
+        epoch, roster = self.open[0], self.rosters.get(name.epoch)
+        if name.epoch >= self.seals.open_from or peer.name != name.origin or peer not in epoch.members():
+            return False
+        # Otherwise all that was stable has enough witnesses.
+        few = (
+            roster is not None
+            and roster.signers
+            and len(roster.names) - roster.f <= epoch.liars + epoch.roster.f
+        )
+        return bool(few and epoch.liars) and not epoch.ignores_parcels(peer.name)
+
     def keeps_holders(self, first: int, last: int) -> bool:
         """Whether what was stable in the one epoch is sure to have enough witnesses in the other."""
         return all(

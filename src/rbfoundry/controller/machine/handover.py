@@ -22,19 +22,19 @@ from itertools import islice
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
-from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads, read_payload
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.signatures import Parcel, is_authentic, unpack
-from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key
+from rbfoundry.controller.machine.store import Store, read_note, read_slot_key, slot_key, write_note
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import (
     CARRY,
     MAX_PARCEL,
     PAGE,
+    Status,
     StreamName,
     digest,
     flow_of,
@@ -73,6 +73,8 @@ class Handover:
         self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
         self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
+        # By peer: where the log was when it last said that the oldest epoch here was open.
+        self._met = read_note(store, "met", dict[str, int], {})
         self._checked_at = self._spread_at = now
         for key, row in store.scan(tables.PARCEL):
             stream, slot = read_slot_key(key[:-_DIGEST_BYTES])
@@ -111,7 +113,29 @@ class Handover:
         epoch = self._epochs.open[0]
         return epoch.handed_over.get(epoch.config.name)
 
-    def on_finished(self, name: str, number: int, landed: int) -> None:
+    def on_status(self, peer: Peer, status: Status, position: int) -> None:
+        if status.handed_over is not None and status.oldest <= peer.epoch:
+            self._on_finished(peer.name, status.oldest, status.handed_over)
+        if 0 < status.oldest_open <= self._epoch.number and self._met.get(peer.name) != position:
+            self._met[peer.name] = position
+            write_note(self._store, "met", self._met)
+
+    def on_overslept(self) -> None:
+        """Void keys may have given it other values than its peers have, which no count would show.
+
+        So it carries all that it has taken since a correct member last said that the epoch was open.
+        """
+        met = sorted(
+            (self._met[peer.name] for peer in self._epoch.peers if peer.name in self._met), reverse=True
+        )
+        since = met[: self._epoch.liars + 1][-1] if met else 0
+        for stream in [each for each in self._unheld if not each.own and each.name.lane != CARRY]:
+            for slot in reversed(range(stream.floor, stream.taken)):
+                if slot < stream.delivered and self._streams.position(stream, slot) <= since:
+                    break
+                self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
+
+    def _on_finished(self, name: str, number: int, landed: int) -> None:
         epoch = self._epochs.find(number)
         if epoch is not None and number > 1 and landed > epoch.handed_over.get(name, -1):
             epoch.handed_over[name] = landed
@@ -131,7 +155,7 @@ class Handover:
         if said := epoch.vouched(
             lambda peer: peer.handed_over[1] + 1 if peer.handed_over[0] == epoch.number else 0
         ):
-            self.on_finished(epoch.config.name, epoch.number, said - 1)
+            self._on_finished(epoch.config.name, epoch.number, said - 1)
 
     def on_confirmed(self, value_id: bytes) -> None:
         if (key := self._on_the_way.pop(value_id, None)) is not None and key in self._kept:
@@ -172,7 +196,7 @@ class Handover:
             if may_finish and not epoch.ignores_parcels(epoch.config.name):
                 self._carry(held)
         if may_finish and not self._owes(held):
-            self.on_finished(epoch.config.name, epoch.number, epoch.landed)
+            self._on_finished(epoch.config.name, epoch.number, epoch.landed)
 
     def _held(self, epoch: Epoch, stream: Stream) -> int:
         held = epoch.held(stream.id, stream.saved)
@@ -193,13 +217,24 @@ class Handover:
             or any(instance.broadcast for each in lanes for instance in each.instances.values())
             or any(held[stream] < stream.delivered for stream in self._unheld)
             or any(
-                kept.why == _DISPUTED or (kept.why == _VOTED and kept.stream.delivered < kept.stream.stable)
+                kept.slot < kept.stream.delivered
+                if kept.why == _DISPUTED
+                else kept.why == _VOTED and kept.stream.delivered < kept.stream.stable
                 for kept in self._kept.values()
             )
         )
 
     def _carry(self, held: dict[Stream, int]) -> None:
         """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
+        for stream in self._unheld:
+            if (
+                stream.own
+                and held[stream] < stream.floor
+                and (last := self._streams.last(stream)) is not None
+            ):
+                for peer in self._epoch.present():  # they can only skip, and believe nobody else alone
+                    if peer.taken(stream.id) < stream.floor:
+                        peer.say(last)
         tails = (self._tail(stream, held[stream]) for stream in self._unheld)
         for _, stream_id, slot, raw in islice(heapq.merge(*tails), PAGE):
             stream = self._streams.by_id[stream_id]
@@ -215,7 +250,7 @@ class Handover:
                 continue
             packed = (self._store.get(key) or b"")[1:]
             parcel = unpack(packed, self._epoch.number)[0]
-            if kept.why == _VOTED and self._order.awaits(stream, slot, parcel.value):
+            if slot >= stream.delivered and self._order.awaits(stream, slot, parcel.value):
                 continue
             if not self._send(packed, key):
                 return
@@ -298,7 +333,7 @@ class Handover:
         return disputed or not self._order.awaits(stream, parcel.slot, parcel.value)
 
     def _place(self, parcel: Parcel) -> bool:
-        """Returns False if its slot holds another value, or none."""
+        """Returns False if its slot holds another value."""
         stream, slot = self._streams.by_id[parcel.stream], parcel.slot
         if stream.taken == slot:
             instance = stream.instance(slot)
@@ -307,9 +342,8 @@ class Handover:
             self._order.advance(stream)
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
-        else:  # it was either skipped, or had so long ago that only a liar would carry it
-            summary = summaries.read(self._store, stream, slot)
-            fits = summary is not None and summary.start <= slot < summary.stop
+        else:  # skipped, so it has been counted as missed, unless the slot had two
+            fits = not parcel.rival
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             own = self._parcel(stream, slot, self._streams.value(stream, slot))

@@ -18,6 +18,7 @@ STALLED = "this member lacks broadcasts that its peers have, and has not been ab
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
 CHANGING = "a change of epoch is under way: the old keys still serve"
+OUTDATED = "this member lacks broadcasts of a later epoch: it gets them once it has the newest files"
 HISTORY = "a change of epoch waits until n - f members of the new one have fetched the history"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 
@@ -210,6 +211,8 @@ class Watch:
             HUNG: self._hangs(self._timing.overdue),
             STUCK: self._origin.stuck,
             MISSED: self.missed,
+            OUTDATED: self._epochs.newest.vouched(lambda peer: peer.latest_epoch)
+            > self._epochs.newest.number,
             CHANGING: len(self._epochs.open) > 1,
             HISTORY: self._sealing.awaits_history,
         }

@@ -26,6 +26,7 @@ from rbfoundry.controller.machine.streams import VALUE_ROW, Candidate, Stream, S
 from rbfoundry.controller.machine.wire import (
     CARRY,
     TAG,
+    Last,
     StreamName,
     Value,
     digest,
@@ -326,6 +327,8 @@ class Log:
         else:
             keys += part_keys(stream.id, slot, value)
             self._store.put(slot_key(tables.DIGEST, stream.id, slot), digest(raw))
+            if slot + 1 >= stream.saved:
+                self._streams.keep_last(Last(stream.id, slot, raw))
             if has_entry:
                 self._unread.pop(position, None)
                 keys.append(tables.ENTRY + position.to_bytes(8))

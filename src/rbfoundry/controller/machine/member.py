@@ -185,8 +185,7 @@ class Machine:
                 self.catch_up.on_report(peer, section)
             case wire.Status():
                 peer.status, peer.mark = section, section.mark
-                if section.handed_over is not None and section.oldest <= peer.epoch:
-                    self.handover.on_finished(peer.name, section.oldest, section.handed_over)
+                self.handover.on_status(peer, section, self.log.position)
                 self._seal_due = True
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
@@ -204,6 +203,8 @@ class Machine:
                 self.catch_up.on_witness(peer, section)
             case wire.Vouch():
                 self.catch_up.on_vouch(peer, section)
+            case wire.Last():
+                self.catch_up.on_last(peer, section)
             case wire.Summary():
                 self.catch_up.on_summary(peer, section)
             case wire.Hello() if self.doubt.refutes_first_start(section.mark):
@@ -344,10 +345,6 @@ class Machine:
         self.log.tick(now)
         for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
-        for stream, count in list(self.streams.doubted.items()):
-            if self.streams.shown(stream) > count:
-                del self.streams.doubted[stream]
-                self._unreported.setdefault(stream, 0)
         self.order.forget_own(self.origin.is_pending)
         self._seal_due = True
         self.sealing.tick(now)
@@ -495,7 +492,7 @@ class Machine:
         return self.recovering, self.sealing.ready, self.handover.finished
 
     def _report(self, now: float) -> None:
-        sections = *reports(self.streams, list(self._unreported)), self._status()
+        sections = *reports(list(self._unreported)), self._status()
         pieces = [Raw(wire.encode(section)) for section in sections]
         for peer in self.peers.values():
             if peer.outbox is not None:
@@ -511,8 +508,11 @@ class Machine:
             while self.epochs.build_bridges():
                 self.catch_up.reconsider()
             self.catch_up.weigh_reports(now)
+            oldest = self.epochs.open[0]
             if self.sealing.step(now):
                 self._on_epochs_changed(now)
+                if self.epochs.open[0] is not oldest and self.sealing.ready < self.epochs.open[0].number:
+                    self.handover.on_overslept()
 
     def _on_epochs_changed(self, now: float) -> None:
         epochs = self.epochs

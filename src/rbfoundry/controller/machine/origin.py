@@ -345,6 +345,6 @@ class Origin:
         lane.follow = False
         own = self._streams.by_origin[self._name]
         earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.stable]
-        earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]
+        earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]  # which may be made up
         earlier.sort(key=lambda stream: stream.latest)
         return tuple((stream.id, min(stream.base, stream.stable)) for stream in earlier[-MAX_AFTER:])

@@ -19,6 +19,7 @@ class Peer:
         self.life = b""
         self.reports: dict[bytes, tuple[int, int]] = {}  # stream -> floor, taken
         self.pruned: dict[bytes, int] = {}  # by stream: what it knows some correct member to have pruned
+        self.latest_epoch = 0  # of any stream that it has reported
         self.status: Status | None = None
         self.listed = False  # its reports have covered every stream
         self.cut_at: int | None = None  # how many streams were known when some of those found no room

@@ -133,7 +133,7 @@ class Recovery:
 
     def _answer(self, peer: Peer, recall: bool) -> Job:
         # In the same order at every member, so that lists which are cut short still overlap.
-        yield from reports(self._streams, sorted(self._streams, key=lambda stream: stream.id))
+        yield from reports(sorted(self._streams, key=lambda stream: stream.id))
         life, mark, sent = peer.earlier
         if recall:
             yield from map(Sent, pages(sent.items(), lambda item: len(item[0]) + 8))

@@ -17,6 +17,7 @@ FLOW = b"f"  # flow
 VALUE = b"v"  # stream, slot
 DIGEST = b"d"  # stream, slot: of a value that has been pruned
 SUMMARY = b"h"  # stream, block of slots: of digests that have been pruned
+LAST = b"z"  # stream: the slot and value that show how far it went, once the history has none of it
 OPEN = b"o"  # stream, slot: an instance in which this member has acted
 PART = b"b"  # stream, slot, digest, number: part of a large payload
 ENTRY = b"l"  # position in the log

@@ -18,6 +18,7 @@ from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key, s
 from rbfoundry.controller.machine.wire import (
     CARRY,
     GENERATIONS,
+    Last,
     StreamName,
     Value,
     encode,
@@ -99,6 +100,7 @@ class Stream:
         self.moved_at = 0.0  # when `taken` last rose, or the member began to wait for that
         self.latest = 0  # the highest time in the values taken
         self.size = 0  # what the slots from `floor` to `base` cost in the history
+        self.last: Last | None = None  # the furthest signed value that a peer has shown
         self.instances: dict[int, Instance] = {}
 
         # The member's part in the protocol, while it runs the stream's epoch.
@@ -169,7 +171,6 @@ class Streams:
         self._store, self._epochs = store, epochs
         self.by_id: dict[bytes, Stream] = {}
         self.by_origin: dict[str, list[Stream]] = {}
-        self.doubted: dict[Stream, int] = {}  # those reported as less than they are, and as how much
         # What the next commit must write. Dictionaries keep the order the same in every run.
         self.changed: dict[Stream, None] = {}
         self.acted: dict[tuple[Stream, int], None] = {}
@@ -225,23 +226,26 @@ class Streams:
         kept = (self._store.get(slot_key(tables.DIGEST, stream.id, slot)) for slot in range(start, stop))
         return [digest or b"" for digest in takewhile(bool, kept)]
 
+    def last(self, stream: Stream) -> Last | None:
+        if stream.floor < stream.saved:
+            return Last(stream.id, stream.saved - 1, self.value(stream, stream.saved - 1))
+        row = self._store.get(tables.LAST + stream.id)
+        return None if row is None else msgspec.msgpack.decode(row, type=Last)
+
+    def keep_last(self, last: Last) -> None:
+        self._store.put(tables.LAST + last.stream, encode(last))
+
     def ends_in_a_skip(self, stream: Stream) -> bool:
         return 0 < stream.floor == stream.taken and not self.digests(stream, stream.taken - 1, stream.taken)
 
-    def shown(self, stream: Stream) -> int:
-        """No signature backs a skip, so void keys can cause one. It counts as far as the new epoch agrees."""
-        newest = self._epochs.newest
-        if stream.name.epoch >= newest.number or not self.ends_in_a_skip(stream):
-            return stream.saved
-        return min(stream.saved, newest.vouched(lambda peer: peer.taken(stream.id)))
-
     def is_doubted(self, stream: Stream) -> bool:
-        return self.shown(stream) < stream.saved
-
-    def report(self, stream: Stream) -> tuple[bytes, int, int]:
-        if (count := self.shown(stream)) < stream.saved:
-            self.doubted[stream] = min(count, self.doubted.get(stream, count))
-        return stream.id, min(stream.floor, count), count
+        """Void keys can cause a skip of slots that nobody took. No peer lags for lacking those."""
+        newest = self._epochs.newest
+        return (
+            stream.name.epoch < newest.number
+            and self.ends_in_a_skip(stream)
+            and newest.vouched(lambda peer: peer.taken(stream.id)) < stream.taken
+        )
 
     def write(self) -> None:
         for stream in self.changed:

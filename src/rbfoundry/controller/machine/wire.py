@@ -148,7 +148,7 @@ class Status(Struct, array_like=True, tag=3):
 
 
 class Ask(Struct, array_like=True, tag=4):
-    """The sender lacks the values of these slots."""
+    """The sender lacks the values of these slots. With `stop` 0 it asks for `Last`."""
 
     stream: StreamId
     start: Count
@@ -237,6 +237,14 @@ class Summary(Struct, array_like=True, tag=15):
     hash: Annotated[bytes, Meta(max_length=_HASH_BYTES)]
 
 
+class Last(Struct, array_like=True, tag=16):
+    """The sender's last value in a stream. Its signature shows that the slots before it were not made up."""
+
+    stream: StreamId
+    slot: Count
+    value: RawValue
+
+
 Section = (
     Votes
     | Again
@@ -254,6 +262,7 @@ Section = (
     | Past
     | Vouch
     | Summary
+    | Last
 )
 
 _decode_frame = msgspec.msgpack.Decoder(Annotated[list[Section], _Page]).decode
