@@ -25,7 +25,6 @@ def oversleep(origin):
     return world, used.id
 
 
-@pytest.mark.xfail(strict=True, reason="signatures do not cover skips")
 def test_a_removed_liar_cannot_make_a_member_with_old_files_skip():
     world, used = oversleep("d")
     liar = turn(world, "c", 1)
@@ -41,7 +40,6 @@ def test_a_removed_liar_cannot_make_a_member_with_old_files_skip():
     assert not any(isinstance(event, Missed) for event in world["d"].events)
 
 
-@pytest.mark.xfail(strict=True, reason="reports hold only counts")
 def test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot():
     world, used = oversleep("c")
     liar = turn(world, "c", 1)
@@ -55,7 +53,6 @@ def test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_
     assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="it ignores the streams of later epochs")
 def test_a_member_with_old_files_says_that_it_lacks_what_new_members_have_sent():
     world = begin(RING, "crash:1", "abcd")
     change(world, RING, "crash:1", "abcde", movers="abc", seconds=1)
@@ -66,7 +63,6 @@ def test_a_member_with_old_files_says_that_it_lacks_what_new_members_have_sent()
     assert payloads(world["d"]) or health.warnings or health.members["d"] != "up"
 
 
-@pytest.mark.xfail(strict=True, reason="what follows a gap can be neither carried nor believed")
 def test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars():
     world = begin(RING, "crash:3", "abcd", history_bytes=20_000)
     world.isolate("b")
@@ -94,7 +90,6 @@ def test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_
     assert not payloads(world["d"])
 
 
-@pytest.mark.xfail(strict=True, reason="it learns of the seal first, and sends its pruned lines again")
 def test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order():
     world = begin(BRACHA, ONE, "abcd", history_bytes=3000)
     world["a"].stall(5, paused=False)

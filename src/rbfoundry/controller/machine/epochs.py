@@ -246,13 +246,7 @@ class Epochs:
         epoch, roster = self.open[0], self.rosters.get(name.epoch)
         if name.epoch >= self.seals.open_from or peer.name != name.origin or peer not in epoch.members():
             return False
-        # Otherwise all that was stable has enough witnesses.
-        few = (
-            roster is not None
-            and roster.signers
-            and len(roster.names) - roster.f <= epoch.liars + epoch.roster.f
-        )
-        return bool(few and epoch.liars) and not epoch.ignores_parcels(peer.name)
+        return bool(roster and roster.signers and epoch.liars) and not epoch.ignores_parcels(peer.name)
 
     def keeps_holders(self, first: int, last: int) -> bool:
         """Whether what was stable in the one epoch is sure to have enough witnesses in the other."""
