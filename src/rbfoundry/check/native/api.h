@@ -66,7 +66,7 @@ typedef struct {
     Buffer made;
     Router *router;
     int status;
-    uint64_t swept; /* the time spent on sweeps, as a number of states that would take as long */
+    uint64_t swept;  /* the time spent on sweeps, as a number of states that would take as long */
     size_t capacity; /* the most bytes that `made` may hold, or 0 for any number */
     /* While `sliced`, expansion pauses once it has made `allowance` bytes, or at the time `pause_at`. */
     bool sliced, paused;
