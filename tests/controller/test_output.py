@@ -238,3 +238,16 @@ async def test_health_is_printed_when_only_the_unconfirmed_count_changes(tmp_pat
         node.stdin.flush()
         await read_until(node.stdout.fileno(), data, lambda: last_health()["unconfirmed"] == 2)
         assert not any("confirmed" in warning for warning in last_health()["warnings"])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="standard input is one pipe, read in order")
+async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
+    async with Pair(tmp_path) as pair:
+        pair.a.links.blocked.add("b")
+        options = "--first-start", "--urgent", "ALARM"
+        node, data = pair.spawn(*options, stdin=subprocess.PIPE, stdout=subprocess.PIPE), bytearray()
+        node.stdin.write(b"line\n" * 2100 + b"ALARM\n")
+        node.stdin.flush()
+        await read_until(node.stdout.fileno(), data, lambda: b'"line":2048,' in data)
+        async with asyncio.timeout(3):
+            await read_until(node.stdout.fileno(), data, lambda: b'"line":2101,' in data)
