@@ -1,6 +1,6 @@
 # A removed liar makes a sleeper skip slots that never were, and blocks its broadcasts for good
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -9,5 +9,9 @@ report that they have pruned slots which nobody filled. It gives a false `missed
 come first, and no member ever delivers another line of that lane.
 
 **Cause.** Signatures cover values, but a skip rests on counts alone, and the sleeper believes them by void thresholds.
+
+**Fix.** A member skips no further than a value that the origin has signed, which peers keep for each stream and show on request. That costs a skip
+one more round trip. An origin names no stream that ends in a skip. Void keys can still make a sleeper skip slots that were really signed. Hiding such
+skips from the peers until they agreed was tried, and members that had all skipped a stream then hid it from each other.
 
 **Test.** `test_a_removed_liar_cannot_make_a_member_with_old_files_skip` in [test_sleepers.py](../../tests/controller/test_sleepers.py).

@@ -1,6 +1,6 @@
 # A broadcast that follows a gap at its only holder reaches nobody else
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -9,6 +9,8 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **Cause.** A parcel lands only in the next slot of its stream, and the slots before it are gone. With liars, one peer's word is too little for a skip.
 
-**What might fix it.** Prune only what n - f members of the newest epoch hold, or let a parcel carry a gap. Neither was tried.
+**Fix.** An origin that has not handed over is believed about what it has pruned of its own, as far as its
+signature goes. The others report that as `missed`, and it carries the rest. A holder that is not the origin is not believed alone, so the gap stays
+open if only such a one has the later values.
 
 **Test.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py).

@@ -1,6 +1,6 @@
 # A removed origin gives a sleeper another value for a slot, and nobody notices
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -8,5 +8,8 @@ Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in
 that slot. The sleeper alone delivers it, and never gets the confirmed one. All show all as `up`.
 
 **Cause.** Reports hold only counts. They are equal everywhere, so nobody has anything to fetch or to hand over.
+
+**Fix.** A member that learns of a seal which it was not ready for carries all that it has taken since a correct member last said that the epoch was
+open. Where its peers have another value, all deliver both.
 
 **Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in [test_sleepers.py](../../tests/controller/test_sleepers.py).

@@ -1,6 +1,6 @@
 # An origin gets its own pruned lines after its later ones
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -10,6 +10,7 @@ then the later lines, and then the earlier ones, as `replayed`. Versions are rig
 
 **Cause.** It skips its own slots when their epoch is sealed or the peers' digests do not come in time, and then sends those lines again.
 
-**What might fix it.** Give no event for an own line that is sent again and is older than one that the program has had. It was not tried.
+**Fix.** An origin keeps what it has put in a slot past the seal, until it is confirmed, so the peers' digests prove it. If no digest comes for ten
+seconds, it still skips the slots and sends the lines again.
 
 **Test.** `test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
