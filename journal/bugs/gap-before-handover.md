@@ -1,6 +1,6 @@
 # A broadcast that follows a gap at its only holder reaches nobody else
 
-Status: fixed
+Status: fixed while the origin runs; open if it is gone
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -14,3 +14,6 @@ signature goes. The others report that as `missed`, and it carries the rest. A h
 open if only such a one has the later values.
 
 **Test.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+
+**Still open.** If the origin has died or been removed, and the only holder has pruned the first slots, the set still splits. The simulator showed
+that in one changing run of 2,000: `test_short_histories_break_no_promise_through_a_change` in [test_simulation.py](../../tests/controller/test_simulation.py).

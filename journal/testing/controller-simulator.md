@@ -41,7 +41,7 @@ Each followed a failing seed, so each needs a second reader.
 | call a member stuck while that origin's broadcasts still arrived, or just as a link came back | Slow is not stuck, and a warning may end with its cause. |
 | demand that a crash shows in the same instant | A reset takes up to 50 ms to be noticed. |
 | owe what a removed member had confirmed after its epoch ended | Only void members confirmed it. |
-| date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch. |
+| date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch, which may be earlier. |
 | count a peer below 64 KiB a second as a holder, in a group with liars | It cannot be told from a liar, and the manual asks that speed. |
 | demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
 
@@ -63,7 +63,11 @@ Runs that show one of the bugs marked *counted* are listed in the output, and do
 | [old-files-say-up](../bugs/old-files-say-up.md), [older-stream-after-skip](../bugs/older-stream-after-skip.md) | 3 |
 | [skip-aims-too-high](../bugs/skip-aims-too-high.md), [own-lines-after-missed](../bugs/own-lines-after-missed.md), both counted | 3 |
 
-About 30,000 seeds were run, on several builds and with the judge still changing, at 7 steady or 2.5 changing seeds a second on each busy core. No build
+On the last build, 2,000 fresh steady seeds passed, and 1,996 of 2,000 changing ones (`--first 50000`). Of the four, 50010 is
+older-stream-after-skip, 50869 is gap-before-handover with the origin gone, and 50011 is a forgery at a removed member in a run whose first epoch was
+unsigned. 51657 is a needless `missed` that has not been diagnosed, and neither has 588, a needless `replayed` at a removed member.
+
+About 35,000 seeds were run, on several builds and with the judge still changing, at 7 steady or 2.5 changing seeds a second on each busy core. No build
 has had 100,000. On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
 held for Bracha among four and for `crash:2,uniform` among five.
 

@@ -205,7 +205,7 @@ class ChangingRun(Run):
         self.counts["changes at once"] += len(self.live) > 1
         world.add_epoch(source, self.family.faults, names)
         for name in [name for name in before.names if name not in names]:
-            judge.removed.add(name)
+            judge.removed[name] = world.now
             if name not in judge.liars | judge.gone:
                 judge.on_gone(world[name])
                 self.leaving.append(world[name])

@@ -89,7 +89,7 @@ class Judge:
         )  # counted, not raised: each has its file in journal/bugs, and a test that fails
         self.away = set()  # correct, but nobody waits for them just now
         self.slow_until = {}  # by name: until when a link of its own, or its disk, may have been slow
-        self.removed = set()  # their broadcasts may come as `replayed`, once they are old
+        self.removed = {}  # since when; their broadcasts may come as `replayed` long after their epoch
         self.forgetful = set()  # have lost a disk
         self.interrupted = set()  # have lost one with broadcasts in flight, or got one back that had some
         self.misdated = set()  # have had a wrong clock
@@ -253,7 +253,8 @@ class Judge:
                 raise Violation("no old command as fresh", what)
             if fresh and event.late and event.origin not in self.interrupted:
                 raise Violation("in order", f"{what} as late")
-            is_old = when > origin.accepted.get(event.id, 0) + self.world.limits.timing.stale
+            made = min(origin.accepted.get(event.id, 0), self.removed.get(event.origin, when))
+            is_old = when > made + self.world.limits.timing.stale
             doubtful = event.origin in self.forgetful or (is_old and event.origin in self.removed)
             certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
             if certain and not fresh:
@@ -441,7 +442,8 @@ class Judge:
                     sent = [key for key in dated if _looks_current(program.first[key][0])]
                 # A member cannot know which ids it has skipped, so it must take them if they are sent again.
                 exempt = program.refetched | program.replayed_late - origin.sent_once
-                if origin is node and not program.replayed_late.isdisjoint(sent):
+                own = [key for key in sent if origin is node and key not in program.refetched]
+                if own != [key for key in program.first if key in own]:
                     self.open_bugs.add("own-lines-after-missed")
                 sent = [key for key in sent if key not in exempt]
                 if sent != [key for key in program.first if key in sent]:

@@ -265,7 +265,7 @@ class Run:
         self.counts["epochs"] += 1
         world.add_epoch(source, self.family.faults, [*names, *added])
         if removed:
-            self.judge.removed.add(removed.name)
+            self.judge.removed[removed.name] = world.now
         if not faulty:
             self.judge.on_gone(removed, harmless=careful)
             self.leaving.append(removed)

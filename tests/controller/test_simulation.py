@@ -32,9 +32,12 @@ def test_every_promise_holds_through_any_change(first):
     assert all(counts[kind] for kind in ("changes of model", "changes at once", "slept epochs", "turned"))
 
 
-@pytest.mark.xfail(raises=Violation, strict=False, reason="a skip passes what says which streams come first")
-def test_a_new_member_gets_no_older_line_after_a_newer_one():
-    assert simulate(20035, kind=ChangingRun)["missed"]
+@pytest.mark.xfail(raises=Violation, strict=False, reason="a change to the controller may change the story")
+@pytest.mark.parametrize(
+    "seed", [50010, 50869, 51657], ids=["older line after newer", "gap at only holder", "needless miss"]
+)
+def test_short_histories_break_no_promise_through_a_change(seed):
+    assert simulate(seed, kind=ChangingRun)["epochs"]
 
 
 @pytest.mark.parametrize("kind", [Run, ChangingRun])
