@@ -1,0 +1,19 @@
+# A stalled link in the first change after an upgrade cuts a member off from an origin for good
+
+Status: open
+
+Rank 1. Found by the testing of the fixes to controllers, on real processes.
+
+**Promise.** Every accepted broadcast of a correct member reaches every correct member, and changes of epoch are not faults.
+
+**How it shows.** `scripts/epochs/closed_unsigned_epoch.py`, under `crash:1` and `crash:2`. Three members of release 0.4.0 are upgraded, and run the
+manual's epoch with new keys. a and b get the files. a's links stall for four seconds, in which c gets its files and a broadcasts one line. b never
+delivers another line of a, although all are confirmed. It shows every member as `up`, with no warning, and a shows it as `behind`. A restart of all
+and another epoch change nothing. Without the stall, or with a signed first epoch, every line arrives.
+
+**Cause.** `Sealing._has_all_unsigned` in `machine/sealing.py` closes the unsigned epochs when every peer is connected with the new keys and its last
+report equals this member's. It does not ask whether the peer had sealed when it reported. a still fills slots in epoch 1, and b then refuses them in
+`Epochs.may_exist`. a's later values name those slots in `after`, so they wait for ever in `Order._awaited`.
+
+**What might fix it.** Count a peer only once its status says that it has sealed, and its reports cover all that it took before that. A peer can also
+gain unsigned values after its seal, from one that has not sealed.
