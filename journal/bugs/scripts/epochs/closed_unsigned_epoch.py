@@ -1,6 +1,6 @@
-"""A link stalls for four seconds in the first change after an upgrade, and a member never hears an origin again.
+"""A link stalls in the first change after an upgrade, and a member never hears an origin again.
 
-The first argument may name the model. `--control` leaves the stall out, and `--signed` starts on the new release.
+An argument may name the model. `--control` leaves the stall out, and `--signed` starts on the new release.
 """
 
 import asyncio
