@@ -73,3 +73,10 @@ def test_too_many_placements_are_counted_as_drawn():
     placed = placements.place(parse(source("eager"), model), model, Random(0))
     columns = [f"{drills:0{placed.drills}b}" for drills in placed.crashing]
     assert placed.covered == len(set(zip(*columns, strict=True))) < placed.possible == comb(32, 9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="past 50,000 placements, only some are drawn")
+def test_every_placement_is_drilled_though_there_are_very_many():
+    model = Model.parse(32, "crash:5")
+    placed = placements.place(parse(source("eager"), model), model, Random(0))
+    assert placed.covered == placed.possible

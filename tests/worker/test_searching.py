@@ -143,3 +143,9 @@ def test_a_text_that_passes_under_one_model_and_then_fails_under_another_is_save
     do(ledger, ProveJob("p", source("eager"), models, False, None, quick=True))
     require_fit_to_offer(ledger.offers[0])
     assert [piece.verdict.outcome for piece in ledger.offers[0]] == ["failed"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failures past a worker's rate are dropped")
+def test_every_failure_of_a_burst_is_kept_for_the_ledger():
+    burst = [evidence("wrong-init-from-anyone").verdict] * 2000
+    assert len(session_on(Ledger()).add(burst)) == len(burst)

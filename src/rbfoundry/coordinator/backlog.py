@@ -104,7 +104,7 @@ class Backlog:
 
     def may_return(self, job_id: str) -> bool:
         kind, _, rest = job_id.partition("/")
-        if kind != "audit":
+        if kind != "audit" or not rest:  # A check may be called "audit".
             return bool(self.get(job_id))
         name, _, start = rest.rpartition("/")
         cutter = self._audits.get(name)

@@ -5,8 +5,8 @@ ones that are `owed` to a request, or due for saving, get a proof, and each gets
 """
 
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.records import Indexed, text_digest
@@ -16,6 +16,10 @@ MOST_CANDIDATES = 32
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
 """Of one cell at a time. With workers to spare, a whole front is proved in one round."""
 MOST_REJECTED = 64
+MOST_TRIES = 16
+"""Of one proof, that are remembered."""
+_HOSTLESS = -1
+"""Stands for a try: the time for which a proof that needs shards was left no host."""
 SLOW_SECONDS = 1.0
 """Once a proof has been computed for this long, no text that a request counts on waits behind it."""
 BRIEFER = 1.5
@@ -39,6 +43,14 @@ class Candidate:
     """The version of the catalog that shows what came of its proof."""
     computed: float = 0.0
     """The seconds of computing that its proof has had, in the try that got furthest."""
+    tries: dict[int, float] = field(default_factory=dict)
+    """The same for each of its latest tries."""
+
+    def computed_since(self, earlier: Mapping[int, float]) -> float:
+        """The most that any one try has gained on those `tries`."""
+        return max(
+            (seconds - earlier.get(handed, 0.0) for handed, seconds in self.tries.items()), default=0.0
+        )
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
@@ -84,9 +96,18 @@ class Candidates:
         for one in self:
             one.owed |= wanted(one.entry.messages, one.entry.steps)
 
-    def advance(self, digest: str, computed: float) -> None:
+    def advance(self, digest: str, computed: float, handed: int = 0) -> None:
+        """`handed` names the try."""
         if one := self._all.get(digest):
             one.computed = max(one.computed, computed)
+            one.tries[handed] = max(one.tries.pop(handed, 0.0), computed)
+            if len(one.tries) > MOST_TRIES:
+                del one.tries[next(iter(one.tries))]
+
+    def wait_for_hosts(self, digest: str, seconds: float) -> None:
+        """That counts as computing: it has outgrown a worker, and the checks ahead may last for hours."""
+        if one := self._all.get(digest):
+            self.advance(digest, one.tries.get(_HOSTLESS, 0.0) + seconds, _HOSTLESS)
 
     def saved(self, digest: str, version: int) -> None:
         if digest in self._all:
@@ -96,7 +117,7 @@ class Candidates:
         """A carried text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
         if (one := self._all.pop(digest, None)) and awaited:
             self._all[digest] = Candidate(
-                one.entry, one.source, one.checked, False, True, computed=one.computed
+                one.entry, one.source, one.checked, False, True, computed=one.computed, tries=one.tries
             )
 
     def reconsider(self) -> None:

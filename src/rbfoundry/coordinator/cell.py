@@ -4,7 +4,7 @@ A request waits for four things in turn, and `review` finds out where each stand
 
 1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
 2. The proofs of the candidates that it is owed. With no protocol, it waits for them however long they take.
-   With one, it allows each so much computing, and time in a queue is none.
+   With one, it allows each so much computing, and time in the queue for a worker is none.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
 """
@@ -59,8 +59,8 @@ class Waiter:
     """It has needed some search."""
     decided_at: float | None = None
     """When it stopped needing any."""
-    in_time: dict[Indexed, float] = field(default_factory=dict)
-    """The candidates that there were then, with the computing that their proofs had had."""
+    in_time: dict[Indexed, dict[int, float]] = field(default_factory=dict)
+    """The candidates that there were then, with the computing that each try of their proofs had had."""
 
 
 @dataclass(slots=True)
@@ -337,7 +337,7 @@ class Cell:
         if question.seconds == 0 or (question.first and winner):
             return []
         if waiter.decided_at is None:
-            waiter.decided_at, waiter.in_time = now, {one.entry: one.computed for one in self.candidates}
+            waiter.decided_at, waiter.in_time = now, {one.entry: dict(one.tries) for one in self.candidates}
             if waiter.searched and not question.first:
                 self.candidates.owe()
         if not self.candidates:
@@ -357,7 +357,7 @@ class Cell:
             entry = one.entry
             fits = question.admits(entry.messages, entry.steps)
             if winner is None and fits:
-                waiter.in_time.setdefault(entry, one.computed)
+                waiter.in_time.setdefault(entry, dict(one.tries))
                 return True
             grace = self._grace(question, entry, winner)
             if entry not in waiter.in_time and not any(
@@ -366,7 +366,7 @@ class Cell:
                 slight = winner is not None and _gain(entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
             has_turn = one.checked or one.carried or one.held or entry in in_line
-            return has_turn and one.computed - waiter.in_time.get(entry, 0.0) < grace
+            return has_turn and one.computed_since(waiter.in_time.get(entry, {})) < grace
 
         return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
 

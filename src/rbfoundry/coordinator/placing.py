@@ -54,6 +54,15 @@ class Placing:
         }
         return {job: why for job, why in self.retries.troubles(now) if job not in lasting} | self._stranded
 
+    def has_brief_job(self, now: float) -> bool:
+        """Whether a job that a request waits for is on its first try, and may still end in a moment."""
+        return any(
+            job_id in self._backlog.owners and not self.retries.has_failed(job_id)
+            for seat in self._seats.values()
+            if now < seat.job_at + SLOW_JOB_SECONDS
+            for job_id in seat.jobs
+        )
+
     def running(self, usable: list[Seat], searching: bool, saving: bool, now: float) -> dict[str, AnyJob]:
         """Take away the jobs that should stop, and return those that can be counted on.
 

@@ -146,7 +146,7 @@ class Scheduler:
         if report.setback:
             self._placing.hand_back(seat, job_id, report, self._now)
         elif not report.done and isinstance(job, ProveJob):
-            self.searches.proving(job, report.computed)
+            self.searches.proving(job, report)
         elif report.done and isinstance(job, CellJob):
             self.searches.finished(job, report)
             del seat.jobs[job_id]
@@ -171,7 +171,10 @@ class Scheduler:
         job = self.backlog.get(ask.job)
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
         self._review_loans(now)
-        return self._loans.lend(ask, engineer, self._usable(), now)
+        hosts = self._loans.lend(ask, engineer, usable := self._usable(), now)
+        if ask.most and not hosts and isinstance(job, ProveJob) and any(seat.lent_to for seat in usable):
+            self.searches.refused_hosts(job)
+        return hosts
 
     def _review_loans(self, now: float) -> None:
         self._loans.review(any(cell.needs.searching for cell in self.searches.active.values()), now)
@@ -202,7 +205,7 @@ class Scheduler:
         ready = sorted((seat for seat in usable if seat.is_ready(now)), key=attrgetter("since"))
         size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
         if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
-            size = max(size, (len(ready) + (not self.backlog.owners)) // 2)
+            size = max(size, (len(ready) + (not self._placing.has_brief_job(now))) // 2)
         has_runs = not all(map(self._placing.retries.has_failed, self.backlog.runs()))
         improving = self.searches.improve(now) if calm and not has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)

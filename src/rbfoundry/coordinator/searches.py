@@ -154,9 +154,13 @@ class Searches:
         self.effort_is_due |= news > 0 and any(w.record.question.first for w in cell.needs.searching)
         return news > 0
 
-    def proving(self, job: ProveJob, computed: float) -> None:
+    def proving(self, job: ProveJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):
-            cell.candidates.advance(text_digest(job.source), computed)
+            cell.candidates.advance(text_digest(job.source), report.computed, report.handed)
+
+    def refused_hosts(self, job: ProveJob) -> None:
+        if cell := self.active.get(scope_of(job.models)):
+            cell.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
 
     def finished(self, job: CellJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):

@@ -36,6 +36,8 @@ STUCK = 30.0
 """A job that has stood still for this long on a worker that is in no trouble is started again."""
 RENEW_LOAN, LOAN = 1.0, 2.5
 """How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
+ASK_AGAIN = RENEW_LOAN / 2
+"""How often it asks while it has none."""
 RECALL = 5.0
 """Once searches have been open for this long, sharded checks give back the hosts beyond half."""
 

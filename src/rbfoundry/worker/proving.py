@@ -251,7 +251,7 @@ class Prover:
         """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
         while not (hosts := await self._ask(loan)):
             pace.current().progress = {"delay": "it waits for a worker that holds no other check's shard"}
-            await asyncio.sleep(timing.RENEW_LOAN / 2)
+            await asyncio.sleep(timing.ASK_AGAIN)
         pace.current().progress = {}
         return hosts
 

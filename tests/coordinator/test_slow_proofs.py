@@ -1,0 +1,93 @@
+"""A slow proof holds up no search, and a request that has a protocol for no longer than its allowance."""
+
+import pytest
+
+from rbfoundry.catalog.records import LiveJob, ProveJob
+from rbfoundry.coordinator.placing import SLOW_JOB_SECONDS
+from rbfoundry.net import timing
+from rbfoundry.net.messages import BorrowHosts, Find
+from tests.coordinator.test_closing import BRACHA, FAIR, asked
+from tests.coordinator.world import TICK, World
+
+SLOW = Find("# slow\n" + BRACHA, 27, 3)
+
+
+def with_a_background_proof(workers, found_at=15):
+    """The cell has a protocol and no open request. The proof of a cheaper find has had over 15 s."""
+    world = asked(workers, seconds=3)
+    world.find(FAIR)
+    world.run(found_at)
+    world.quick = (LiveJob,)
+    world.finds["byzantine:1/07"] = (SLOW,)
+    world.run(20)
+    assert world.request("r").closed
+    assert world.holders(ProveJob)
+    return world
+
+
+def test_the_only_worker_searches_beside_a_slow_proof_that_nobody_needs():
+    world = with_a_background_proof(1, found_at=2)
+    world.submit("again", seconds=1)
+    world.submit("easy", "bob", ("crash:2",), n=9, seconds=1)
+    world.run(SLOW_JOB_SECONDS + 3)
+    assert world.request("easy").closed
+    world.run(timing.GAIN_GRACE)
+    assert world.costs("again") == [(30, 2)]
+
+
+def test_the_only_worker_searches_beside_the_slow_proof_of_a_requests_only_protocol():
+    world = asked(1, quick=(), first=True)
+    world.find(FAIR)
+    world.submit("other", "bob", ("crash:2",), n=9, seconds=5)
+    assert not world.run(SLOW_JOB_SECONDS - TICK)
+    world.run(1)
+    assert (world.sizes(), world.holders(ProveJob)) == ({9: 1}, ["w0"])
+
+
+def test_the_allowance_of_a_restarted_proof_does_not_begin_where_its_old_try_ended():
+    world = with_a_background_proof(2)
+    world.submit("again", seconds=1)
+    world.run(timing.GAIN_GRACE)
+    assert world.costs("again") is None
+    world.run(2)
+    assert world.costs("again") == [(30, 2)]
+
+
+def test_a_try_that_is_lost_uses_up_none_of_the_next_ones_allowance():
+    world = with_a_background_proof(3)
+    world.submit("again", seconds=1)
+    world.run(timing.GAIN_GRACE - 1)
+    world.silent = set(world.holders(ProveJob))
+    world.run(timing.GAIN_GRACE - 1)
+    assert world.costs("again") is None
+    world.run(timing.SILENT + 2)
+    assert world.costs("again") == [(30, 2)]
+
+
+@pytest.mark.parametrize("has_protocol", [True, False])
+def test_a_proof_that_other_checks_leave_no_host_holds_up_only_a_request_with_no_protocol(has_protocol):
+    world = asked(1, seconds=3)
+    if has_protocol:
+        world.find(FAIR)
+    world.run(2)
+    world.quick = (LiveJob,)
+    world.finds["byzantine:1/07"] = (SLOW,)
+    world.check("k", "bob")
+    world.run(SLOW_JOB_SECONDS + 2)
+    proof = world.job("w0", ProveJob)
+    for _ in range(round((timing.GAIN_GRACE + 2) / timing.ASK_AGAIN)):
+        assert world.scheduler.lend(BorrowHosts("w0", 9, "k", "check"), world.now)
+        assert not world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "proof"), world.now)
+        world.computed.clear()
+        world.run(timing.ASK_AGAIN)
+    assert world.costs("r") == ([(30, 2)] if has_protocol else None)
+
+
+def test_the_crashes_of_a_check_that_is_called_audit_are_counted():
+    world = World(2)
+    world.setbacks = dict.fromkeys(world.stamps, "crashed")
+    world.check("audit")
+    for _ in range(20):
+        world.now += TICK
+        world.round(TICK)
+    assert any(order.give_up for _, order in world.tries)
