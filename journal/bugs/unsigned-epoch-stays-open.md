@@ -6,7 +6,8 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **How it showed.** A group of release 0.4.0 runs its epoch with new keys while one member is dead. Later a member sleeps through a change, and boots
 with its old files. Removed members, more than its epoch allows to lie, witness a made-up value in the first epoch, and it delivers that in a
-correct origin's name. The manual's step, with every member up, avoids it.
+correct origin's name. The manual's step, with every member up, protects only the members that took part. One that joins later is open to the same
+forgery until it has itself met every member, so one member that is down at the time is enough.
 
 **Cause.** An epoch without signers is closed only once all members have compared it, and until then witnesses are all that there is.
 
@@ -14,3 +15,4 @@ correct origin's name. The manual's step, with every member up, avoids it.
 It was not tried.
 
 **Test.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+The member that joins later is in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py).

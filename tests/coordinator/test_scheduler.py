@@ -217,9 +217,12 @@ def test_each_try_of_a_live_run_is_on_another_machine():
     assert len(machines) == 3
 
 
-@pytest.mark.parametrize(("setback", "seconds"), [("crashed", 4), ("killed", 35)])
-@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize(
+    ("workers", "setback", "seconds"),
+    [(1, "crashed", 3.25), (3, "crashed", 2), (1, "killed", 35), (3, "killed", 35)],
+)
 def test_a_job_that_nobody_can_do_ends(workers, setback, seconds):
+    """A lone worker rests for one second after its first crash, and for two after its second."""
     world = World(workers)
     world.setbacks = dict.fromkeys(world.stamps, setback)
     world.check("k")

@@ -24,6 +24,7 @@ def test_checker_and_rechecker_agree_on_near_misses(seed):
     assert tally["literal search agrees on failed (n under 4)"] > 0
     assert tally["one role a node, verified"] and tally["one role a node, failed"]
     assert tally["another order agrees on verified"] >= 100
+    assert tally["sweep agrees on verified"] >= 50 and tally["sweep agrees on failed"] >= 50
     assert all(tally[f"uses {word}"] for word in ("relay", "and", "next"))
 
 

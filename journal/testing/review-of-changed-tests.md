@@ -1,0 +1,34 @@
+# A second reading of the tests that changed after 0.4.0
+
+A fault test may be replaced only by one as strict. This reading went by the differences from 4f8a40f to 08c879f, and its reader wrote none of them.
+A verdict rests on reading alone unless it names a run.
+
+| What changed | Verdict |
+|---|---|
+| Seed 50011 of the changing runs, a forgery that was left failing | **It is wider than recorded.** A correct member that joins after the upgrade step can be [forged to](../bugs/unsigned-epoch-stays-open.md). It now has a strict failing test, with a control |
+| The ledger's two plants start at other seeds | Upheld. From seed 0 they are caught at 224 and 85, within the old 3,000 |
+| `win_without_confirming` also ignores claims | Upheld. Ignoring claims alone fails none of 600 seeds, so the plant is what is caught. No simulated run tests the confirming round by itself now |
+| A job that crashes ends in 4 s, not 2 | Eased more than needed. It is 2 s again for three workers. One worker needs 3 s, as it now rests between tries |
+| Scripted workers shrink no grown text | Upheld. With that switched on, 9 of 81 tests of closing and scheduling fail. Five show their fixture's 30 messages becoming 28 or another text; the other four were not traced |
+| Unfinished live runs, unable workers and `--time 0` no longer end a job | Upheld, since the old tests demanded wrong answers. Such a job now waits as long as the trouble lasts |
+| `chaos`: failed syncs, faults of workers, the judge of lost verdicts | Stricter |
+| Controller's judge: order of lines that were missed and sent again, or fetched by a new disk | Upheld narrowly. Of 1,036 runs, 3 needed it for another origin's lines, and none for a `delivery`. The two that were traced were at a member that had lost a disk |
+| Its three counted bugs | They hide real faults from the seeds' verdicts. Two are open and have failing tests. `own-lines-after-missed` is marked fixed but still only counted, so its return would fail no seed |
+| A holder below 64 KiB a second or behind a gap; a removed member's late `confirmed` | These follow from the new design and its manual, and from no promise of 0.4.0. They are costs |
+| A removed member's line may be `replayed` a minute after it was accepted | Looser than the manual, which counts from the seal. It can hide a needless `replayed`, and no loss |
+| Its other corrections: slow is not stuck, a reset takes time, a quorum of one, more than f lost | Upheld |
+| Two liars after the seal; the thief's keys; signed liars; mutants; `lives.pml` | Upheld. The model now lets a liar's parcel add a second value, and demands equal sets |
+| Shards' limit of 250, exit code 1, the drills' count, two substations with `crash:1`, new signatures and fields | Upheld: each follows a deliberate change of the product |
+| The six ported scripts | Upheld. Each shows its bug on 0.4.0 and behaves now. `upgrade_answers_change` showed in 2 of 3 runs, and its original in 1 of 2. With the original's cells and a worker it behaved once, and once found replicas 1 and 2 not running, which was not traced |
+| Promise 13, on revoked tokens | It had been weakened, and is restored. The [hole](../bugs/revoked-token-reads-status.md) is a known issue |
+| One version for each broadcast, in the controller's manual | It had been narrowed to correct origins, which [two-versions](../bugs/two-versions.md) does not excuse |
+| The seal within five minutes; `confirmed(id)` of a pruned id; `--time 0` without workers | Weaker than in 0.4.0. Each now waits or refuses, where it could lose a broadcast or answer wrongly |
+| Earlier: the test of bulk and of vetting (57037b6) | The first is back. The second still tests the loss of a process, but not that both are used |
+| Earlier: the rig of `chaos` (226c4f9) | Upheld. The check that remains implies the dropped one, except for verdicts of a withdrawn build |
+| Earlier: the judges of `chaos` (8afc1ac, 6147bda, ebd822d, 2cf823b) | Upheld. The last also lengthened the pause between default requests from 0.2 s to 1 s |
+| Earlier: the live audit (cc91d6f) and the five restored tests (7ae71df) | The first is upheld: a uniform model still binds a crashed node. Of the second only the reasons were read |
+| Earlier: carrying under `crash:4` (d49f59a) | Upheld. The old case gives `none-found` today, rightly: both resized texts of the protocol found fail their proofs |
+| Earlier: a forced sweep stops after 0.2 s (f14e27f) | Nothing demanded that any sweep was decided. Now 50 passes and 50 failures must be, for each seed |
+
+Not done: the ported liars' scripts, the spamming liar and the live storm's order, the new tests themselves, and changes after 08c879f. The simulator's
+liars, tricks and mutants were only skimmed, and no ported script was run with `--control`.
