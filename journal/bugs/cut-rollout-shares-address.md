@@ -1,0 +1,15 @@
+# After an interrupted rollout, a group is given an address that a blocked group still has
+
+Status: open
+
+Rank 3. Found by killing rollouts and changing the inventory between runs.
+
+**Promise.** A group that would take an address that a blocked or unlisted group still has is `blocked`.
+
+**How it shows.** Group a gives up an address and b takes it. The run writes both epochs and ends before it reports them. In the next run a is blocked, by a
+budget of "TBD" for example, so its new epoch is not announced and its controller stays where it was. b is reported as `changed` all the same, with the note
+that the address is free only once a has moved, and as `unchanged` with no note from then on. Without the interruption b is `blocked`.
+`scripts/clients/cut_rollout_shares_address.py` shows it.
+
+**Cause.** `Rollout._held_back` in `fleet/rollout.py` tests only the plans of this run, and `_taken` counts an address of the group's own unreported epoch as
+its own already. So nothing tests an unreported epoch's addresses again when `_standing` reports it, or when a further epoch follows it.
