@@ -1,0 +1,23 @@
+# A machine that is put back to before a change is never heard again
+
+Status: open
+
+Rank 2: confirmed lines reach nobody, after a rare trigger. Found by the testing of the fixes to controllers, on real processes.
+
+**Promise.** A member with an old disk is one fault until it is level again. Confirmed broadcasts reach every correct member.
+
+**How it shows.** `scripts/epochs/restored_member_is_mute.py`. A member's folder and files are put back to a copy from an epoch in which one member is a
+quorum. It confirms one line there, and then gets the newest files. Its later lines are `confirmed`, and no peer delivers them. The peers show all as
+`up`, with no warning. It shows them as `behind`. Without that one line, all arrive.
+
+| Group | Lasts |
+|---|---|
+| A pair under `crash:1`, upgraded from release 0.4.0 | For good: another epoch does not help |
+| `--liars`: four that moved from `crash:3` to `byzantine:1` | Until another epoch |
+
+**Cause.** `Origin._after` in `machine/origin.py` names the old epoch's stream, which is stable by that epoch's quorum of one. The peers can never take
+its slot, so `Order._awaited` holds the whole lane. In the pair, `Epochs.may_exist` refuses it, since `level_before` has closed the unsigned epoch. That
+needs no race, so a fix for [closed-unsigned-epoch](closed-unsigned-epoch.md) may not cover it. With liars, the member has handed over with the lost
+disk, so `Handover._keep_its_word` keeps it from carrying.
+
+**What might fix it.** An origin could send its own lines again in the open epoch, and name in `after` only what that epoch's quorum holds.
