@@ -1,6 +1,6 @@
 # A stalled link in the first change after an upgrade cuts a member off from an origin for good
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
@@ -15,5 +15,7 @@ and another epoch change nothing. Without the stall, or with a signed first epoc
 report equals this member's. It does not ask whether the peer had sealed when it reported. a still fills slots in epoch 1, and b then refuses them in
 `Epochs.may_exist`. a's later values name those slots in `after`, so they wait for ever in `Order._awaited`.
 
-**What might fix it.** Count a peer only once its status says that it has sealed, and its reports cover all that it took before that. A peer can also
-gain unsigned values after its seal, from one that has not sealed.
+**Fix.** A peer counts only once it has said that it has sealed, which follows its reports of all that it took before. What it gains later, another member has
+reported. A value also never waits for slots that can no longer be taken.
+
+**Test.** `test_an_epoch_without_signers_is_not_closed_on_the_word_of_a_member_that_still_runs_it` in [test_handover.py](../../tests/controller/test_handover.py).

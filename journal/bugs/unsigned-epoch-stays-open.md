@@ -6,8 +6,8 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **How it showed.** A group of release 0.4.0 runs its epoch with new keys while one member is dead. Later a member sleeps through a change, and boots
 with its old files. Removed members, more than its epoch allows to lie, witness a made-up value in the first epoch, and it delivers that in a
-correct origin's name. The manual's step, with every member up, protects only the members that took part. One that joins later is open to the same
-forgery until it has itself met every member, so one member that is down at the time is enough.
+correct origin's name. The manual's step, with every member up, avoids it. A member that joined later was open to the same forgery until it had itself met
+every member. That is fixed: it closes the epoch once it is level with more members that have closed it than there can be liars.
 
 **Cause.** An epoch without signers is closed only once all members have compared it, and until then witnesses are all that there is.
 

@@ -302,7 +302,7 @@ def test_what_was_stable_on_one_disk_is_carried_though_the_member_learns_of_two_
     assert [payloads(node) for node in world.nodes] == [[b"alarm"]] * 4
 
 
-def test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried():
+def grow_while_a_holder_is_down():
     world = Unsigned(0, BRACHA, ONE, "abcd").start()
     world["a"].broadcast(b"old")
     world.signs = True
@@ -311,6 +311,16 @@ def test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried():
     liar = turn(world, "c", 2, 3)
     liar.status = Status(3, False, ["b"], b"", 2, 3)
     change(world, BRACHA, TWO, "bcdefgh", seconds=1000)
+    return world
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal would lose what cannot be carried")
+def test_the_old_keys_are_void_in_five_minutes_though_a_holder_of_the_history_is_down():
+    assert is_sealed(grow_while_a_holder_is_down(), "d")
+
+
+def test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried():
+    world = grow_while_a_holder_is_down()
     assert health.HISTORY in warnings(world, "d")
     come_back(world["b"])
     world.run(30)
@@ -349,3 +359,21 @@ def test_what_one_member_pruned_alone_is_missed_and_blocks_nothing():
     for node in world.nodes:
         missed = sum(event.count for event in node.events if isinstance(event, Missed))
         assert (missed + len(payloads(node)), payloads(node)[-2:]) == (21, [b"19", b"alarm"])
+
+
+def test_an_epoch_without_signers_is_not_closed_on_the_word_of_a_member_that_still_runs_it():
+    world = World(0, RING, "crash:1", "abc", signs=False).start()
+    world.signs = True
+    change(world, RING, "crash:1", "abc", movers="ab", seconds=1)
+    until = world.now + 8
+    world.delay = lambda *link: max(until - world.now, 0.001) if "a" in link[:2] else 0.001
+    world.partition(["ac"])
+    world["c"].move()
+    world.run(0.5)
+    world["a"].broadcast(b"one")
+    world.run(7)
+    world.partition([])
+    world.run(30)
+    world["a"].broadcast(b"two")
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"one", b"two"]] * 3

@@ -6,12 +6,8 @@ from testbed.controller.world import World
 from tests.controller.epochs_rig import RING, change, turn
 from tests.controller.test_scenarios import payloads, stream, value
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new member closes that epoch only once it has met all"
-)
 
-
-@pytest.mark.parametrize("one_is_down", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("one_is_down", [False, True])
 def test_a_removed_member_cannot_forge_to_it_in_the_unsigned_epoch(one_is_down):
     world = World(0, RING, "crash:3", "abcd", signs=False).start()
     world.signs = True

@@ -484,7 +484,16 @@ class Machine:
         unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
         recovering, ready, handed_over = self._news
         oldest, mark = self.epochs.open[0].number, self.doubt.mark()
-        return wire.Status(self._oldest_open, recovering, unreachable, mark, oldest, ready, handed_over)
+        return wire.Status(
+            self._oldest_open,
+            recovering,
+            unreachable,
+            mark,
+            oldest,
+            ready,
+            handed_over,
+            self.epochs.seals.level_before,
+        )
 
     @property
     def _news(self) -> tuple[bool, int, int | None]:

@@ -189,8 +189,13 @@ class Order:
         off by others, long after its removal.
         """
         for earlier, count in value.after:
-            if flow_of(earlier) != stream.flow or StreamName.read(earlier).epoch > stream.name.epoch:
+            if (
+                flow_of(earlier) != stream.flow
+                or (name := StreamName.read(earlier)).epoch > stream.name.epoch
+            ):
                 continue
+            if not self._epochs.may_exist(name):  # nothing more is taken there, so it would wait for ever
+                count = min(count, each.taken if (each := self._streams.by_id.get(earlier)) else 0)
             known = self._streams.by_id.get(earlier)
             if count > (slot if known is stream else known.delivered if known else 0):
                 return earlier

@@ -70,15 +70,18 @@ class Sealing:
             and now > self._compared_at + self._limits.timing.stall
         ):
             self._compared_at = now
-            if self._has_all_unsigned():
-                seals.level_before = self._epochs.newest.number
+            if (level := self._level()) > seals.level_before:
+                seals.level_before = level
                 self._epochs.save()
 
-    def _has_all_unsigned(self) -> bool:
-        """Once every member has the same of the epochs without signers, only a forgery could add to them."""
+    def _level(self) -> int:
+        """Once every member has had the same of the epochs without signers, only a forgery could add to them.
+
+        A member that comes later need only be level with a correct one that has seen that.
+        """
         epochs, newest = self._epochs, self._epochs.newest
-        if self.is_due or not newest.roster.signers or newest.present() != newest.peers:
-            return False
+        if self.is_due or not newest.roster.signers:
+            return 0
         signed = {epoch_prefix(number) for number, roster in epochs.rosters.items() if roster.signers}
         first = epoch_prefix(newest.number)
 
@@ -87,11 +90,19 @@ class Sealing:
                 each: count for each, count in counts if count and each < first and each[:4] not in signed
             }
 
-        own = unsigned((stream.id, stream.saved) for stream in self._streams)
-        return all(
-            peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
-            for peer in newest.peers
-        )
+        own = unsigned((stream.id, stream.taken) for stream in self._streams)
+        # A peer's reports come before its word that it has sealed. After that it gains only what another has.
+        sealed = _claim(lambda status: status.oldest_open)
+        level = [
+            peer
+            for peer in newest.present()
+            if sealed(peer) >= newest.number
+            if peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
+        ]
+        if level == newest.peers:
+            return newest.number
+        said = _claim(lambda status: status.level_before)
+        return newest.vouched(lambda peer: said(peer) if peer in level else 0)
 
     def step(self, now: float) -> bool:
         """Returns whether it has sealed any epoch."""

@@ -145,6 +145,7 @@ class Status(Struct, array_like=True, tag=3):
     handed_over: Count | None = (
         None  # it had nothing to carry into `oldest` once this many parcels had landed
     )
+    level_before: Count = 0  # it takes nothing more in the epochs without signers before this one
 
 
 class Ask(Struct, array_like=True, tag=4):
