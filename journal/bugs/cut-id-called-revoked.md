@@ -1,6 +1,6 @@
 # `token --revoke` calls a token revoked when given the first 12 digits of its id
 
-Status: open
+Status: fixed
 
 Rank 3. Found by testing the recent fixes to tokens.
 
@@ -12,3 +12,7 @@ prints "Token ... is revoked." and exits with 0, and the token goes on working. 
 
 **Cause.** `Tokens.require_own` in `net/tokens.py` takes any 12 digits for an old id, and `Tokens.holder` looks up only the whole id among the revocations.
 The last six digits follow from the first 12, so `holder` could look up both.
+
+**Fix.** `holder` looks up the first 12 digits too.
+
+**Test.** `test_the_first_twelve_digits_of_an_id_revoke_its_token` in `tests/net/test_tokens.py`.

@@ -1,6 +1,6 @@
 # After an interrupted rollout, a group is given an address that a blocked group still has
 
-Status: open
+Status: fixed
 
 Rank 3. Found by killing rollouts and changing the inventory between runs.
 
@@ -13,3 +13,7 @@ that the address is free only once a has moved, and as `unchanged` with no note 
 
 **Cause.** `Rollout._held_back` in `fleet/rollout.py` tests only the plans of this run, and `_taken` counts an address of the group's own unreported epoch as
 its own already. So nothing tests an unreported epoch's addresses again when `_standing` reports it, or when a further epoch follows it.
+
+**Fix.** An address is a group's own only once its epoch has been reported, and unreported epochs are held back like new ones.
+
+**Test.** `test_an_unreported_epoch_gets_no_address_that_a_blocked_group_still_uses` in `tests/fleet/test_rollout.py`.

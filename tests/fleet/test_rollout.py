@@ -213,6 +213,18 @@ def test_no_group_gets_an_address_that_another_still_uses(roll):
     assert "127.9.1.4:7600 is free only once north has" in got["South"][2]
 
 
+@pytest.mark.parametrize("renew", [(), ["South"]])
+def test_an_unreported_epoch_gets_no_address_that_a_blocked_group_still_uses(roll, renew):
+    roll(NORTH + SOUTH)
+    south = [*SOUTH[:3], "South,S4,1 crash,30,127.9.1.4"]
+    roll(south + NORTH[:3], is_reported=False)
+    for _ in range(2):
+        got = roll(south + rows("North", 1, size=3, budget="TBD"), renew=renew)
+        assert (got["North"][0], got["South"][0]) == ("blocked", "blocked")
+        assert "127.9.1.4:7600 is still the address" in got["South"][2]
+    assert {change[:2] for change in roll(south + NORTH[:3]).values()} == {("changed", "epoch-2")}
+
+
 def test_a_folder_that_was_renamed_is_not_continued(tmp_path, roll):
     roll(NORTH)
     (tmp_path / "out/north").rename(tmp_path / "out/nord")

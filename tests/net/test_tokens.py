@@ -49,3 +49,11 @@ def test_a_mistyped_id_is_refused(tmp_path):
         command.main(["--revoke", mistyped, "--data", str(tmp_path)], standalone_mode=False)
     assert Tokens(folder).require_own(identity)
     assert not Tokens(folder).require_own("0123456789ab")
+
+
+def test_the_first_twelve_digits_of_an_id_revoke_its_token(tmp_path):
+    ensure_credentials(tmp_path / "credentials")
+    tokens = Tokens(tmp_path / "credentials")
+    token = tokens.issue(Engineer("ada"))
+    with pytest.raises(Unauthorized, match="revoked"):
+        tokens.holder(token, {token_id(token)[:12]})

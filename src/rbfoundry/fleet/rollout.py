@@ -97,15 +97,17 @@ class Rollout:
             except InputError as error:
                 changes[group] = self._blocked(group, error)
         users = self._users()
-        for group, why in self._held_back(plans, users, changes.values()).items():
-            del plans[group]
+        for group, why in self._held_back(plans, users, changes).items():
+            if plans.pop(group, None) is None:
+                self._told = [epoch for epoch in self._told if epoch != changes[group].folder]
             changes[group] = self._blocked(group, InputError(why))
         # Those that give up an address go first, so that a run that is cut short leaves none shared.
-        for group in _givers_first(plans, users):
+        taken = {group: list(self._taken(plan.roster, users)) for group, plan in plans.items()}
+        for group in _givers_first(plans, taken):
             plan = plans[group]
             notes = [
                 f"{address} is free only once {user} has moved or stopped its controller there"
-                for address, user in _taken(plan.roster, users)
+                for address, user in taken[group]
             ]
             news = _joined([plan.why, *notes])
             epochs.write_epoch(self._folder, plan.roster, plan.keys, plan.bundle, self._key, news)
@@ -208,27 +210,46 @@ class Rollout:
         return dict(users)
 
     def _held_back(
-        self, plans: dict[Group, _Plan], users: dict[str, set[str]], others: Iterable[Change]
+        self, plans: dict[Group, _Plan], users: dict[str, set[str]], others: dict[Group, Change]
     ) -> dict[Group, str]:
-        """The plans that must not be signed, and why. Proofs take time, so the ledger is asked after them."""
+        """The plans that must not be signed, and the written epochs that must not be reported, with why.
+
+        Proofs take time, so the ledger is asked after them.
+        """
         held = {
             group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
             for group, plan in plans.items()
             if any(self._trust(proof.key) != "verified" for proof in plan.bundle.proofs)
         }
-        settled = {file_name(change.group) for change in others if change.state != "blocked"}
+        settled = {file_name(change.group) for change in others.values() if change.state == "unchanged"}
+        rosters = {group: plan.roster for group, plan in plans.items()} | {
+            group: epochs.roster_of(change.folder)
+            for group, change in others.items()
+            if change.folder and change.state in ("new", "changed")
+        }
+        gains = {group: list(self._taken(roster, users)) for group, roster in rosters.items()}
         while True:
-            moving = settled | {plan.roster.name for group, plan in plans.items() if group not in held}
+            moving = settled | {roster.name for group, roster in rosters.items() if group not in held}
             more = {
                 group: f"{address} is still the address of a controller in {self._folder / user}; "
                 "give it another, or first change that group, or stop it and delete its folder"
-                for group, plan in plans.items()
-                for address, user in _taken(plan.roster, users)
+                for group, taken in gains.items()
+                for address, user in taken
                 if group not in held and user not in moving
             }
             if not more:
                 return held
             held |= more
+
+    def _taken(self, roster: Roster, users: dict[str, set[str]]) -> Iterator[tuple[str, str]]:
+        """Each address that the group gains from another since its last reported epoch, and from which."""
+        own: set[str] = set()
+        for epoch in epochs.in_service(self._folder, roster.name):
+            if epochs.news_of(epoch) is None:
+                with suppress(InputError):  # One damaged group must not stop the others.
+                    own = {member.address for member in epochs.roster_of(epoch).members}
+        for address in (member.address for member in roster.members if member.address not in own):
+            yield from ((address, name) for name in sorted(users.get(address, set()) - {roster.name}))
 
 
 def _require_continuity(running: list[Path], group: Group) -> None:
@@ -249,17 +270,10 @@ def _require_continuity(running: list[Path], group: Group) -> None:
             ) from None
 
 
-def _taken(roster: Roster, users: dict[str, set[str]]) -> Iterator[tuple[str, str]]:
-    """Each address that the group gains from another, with the other's name."""
-    for member in roster.members:
-        if roster.name not in (names := users.get(member.address, set())):
-            yield from ((member.address, name) for name in sorted(names))
-
-
-def _givers_first(plans: dict[Group, _Plan], users: dict[str, set[str]]) -> Iterator[Group]:
+def _givers_first(plans: dict[Group, _Plan], taken: dict[Group, list[tuple[str, str]]]) -> Iterator[Group]:
     """Groups that trade addresses in a circle come in the inventory's order."""
     left = {plan.roster.name: group for group, plan in plans.items()}
-    givers = {name: {user for _, user in _taken(plans[group].roster, users)} for name, group in left.items()}
+    givers = {name: {user for _, user in taken[group]} for name, group in left.items()}
     while left:
         yield left.pop(
             next((name for name in left if left.keys().isdisjoint(givers[name])), next(iter(left)))

@@ -55,7 +55,7 @@ class Tokens:
                 "the token is not one of this cluster's: ask its operator for `rbfoundry token`"
             )
         _, name, kind, identity, *origin = claim.split("~")
-        if identity in revoked:
+        if identity in revoked or identity[:_ID_DIGITS] in revoked:
             raise Unauthorized(f"this token of {name} has been revoked")
         if restored_as and origin != [restored_as]:
             raise Unauthorized(
