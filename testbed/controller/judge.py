@@ -444,7 +444,7 @@ class Judge:
                 exempt = program.refetched | program.replayed_late - origin.sent_once
                 own = [key for key in sent if origin is node and key not in program.refetched]
                 if own != [key for key in program.first if key in own]:
-                    self.open_bugs.add("own-lines-after-missed")
+                    raise Violation("in order", f"{node.name} got its own in another")
                 sent = [key for key in sent if key not in exempt]
                 if sent != [key for key in program.first if key in sent]:
                     raise Violation("in order", f"{node.name} got those of {origin.name} in another")
