@@ -1,6 +1,6 @@
 # A machine that is put back to before a change is never heard again
 
-Status: open
+Status: partly fixed
 
 Rank 2: confirmed lines reach nobody, after a rare trigger. Found by the testing of the fixes to controllers, on real processes.
 
@@ -20,4 +20,11 @@ its slot, so `Order._awaited` holds the whole lane. In the pair, `Epochs.may_exi
 needs no race, so a fix for [closed-unsigned-epoch](closed-unsigned-epoch.md) may not cover it. With liars, the member has handed over with the lost
 disk, so `Handover._keep_its_word` keeps it from carrying.
 
-**What might fix it.** An origin could send its own lines again in the open epoch, and name in `after` only what that epoch's quorum holds.
+**Fix.** No value waits for slots of a closed unsigned epoch. An origin that its peers hold to have handed over names only slots that some peer has.
+
+**What stays open.** The line that it confirmed alone reaches nobody, and it shows its peers as `behind`. With liars, a line that it sends in the moment
+before it learns that it has handed over still holds its lane, until another epoch. Letting a member always carry its own lines was rejected: each parcel that
+lands lets every member carry again, so a later liar could open the way for a stolen key.
+
+**Test.** `test_a_member_that_is_put_back_to_before_a_change_is_heard_again`, and for what is open `test_what_it_has_confirmed_alone_meanwhile_arrives_too`, in
+[test_handover.py](../../tests/controller/test_handover.py).

@@ -377,3 +377,29 @@ def test_an_epoch_without_signers_is_not_closed_on_the_word_of_a_member_that_sti
     world["a"].broadcast(b"two")
     world.run(30)
     assert [payloads(node) for node in world.nodes] == [[b"one", b"two"]] * 3
+
+
+def put_back_to_before_a_change():
+    world = begin(RING, "crash:3", "abcd")
+    node, copy = world["d"], world["d"].copy_disk()
+    change(world, BRACHA, ONE, "abcd")
+    node.crash()
+    node.put_disk_back(copy)
+    node.epoch = 1
+    node.start()
+    node.broadcast(b"alone")
+    world.run(5)
+    node.move()
+    world.run(2)
+    node.broadcast(b"later")
+    world.run(30)
+    return world
+
+
+def test_a_member_that_is_put_back_to_before_a_change_is_heard_again():
+    assert all(b"later" in payloads(node) for node in put_back_to_before_a_change().nodes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has handed over with the disk that it lost")
+def test_what_it_has_confirmed_alone_meanwhile_arrives_too():
+    assert all(b"alone" in payloads(node) for node in put_back_to_before_a_change().nodes)

@@ -181,3 +181,14 @@ def test_a_member_fetches_an_epoch_that_its_newest_files_do_not_name():
     come_back(world["d"])
     world.run(10)
     assert payloads(world["d"]) == [b"alarm"]
+
+
+def test_an_epoch_that_nobody_is_left_to_run_is_sealed_all_the_same():
+    world = begin(RING, "crash:1", "abc")
+    change(world, RING, "crash:1", "abc", movers="", seconds=0)
+    for node in world.nodes:
+        node.crash()
+        node.put_disk_back()
+        come_back(node)
+    world.run(310)
+    assert [node.machine.epochs.seals.open_from for node in world.nodes] == [2] * 3

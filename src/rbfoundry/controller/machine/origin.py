@@ -347,4 +347,15 @@ class Origin:
         earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.stable]
         earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]  # which may be made up
         earlier.sort(key=lambda stream: stream.latest)
-        return tuple((stream.id, min(stream.base, stream.stable)) for stream in earlier[-MAX_AFTER:])
+        return tuple((stream.id, self._to_be_had(stream)) for stream in earlier[-MAX_AFTER:])
+
+    def _to_be_had(self, stream: Stream) -> int:
+        """A member that has handed over with a lost disk cannot carry what an older one holds alone."""
+        epoch, count = self._epochs.open[0], min(stream.base, stream.stable)
+        if (
+            stream.epoch is None
+            and epoch.ignores_parcels(self._name)
+            and 1 + len(epoch.present()) >= epoch.quorum
+        ):
+            return min(count, max((peer.taken(stream.id) for peer in epoch.members()), default=count))
+        return count

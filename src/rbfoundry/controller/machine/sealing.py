@@ -158,7 +158,8 @@ class Sealing:
         before = self._epochs.rosters.get(epoch.number - 1)
         names = [epoch.config.name, *(peer.name for peer, _ in said)]
         has_stayers = before is None or sum(name in before.names for name in names) > before.liars
-        return has_stayers and bool(informed) and all(_readiness(peer) >= epoch.number for peer in informed)
+        is_known = bool(informed) or len(said) == len(epoch.peers)  # or else nobody runs an earlier one
+        return has_stayers and is_known and all(_readiness(peer) >= epoch.number for peer in informed)
 
     def _is_in_reach(self, peer: Peer, epoch: Epoch) -> bool:
         def reaches(other: Peer) -> bool:
