@@ -9,7 +9,7 @@ Rank 1. Found by the testing of the fixes to controllers, on real processes.
 **How it shows.** `scripts/epochs/liar_overflows_missed.py`. Four members under `byzantine:1` change their keys. The liar never says that it has handed
 over. It reports 100 streams of its own in the sealed epoch as pruned up to slot 2^62 - 1, each with a signed `Last`, and then fills the history. All
 three correct members exit with `can't serialize ints < -2**63 or > 2**64 - 1`. They do so again after a restart without the liar. With streams of one
-slot they run on.
+slot they run on. With the default history (`--default`) they end after 140 seconds.
 
 **Cause.** `CatchUp.on_last` in `machine/catchup.py` believes an origin alone (`Epochs.may_prune_alone`), for any count. `Log._keep_miss` in
 `machine/log.py` adds up the counts of a flow's old `missed` entries when it prunes them, and the sum cannot be encoded. The entries are on disk, so
