@@ -41,6 +41,9 @@ from rbfoundry.controller.machine.wire import (
 )
 
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
+# The most that an origin is believed alone to have pruned: streams of one epoch, and slots of one stream.
+# No correct origin reaches that many slots, and a liar's leave room for every count that follows from them.
+LONE_STREAMS, LONE_SLOTS = 256, 1 << 44
 
 
 def reports(streams: list[Stream]) -> Job:
@@ -232,7 +235,12 @@ class CatchUp:
 
     def on_last(self, peer: Peer, last: Last) -> None:
         name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)
-        alone = min(peer.floor(last.stream), last.slot + 1) if self._epochs.may_prune_alone(peer, name) else 0
+        is_believed = self._epochs.may_prune_alone(peer, name) and last.slot < LONE_SLOTS
+        alone = min(peer.floor(last.stream), last.slot + 1) if is_believed else 0
+        if alone and stream is None:
+            known = self._streams.by_origin.get(name.origin, ())
+            if sum(each.name.epoch == name.epoch for each in known) >= LONE_STREAMS:
+                return
         is_news = stream is not None and stream in self._lags and last.slot >= self._real_slots(stream)
         if (alone or is_news) and is_authentic(
             self._epochs, name, last.slot, last.value, read_value(last.value)

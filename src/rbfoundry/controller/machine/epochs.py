@@ -15,7 +15,7 @@ from rbfoundry.controller.group import Group, Keys, Roster
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.peers import Peer, Peers
 from rbfoundry.controller.machine.store import Store, read_note, write_note
-from rbfoundry.controller.machine.wire import StreamName, epoch_prefix
+from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, epoch_prefix
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, ranks
@@ -245,6 +245,8 @@ class Epochs:
         """An origin may have pruned what too few others ever had. A lie harms only its own broadcasts."""
         epoch, roster = self.open[0], self.rosters.get(name.epoch)
         if name.epoch >= self.seals.open_from or peer.name != name.origin or peer not in epoch.members():
+            return False
+        if roster and roster.liars and name.generation >= GENERATIONS:
             return False
         return bool(roster and roster.signers and epoch.liars) and not epoch.ignores_parcels(peer.name)
 

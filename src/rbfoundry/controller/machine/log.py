@@ -38,6 +38,7 @@ from rbfoundry.controller.machine.wire import (
 
 ENTRY_OVERHEAD = 512  # bytes that a value is taken to cost besides its payload
 _CONVERTED_OVERHEAD = 128  # the same in epoch 0, whose histories were filled by this count
+_MOST_MISSED = 1 << 62  # in one entry; only a liar's own broadcasts add up to more
 _KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of older ones are added up
 _SPARE_IDS = 2048  # of one flow's pruned values: an origin that lags may send its whole window again
 _KEPT_LIVES = 1024
@@ -354,6 +355,6 @@ class Log:
         if len(misses) > _KEPT_MISSES:
             keys = [tables.ENTRY + each.to_bytes(8) for each in (misses.pop(0), misses[0])]
             first, second = (_decode_entry(self._store.get(key) or b"") for key in keys)
-            second.slot += first.slot - 1
+            second.slot = min(second.slot + first.slot - 1, _MOST_MISSED)
             self._store.put(keys[0], None)
             self._store.put(keys[1], encode(second))
