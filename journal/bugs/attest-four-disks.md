@@ -12,3 +12,8 @@ ledger was running by then, so a second `attest` would be refused. Nothing was l
 
 **Cause.** `admin.attest` (replica/admin.py) moves the disks one by one. Once three have the new identity, `Machine._follow_identity`
 (ledger/machine.py) at the fourth hears them agree and raises `DiskUnusable`, before its own `Attest` arrives.
+
+**Why it is open.** No fix was tried. Sending the requests at once would only narrow the race, and would no longer attest the latest log first.
+Every named replica would have to learn of the new identity before any takes it, which needs a new message.
+
+**Test.** `test_a_fourth_disk_that_is_attested_late_is_kept` in tests/ledger/test_attesting.py, expected to fail.

@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the ledger's fixes.
 
 **Cause.** `Machine._note_claims` (ledger/machine.py) learns of the later claim only from a message. `Life._turn` (replica/life.py) sends each reply
 to the number's address, which the procedure has given to the new machine, so the old process hears nothing.
+
+**Why it is open.** No fix was tried. The old process could be told only over the connection that it opened, and replicas send no replies that way.
+
+**Test.** `test_a_replaced_process_learns_of_it` in tests/ledger/test_open_limits.py, expected to fail.

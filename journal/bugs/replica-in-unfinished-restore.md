@@ -1,6 +1,6 @@
 # `rbfoundry replica` starts in an unfinished restore, which then cannot be run again
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger's fixes.
 
@@ -12,3 +12,7 @@ are lost. It repeated 3 of 3, and passes with `--control`.
 
 **Cause.** `run_replica` (replica/process.py) does not look for `restore-unfinished` beside its folder. `require_data_folder` and `format_ledger`
 (ledger/storage/folder.py) take any replica's folder, even a blank one, for a finished ledger.
+
+**Fix.** `rbfoundry replica` refuses to make its folder beside an unfinished restore.
+
+**Test.** `test_no_replica_starts_in_an_unfinished_restore` in tests/ledger/test_backups.py.

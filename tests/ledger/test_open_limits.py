@@ -70,6 +70,16 @@ def test_writes_do_not_wait_for_a_follower_that_is_behind(monkeypatch):
     assert goes_on(world)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every reply goes to the address that the new machine has"
+)
+def test_a_replaced_process_learns_of_it():
+    world, _, followers = started()
+    world.replace_machine(followers[0], set())
+    world.run(300)
+    assert world.counts["superseded lives"]
+
+
 @pytest.mark.xfail(strict=True, reason="a backup cannot know of a later dispute")
 def test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup():
     bracha, original, backup = evidence("bracha"), Bench(), Bench()

@@ -180,7 +180,8 @@ class LedgerClient:
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
         try:
-            attempt, lost = 0, None
+            attempt = 0
+            lost: set[int] = set()  # Those that failed to answer since a leader was last named.
             while True:
                 index = self._target
                 answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
@@ -188,12 +189,17 @@ class LedgerClient:
                     self._answers += 1
                     self.leader = index if self._cut_off is None else self._cut_off
                     return answer
-                if answer is not None and lost is not None and answer.leader == lost:
+                if answer is not None and (named := answer.leader) is not None and named in lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
-                    answer = await _locate(self.channels[index], LOCATE_SECONDS, lost)
-                    if answer is not None and answer.leader == lost != index:
-                        self._begin_detour(lost)
-                lost = index if answer is None else None
+                    answer = await _locate(self.channels[index], LOCATE_SECONDS, named)
+                    if answer is not None and answer.leader == named != index:
+                        self._begin_detour(named)
+                if answer is None:
+                    lost.add(index)
+                elif answer.leader is None:
+                    lost.discard(index)
+                else:
+                    lost.clear()
                 await self._follow(index, answer, attempt)
                 attempt += 1
         finally:

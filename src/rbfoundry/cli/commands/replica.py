@@ -1,5 +1,6 @@
 """`rbfoundry replica`: run one of the ledger's five replicas."""
 
+import os
 from pathlib import Path
 
 import click
@@ -8,6 +9,7 @@ from rbfoundry.catalog.application import Catalog
 from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.roles import listen_at, metrics_option
+from rbfoundry.ledger.storage.folder import require_no_unfinished_restore
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.telemetry import start_logging
 from rbfoundry.replica.process import run_replica
@@ -29,6 +31,8 @@ def command(
     replicas.
     """
 
+    if not os.path.lexists(folder):  # A blank disk there would keep the restore from being run again.
+        require_no_unfinished_restore(folder.parent)
     start_logging(f"replica-{number}")
     sockets = [listen_at(address) if address else None for address in (bind, metrics)]
     identity = Credentials(credentials, Role.REPLICA)

@@ -193,8 +193,13 @@ def require_data_folder(data: Path, *, restoring: bool = False) -> None:
             f"{data} is a backup or one replica's folder: expected the folder that holds replica-1 to "
             "replica-5, which `rbfoundry ledger restore` makes from a backup"
         )
+    if not restoring:
+        require_no_unfinished_restore(data)
+
+
+def require_no_unfinished_restore(data: Path) -> None:
     # Up to format 4, only its draft showed that a restore had begun.
-    if not restoring and (os.path.lexists(data / _RESTORING) or any(data.glob(f"{_DRAFT}/*/state-*"))):
+    if os.path.lexists(data / _RESTORING) or any(data.glob(f"{_DRAFT}/*/state-*")):
         raise InputError(
             f"a restore into {data} has not finished. If it was interrupted, run `rbfoundry ledger restore` "
             "again. For an empty ledger, use another folder"
