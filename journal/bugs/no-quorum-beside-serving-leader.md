@@ -13,3 +13,7 @@ that the ledger works.
 
 **Cause.** `assess` (ledger/health.py) counts only the replicas that answer it, and returns `_without_quorum` before it looks at the leader's `serving`
 and `useless`. By the code, `admin._require_no_way_back` counts in the same way, so `attest` does not see that quorum either.
+
+**Why it is open.** No fix was tried. `serving` also counts followers that are catching up, so it does not say how many can vote, or what margin is left.
+
+**Test.** `test_a_leader_that_serves_has_a_quorum_though_few_answer` in tests/ledger/test_attesting.py, expected to fail.
