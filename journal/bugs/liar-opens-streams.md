@@ -1,6 +1,6 @@
 # After any change of epoch, one liar opens streams without bound and stalls the correct members
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
@@ -15,4 +15,6 @@ handed over cost 0.01 cores.
 `GENERATIONS`, and an epoch without liars has no such bound. Each stream is then skipped, reported to the peers and walked by the ticks. Each also raises
 the number of unknown streams that the liar may report.
 
-**What might fix it.** Bound the streams that one origin can open alone, for each epoch and lane.
+**Fix.** Its word opens no more streams than the old epoch allowed, and at most 256 of one epoch. A correct origin that alone pruned more than that would leave a gap.
+
+**Test.** [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).

@@ -1,6 +1,6 @@
 # After any change of epoch, one liar ends every correct member, at each start
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
@@ -15,4 +15,6 @@ slot they run on. With the default history (`--default`) they end after 140 seco
 `machine/log.py` adds up the counts of a flow's old `missed` entries when it prunes them, and the sum cannot be encoded. The entries are on disk, so
 each start prunes them again.
 
-**What might fix it.** Cap the sum. The same word also opens [any number of streams](liar-opens-streams.md).
+**Fix.** An origin is believed alone only below 2^44 slots, and the sum of old counts is capped.
+
+**Test.** [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).

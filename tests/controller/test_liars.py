@@ -7,6 +7,7 @@ import random
 
 import pytest
 
+from rbfoundry.controller.channel import Channel
 from rbfoundry.controller.machine.wire import PAGE, Report, Value, Votes, Witness, encode
 from tests.controller.rig import Rig, numbered, until, value
 
@@ -120,17 +121,18 @@ async def test_votes_beyond_a_receivers_room_are_asked_for_again(tmp_path):
         assert rig.payloads("b") == rig.payloads("c") == numbered(60)
 
 
-async def test_a_peer_that_floods_is_read_slowly_and_the_others_are_not(tmp_path):
+async def test_a_peer_that_floods_is_read_slowly_and_the_others_are_not(tmp_path, monkeypatch):
     async with Rig(tmp_path, names="abcdefghijk") as rig:
         await rig.settle()
-        paused, channels = set(), rig.nodes["b"].links.channels
-        for name, channel in channels.items():
+        paused, links, original = set(), rig.nodes["b"].links, Channel._take_turns
 
-            def take_turns(name=name, channel=channel, original=channel._take_turns):
-                paused.update(name * bool(channel.pause_seconds))
-                original()
+        def take_turns(channel):
+            """Of each of b's connections, since a flood that stays unread makes its sender connect again."""
+            if channel._owner is links:
+                paused.update(channel.peer * bool(channel.pause_seconds))
+            original(channel)
 
-            channel._take_turns = take_turns
+        monkeypatch.setattr(Channel, "_take_turns", take_turns)
         junk = encode([Votes(rig.stream("c"), [(1 << 40, 1, b"", b"")] * PAGE)] * 12)
         while not paused:
             rig.nodes["a"].links.send("b", [junk] * 20)
