@@ -15,3 +15,6 @@ its peers to have pruned. The older line seems to come from one that it learns o
 
 **Test.** `test_short_histories_break_no_promise_through_a_change` in [test_simulation.py](../../tests/controller/test_simulation.py). It names a seed, so
 it is not strict: a change to the controller may give that seed another story.
+
+**Seen since.** On real processes with `--history 1`, members that had been there all along got hundreds of lines out of order, and dozens as a `delivery`
+with `late`, from origins that had lost no disk. It may have another cause.
