@@ -32,3 +32,15 @@ A verdict rests on reading alone unless it names a run.
 
 Not done: the ported liars' scripts, the spamming liar and the live storm's order, the new tests themselves, and changes after 08c879f. The simulator's
 liars, tricks and mutants were only skimmed, and no ported script was run with `--control`.
+
+## From 1e52f46 to ea6fd00
+
+Another reader, who wrote none of these changes, read every difference in existing files under `tests` and `testbed`. No test became weaker.
+
+| What changed | Verdict |
+|---|---|
+| The [test of a flooding peer](../bugs/flood-test-hangs.md) | As strict. The flood, the condition that ends it and the assertion are the same. It watches all of b's connections, so a correct peer that is paused on a later one now fails it too. It passed in one run; the hang was not repeated |
+| The judge raises `in order` for `own-lines-after-missed`, which it only counted | Stricter |
+| `test_joining_after_upgrade.py` no longer expects a failure with one member down | Stricter |
+| The test of a history that cannot be carried shares its setup with a new one | The same steps and assertions |
+| The seven other files | They only gain tests |

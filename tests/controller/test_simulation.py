@@ -34,10 +34,20 @@ def test_every_promise_holds_through_any_change(first):
 
 @pytest.mark.xfail(raises=Violation, strict=False, reason="a change to the controller may change the story")
 @pytest.mark.parametrize(
-    "seed", [50010, 50869, 51657], ids=["older line after newer", "gap at only holder", "needless miss"]
+    ("seed", "kind"),
+    [
+        pytest.param(50010, ChangingRun, id="older line after newer"),
+        pytest.param(50869, ChangingRun, id="gap at only holder"),
+        pytest.param(51657, ChangingRun, id="needless miss"),
+        pytest.param(61389, ChangingRun, id="undiagnosed: stays behind"),
+        pytest.param(61606, Run, id="undiagnosed: up without history"),
+        pytest.param(61158, Run, id="undiagnosed: needless miss of five"),
+        pytest.param(61633, Run, id="undiagnosed: needless miss of six"),
+    ],
 )
-def test_short_histories_break_no_promise_through_a_change(seed):
-    assert simulate(seed, kind=ChangingRun)["epochs"]
+def test_short_histories_break_no_promise_through_a_change(seed, kind):
+    counts = simulate(seed, kind=kind)
+    assert kind is Run or counts["epochs"]
 
 
 @pytest.mark.parametrize("kind", [Run, ChangingRun])
