@@ -3,7 +3,7 @@
 Status: open
 
 Rank 2: it takes a change from a crash model to one with liars. Found by reading the fix of [liar-opens-streams](liar-opens-streams.md).
-Shown in simulated time only.
+Shown on real processes and in simulated time.
 
 **Promise.** A liar uses only its own share of each member's memory, history and processor.
 
@@ -17,7 +17,8 @@ slot 0 of a new generation in the old epoch. A correct member opens and keeps a 
 | `crash:1`, all in one stream | 1,000 | 2 | 146,562 | 0.03 |
 | `byzantine:1` | 300 | 9 | 53,624 | 0.03 |
 
-At these sizes no correct origin was held up. Streams that were opened by reports did stall the group in the earlier bug.
+On real processes, `scripts/epochs/parcels_open_streams.py` left 4,101 streams after 40 seconds, and a correct member still used 0.92 cores five seconds
+after the flood. With `--control`, 18,850 parcels left 2 streams and 0.01 cores. Each ran once, and the delay of correct origins was not measured there.
 
 **Cause.** `is_sound` in `machine/signatures.py` applies `GENERATIONS` only if the parcel's epoch had liars. `Handover._may_land` in `machine/handover.py`
 then opens the stream. `LONE_STREAMS` bounds only `CatchUp.on_last`.
