@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found some thirty kinds of ordinary file that release 0.4.0 read, with no word, to a weaker model or the wrong size. Nearly all had one cause: what the
+Testing found some thirty kinds of ordinary file that release 0.4.0 read, with no word, to a weaker model or the wrong size. Nearly all had one cause: what the
 reader did not recognise, it dropped. Refusing whatever it does not recognise would be safe and useless, since real inventories are full of other columns and remarks.
 
 ## The design
@@ -35,13 +35,13 @@ its group's name, where its controller was deleted, is passed over. A short rema
 Three rules were tried and taken out:
 
 - Doubting a heading that is much longer than its neighbours refused "Old Town West 33 kV ring".
-- Leaving out a marked or wordy heading as a remark gave its controllers to the group above. A tester found that on "East (added 2026)".
+- Leaving out a marked or wordy heading as a remark gave its controllers to the group above. Testing showed that on "East (added 2026)".
 - Treating any row of words as an unknown header refused files whose first row describes the columns.
 
-A fresh tester then wrote 264 inventories, most of them aimed at the new rules. We kept them, with every file of the tests and the bugs' scripts, as one corpus of 1,523,
+Independent testing then made 264 inventories, most of them aimed at the new rules. We kept them, with every file of the tests and the bugs' scripts, as one corpus of 1,523,
 and compared each reading with that of 0.4.0 and of the version before. The last row is again no independent result.
 
-| Reader, on the tester's 264 | Misread with no problem | A problem that the tester did not expect |
+| Reader, on those 264 | Misread with no problem | A problem that was not expected |
 |---|---|---|
 | 0.4.0 | 63 | 58 |
 | The version that was tested | 75 | 49 |
