@@ -7,6 +7,7 @@ from itertools import starmap
 
 from msgspec import Struct
 
+from rbfoundry.controller.machine.wire import CARRY
 from rbfoundry.core.properties import PROPERTIES, violations
 from rbfoundry.live.drills.judge import broken_drills
 from rbfoundry.live.drills.placements import Placements
@@ -75,6 +76,8 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
         # An origin that has lost its disk may have put two of its broadcasts in one slot.
         correct_first = sorted(values, key=lambda node: node in record.crashers)
         true = [values[node] for node in correct_first if values[node][1] in record.broadcast.get(origin, ())]
+        if stream.endswith(f".{CARRY}"):  # A parcel is no broadcast. What it holds is judged on delivery.
+            true = [values.get(origin) or values[correct_first[0]]]
         numbers = {true[0]: 0} if true else {}
         for value in values.values():
             numbers.setdefault(value, len(numbers) + 1)
