@@ -162,19 +162,26 @@ class Stage:
     async def run_timers(self, *, to_the_end: bool) -> list[int]:
         """Settle, and move the clocks of the nodes that wait for them. Returns those that still wait.
 
-        Unless it goes on `to_the_end`, it stops as soon as no node is midway through anything.
+        It stops as soon as no node is midway through anything, unless it goes on `to_the_end`. Then every
+        honest clock passes every timeout, since a node that looks idle may have one running too.
         """
         await self.settle()
         for number, seconds in enumerate(_TICK_SECONDS):
-            waiting = [node for node in sorted(self.alive) if self.statuses[node].wants_tick]
-            midway = [node for node in sorted(self.alive) if self.statuses[node].midway]
-            if not (waiting if to_the_end else midway):
+            chosen = {node for node in self.alive if self.statuses[node].midway}
+            if to_the_end:
+                chosen |= {*self._waiting(), *self.alive.difference(self.liars)}
+            elif not chosen:
                 return []
+            elif number >= 2:
+                chosen.update(self._waiting())
             tick = orders.Tick(seconds)  # twice, since the first may only start a timer
-            chosen = midway if number < 2 and not to_the_end else {*waiting, *midway}
             await together(self.tell(node, tick, tick) for node in chosen)
             await self.settle()
-        return waiting or midway
+        return self._waiting()
+
+    def _waiting(self) -> list[int]:
+        statuses = self.statuses
+        return [node for node in sorted(self.alive) if statuses[node].wants_tick or statuses[node].midway]
 
     async def logs(self) -> list[bytes]:
         """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards."""
