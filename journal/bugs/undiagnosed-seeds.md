@@ -1,19 +1,10 @@
-# Four seeds of the controller's simulator fail, and their causes are unknown
+# A member skips values that a connected peer holds, because it has not asked that peer in time
 
 Status: open
 
-Rank 3 until they are traced. Found by the [simulator](../testing/controller-simulator.md), and run again on ea6fd00. None was shrunk or shown on real
-processes, so each may be a new bug, a known one or a mistake of the judge.
+Rank 3. Found by the [simulator](../testing/controller-simulator.md), in steady seeds 61158 and 61633 and changing seed 100182 on 8a88368.
 
-| Kind | Seed | First group | The judge's message |
-|---|---|---|---|
-| changing | 61389 | `ring`, 7, `crash:3` | `honest health: f: 1 left, {'a': 'up', 'b': 'up', 'f': 'behind', 'g': 'up', 'i': 'up', 'j': 'up', 'k': 'unreachable', 'l': 'up'}` |
-| steady | 61606 | `bracha`, 4, `byzantine:1`, a lies | `honest health: b shows e as up, and it lacks history` |
-| steady | 61158 | `bracha`, 5, `byzantine:1` | `no needless miss: c accepted b'k0=405..........', and b left it with ['d']` |
-| steady | 61633 | `committee`, 6, `byzantine:1` | `no needless miss: f accepted b'k1=366', and c left it with ['d']` |
-
-The first two keep 40,000 bytes of history, and the others 12,000.
-
-**To see one.** `python -m benchmarks.controller.simulation --kind steady --shrink 61606`.
+**Cause.** A holder's ten seconds run while the member itself is still recovering, or while its request waits in its own slow uplink. They also run for a member of an
+epoch without liars, if an older epoch with liars is open.
 
 **Test.** `test_short_histories_break_no_promise_through_a_change` in [test_simulation.py](../../tests/controller/test_simulation.py), expected to fail.

@@ -64,6 +64,7 @@ class _Lag:
     skipped_to: int | None = None
     shown_at: float = 0.0  # when the last values shown last covered all that is overtaken
     probed_at: float = -math.inf  # when the peers were last asked for their last values
+    unshown_since: float = math.inf  # since when none has shown that the next, overtaken slot is real
     outlines: Outlines | None = None
     asked: list[Peer] = field(default_factory=list)
 
@@ -196,6 +197,13 @@ class CatchUp:
             for peer in self._sources(stream):
                 if peer.taken(stream.id) > real:
                     peer.say(Ask(stream.id, 0, 0))
+        lag.unshown_since = (
+            min(lag.unshown_since, now) if real <= stream.taken < stream.overtaken else math.inf
+        )
+        if now > lag.unshown_since + timing.overdue:
+            lag.unshown_since = now
+            self._forget_claims(stream, now)
+            return
         if real >= stream.overtaken:
             lag.shown_at = now
         if (  # one that is already out of date would make it skip twice
@@ -232,6 +240,19 @@ class CatchUp:
         if roster is None or not roster.signers:
             return stream.witnessed
         return stream.last.slot + 1 if stream.last else 0
+
+    def _forget_claims(self, stream: Stream, now: float) -> None:
+        """Those who reported the values may have lost them for good, and the flow waits while they count.
+
+        What the connected peers say is weighed anew, and the others say it again when they return.
+        """
+        for peer in self._sources(stream):
+            if peer.outbox is None and peer.taken(stream.id) > stream.taken:
+                peer.reports[stream.id] = min(peer.floor(stream.id), stream.taken), stream.taken
+        stream.witnessed, self.reported[stream] = stream.taken, None
+        self.weigh_reports(now)
+        for each in self._streams.by_origin[stream.name.origin]:
+            self._order.advance(each)
 
     def on_last(self, peer: Peer, last: Last) -> None:
         name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)

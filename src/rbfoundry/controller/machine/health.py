@@ -137,7 +137,13 @@ class Watch:
                 for each, count in self._lacking.items()
                 if each.taken < count
             )
-        lacking = (each for each, counts in earlier if peer.taken(each.id) < min(counts))
+        # A restart may have made this member forget that what it has delivered was stable.
+        lacking = (
+            each
+            for each, (delivered, stable) in earlier
+            if peer.taken(each.id) < delivered
+            and (peer.taken(each.id) < stable or self._is_unshared(each, delivered))
+        )
         return not all(map(self._streams.is_doubted, lacking))
 
     def _note_lacking(self) -> None:
@@ -157,11 +163,14 @@ class Watch:
         return has_room and (slot < stream.overtaken or (is_due and sum(have) > epoch.config.liars))
 
     def _is_with_peers(self, stream: Stream) -> bool:
-        """A stable value may be with a peer that is away. But where n <= 2f, all who had it can be gone."""
+        """If n > 2f, any n - f members have enough holders of a stable value, unless void keys made it so.
+
+        Where n <= 2f, all who had it can be gone.
+        """
         epoch, judges = self._epochs.newest, self._epochs.judges(stream.name.epoch)
         holders = sum(peer.taken(stream.id) > stream.taken for peer in epoch.peers if peer.outbox)
         lasts = all(each.quorum > each.roster.f for each in judges)
-        return holders > epoch.config.liars or (lasts and not all(peer.outbox for peer in epoch.peers))
+        return holders > epoch.config.liars or (lasts and 1 + len(epoch.present()) < epoch.quorum)
 
     def _is_withheld(self, stream: Stream, slot: int) -> bool:
         """Its peers see that this member has taken the value, and cannot know that its program lacks it."""
@@ -171,7 +180,9 @@ class Watch:
         holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
         # What few have taken in an epoch that has ended may never be delivered by anyone.
         enough = 1 if stream.epoch in self._epochs.open else epoch.config.liars + 1
-        return holders >= enough and any(peer.outbox is None and not peer.convicted for peer in epoch.peers)
+        is_owed = holders >= 2 * epoch.config.liars  # enough correct members have it for all to fetch it
+        is_cut = any(peer.outbox is None and not peer.convicted for peer in epoch.peers)
+        return holders >= enough and (is_owed or is_cut)
 
     def faults_left(self, members: dict[str, str]) -> int:
         """A link that is down between two members makes one of them count as faulty."""

@@ -1,0 +1,34 @@
+"""Health shows what a member lacks, also where nobody can tell that it is stable."""
+
+from rbfoundry.controller.machine.health import WITHHELD
+from tests.controller.epochs_rig import BRACHA, ONE, begin, change, warnings
+from tests.controller.test_scenarios import payloads
+
+
+def test_an_origin_that_has_forgotten_a_confirmation_does_not_show_a_peer_without_it_as_up():
+    world = begin(BRACHA, ONE, "abcd")
+    world.isolate("d")
+    key = world["b"].broadcast(b"line")
+    assert world.until(lambda: key in world["b"].confirmed, step=0.0001)
+    world["b"].crash(keep_unsynced=False)
+    world["c"].crash()
+    world.partition([("a", "d")])
+    world["b"].start()
+    world.run(9)
+    assert not payloads(world["d"])
+    assert world["b"].machine.health().members["d"] == "behind"
+
+
+def test_a_new_member_warns_of_history_that_it_holds_back_though_its_own_links_are_up():
+    world = begin(BRACHA, ONE, "abcd")
+    world["d"].crash()
+    world["a"].broadcast(b"line")
+    world.run(1)
+    world.partition((one, other) for one in "df" for other in "abc")
+    world["d"].start()
+    change(world, BRACHA, ONE, "abcdef", seconds=20)
+    assert not payloads(world["e"])
+    assert WITHHELD in warnings(world, "e")
+    world.partition([])
+    world.run(20)
+    assert payloads(world["e"]) == [b"line"] and not warnings(world, "e")
