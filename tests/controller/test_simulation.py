@@ -38,9 +38,6 @@ def test_every_promise_holds_through_any_change(first):
     [
         pytest.param(50010, ChangingRun, id="older line after newer"),
         pytest.param(50869, ChangingRun, id="gap at only holder"),
-        pytest.param(51657, ChangingRun, id="needless miss"),
-        pytest.param(61389, ChangingRun, id="undiagnosed: stays behind"),
-        pytest.param(61606, Run, id="undiagnosed: up without history"),
         pytest.param(61158, Run, id="undiagnosed: needless miss of five"),
         pytest.param(61633, Run, id="undiagnosed: needless miss of six"),
     ],

@@ -50,13 +50,17 @@ class Sealing:
         self._waits = {epoch: wait for epoch, wait in self._waits.items() if epoch in self._epochs.open}
 
     def _age_seals(self, now: float) -> None:
-        """By either clock: only one runs while the member is down, and only the other never goes back."""
+        """By either clock: only one runs while the member is down, and only the other never goes back.
+
+        An earlier life's seal that lies in the future may be of any age.
+        """
         seals, stale = self._epochs.seals, self._limits.timing.stale
         before = seals.stale_before
         while seals.recent:
             open_from, time_ns = seals.recent[0]
             running = now - self._sealed_at.get(open_from, self._started_at)
-            if max(running, (self._world.time_ns() - time_ns) / 1e9) <= stale:
+            age = (self._world.time_ns() - time_ns) / 1e9
+            if max(running, age) <= stale and (age >= 0 or open_from in self._sealed_at):
                 break
             seals.stale_before = seals.recent.pop(0)[0]
         if seals.stale_before != before:
