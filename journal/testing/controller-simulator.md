@@ -43,6 +43,7 @@ Each followed a failing seed, so each needs a second reader.
 | owe what a removed member had confirmed after its epoch ended | Only void members confirmed it. |
 | date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch, which may be earlier. |
 | count a peer below 64 KiB a second as a holder, in a group with liars | It cannot be told from a liar, and the manual asks that speed. |
+| count a peer as a holder of a broadcast that it has pruned, because the parcel that brought it is still there | The broadcast has left that peer's history: its own program would get `missed` for it. Changing seed 51657. |
 | demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
 
 Twice the simulator's own network was at fault: frames overtook each other when a deaf spell was extended, and when a slow uplink was

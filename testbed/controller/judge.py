@@ -12,8 +12,9 @@ from collections import Counter
 
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.log import ENTRY_OVERHEAD
-from rbfoundry.controller.machine.store import VALUE
-from rbfoundry.controller.machine.wire import TAG
+from rbfoundry.controller.machine.store import VALUE, read_slot_key
+from rbfoundry.controller.machine.streams import VALUE_ROW
+from rbfoundry.controller.machine.wire import CARRY, TAG, StreamName
 
 QUICK = 64 << 10  # bytes a second: what the manual asks of a peer that may lie
 
@@ -32,8 +33,16 @@ def in_flight(node):
 
 
 def stored(node, keys):
-    """Those of the ids whose broadcasts are in the history on the member's disk."""
-    rows = b"".join(row for key, row in node.disk.rows.items() if key.startswith(VALUE))
+    """Those of the ids whose broadcasts are in the history on the member's disk.
+
+    A parcel may outlast the broadcast that it brought, and counts only if the program reads that from it.
+    """
+    values = ((key[len(VALUE) :], row) for key, row in node.disk.rows.items() if key.startswith(VALUE))
+    rows = b"".join(
+        row
+        for key, row in values
+        if StreamName.read(read_slot_key(key)[0]).lane != CARRY or VALUE_ROW.unpack_from(row)[1]
+    )
     return {key for key in keys if bytes.fromhex(key)[: TAG.size] in rows}
 
 
