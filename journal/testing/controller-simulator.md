@@ -44,6 +44,7 @@ Each followed a failing seed, so each needs a second reader.
 | date a removed member's broadcast from the removal | The manual dates it from the seal of its own epoch, which may be earlier. |
 | count a peer below 64 KiB a second as a holder, in a group with liars | It cannot be told from a liar, and the manual asks that speed. |
 | count a peer as a holder of a broadcast that it has pruned, because the parcel that brought it is still there | The broadcast has left that peer's history: its own program would get `missed` for it. Changing seed 51657. |
+| demand a `delivery` of a removed member's broadcast from a member whose clock has since been set by five minutes | Only that clock tells it how long it was down, and so how old the seal is. Changing seed 588. |
 | demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
 
 Twice the simulator's own network was at fault: frames overtook each other when a deaf spell was extended, and when a slow uplink was
@@ -66,7 +67,7 @@ Runs that show one of the bugs marked *counted* are listed in the output, and do
 
 On the last build, 2,000 fresh steady seeds passed, and 1,996 of 2,000 changing ones (`--first 50000`). Of the four, 50010 is
 older-stream-after-skip, 50869 is gap-before-handover with the origin gone, and 50011 is a forgery at a removed member in a run whose first epoch was
-unsigned. 51657 is a needless `missed` that has not been diagnosed, and neither has 588, a needless `replayed` at a removed member.
+unsigned. 51657 and 588 were mistakes of the judge, which the table above lists.
 
 About 35,000 seeds were run, on several builds and with the judge still changing, at 7 steady or 2.5 changing seeds a second on each busy core. No build
 has had 100,000. On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That

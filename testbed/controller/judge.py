@@ -78,6 +78,7 @@ class Program:
         self.refetched = set()  # ids that it has missed, and that a later disk may get after all
         self.replayed_late = set()  # ids that it has missed, and then got as `replayed`
         self.sent_before = set()  # the ids that it submitted on those disks
+        self.clock_offset, self.clock_set_at = 0, -1  # across that start it cannot tell how old a seal is
         self.old_news = set()  # ids that were confirmed before the member was added
 
     @property
@@ -211,6 +212,10 @@ class Judge:
     def on_start(self, node, revived=frozenset()):
         if node.clock_offset:
             self.misdated.add(node.name)
+        if node.clock_offset != self.program(node).clock_offset:
+            self.watch()
+            self.program(node).clock_offset = node.clock_offset
+            self.program(node).clock_set_at = self.world.now
         if node.name in self.forgetful & self.misdated:
             self.undated |= in_flight(node) | revived
         if node.position is None:
@@ -263,7 +268,7 @@ class Judge:
             if fresh and event.late and event.origin not in self.interrupted:
                 raise Violation("in order", f"{what} as late")
             made = min(origin.accepted.get(event.id, 0), self.removed.get(event.origin, when))
-            is_old = when > made + self.world.limits.timing.stale
+            is_old = when > made + self.world.limits.timing.stale or program.clock_set_at >= made
             doubtful = event.origin in self.forgetful or (is_old and event.origin in self.removed)
             certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
             if certain and not fresh:
