@@ -1,10 +1,11 @@
-"""A withdrawal lists all that relied on the build, however much that is and however often it is asked."""
+"""A withdrawal or dispute lists all that it concerns, however much that is and however often it is asked."""
 
 import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator.service import Service
 from tests.catalog.bench import evidence, rebuilt
 
@@ -67,3 +68,14 @@ async def test_a_long_list_is_not_cut():
 
     listed = await service_on(call).withdraw(OPERATOR, "buggy", dry_run=True)
     assert (len(listed.requests), len(listed.keys)) == (2001, 61)
+
+
+@pytest.mark.parametrize("count", [MAX_LISTED, 2 * MAX_LISTED + 1])
+async def test_an_alarm_lists_every_request_that_was_given_the_disputed_key(bench, service, count):
+    bracha, names = evidence("bracha"), [f"r{number}" for number in range(count)]
+    bench.offer(bracha)
+    for name in names:
+        bench.submit(name, seconds=0)
+    bench.live(bracha.verdict.key, "violated")
+    for (alarm,) in await service.alarms(), (await service.show(bracha.verdict.key)).disputes:
+        assert alarm.requests == tuple(sorted(names))

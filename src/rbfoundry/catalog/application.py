@@ -17,7 +17,7 @@ from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
 from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
-from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, handed_after
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
@@ -244,6 +244,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return standing.report(tables, query.prefix)
         case c.ListAlarms():
             return list(islice(tables.alarms.values(reverse=True), max(0, min(query.limit, MAX_LISTED))))
+        case c.ListHanded():
+            return handed_after(tables, query.key, query.after)
         case c.PreviewWithdrawal():
             return withdrawals.preview(tables, query.build, query.start)
         case c.GetTotals():

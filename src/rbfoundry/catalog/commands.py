@@ -278,6 +278,13 @@ class ListAlarms(Query[list[api.Alarm]], frozen=True):
     limit: int
 
 
+class ListHanded(Query[list[str]], frozen=True):
+    """A page of the requests and checks that were given a key, in the order of their ids."""
+
+    key: str
+    after: str
+
+
 class Reliance(Record, frozen=True):
     """Some of what rests on a build. If there may be more, `next` is the `start` that asks for it."""
 
@@ -399,6 +406,7 @@ AnyQuery = (
     | GetAudit
     | ShowKey
     | ListAlarms
+    | ListHanded
     | PreviewWithdrawal
     | GetTotals
     | ReadVerdicts

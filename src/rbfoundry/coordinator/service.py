@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, scope_of
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator import status
 from rbfoundry.coordinator.cancels import Cancels
 from rbfoundry.coordinator.intake import Intake
@@ -128,7 +129,8 @@ class Service:
         return replace(page, cells=tuple(cells))
 
     async def show(self, key: str) -> api.KeyReport:
-        return await self._call(c.ShowKey(key))
+        report = await self._call(c.ShowKey(key))
+        return replace(report, disputes=tuple([await self._whole(alarm) for alarm in report.disputes]))
 
     async def submit_check(
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
@@ -183,7 +185,14 @@ class Service:
                 return replace(page.withdrawal, dry_run=dry_run, requests=tuple(requests), keys=tuple(keys))
 
     async def alarms(self, limit: int = 100) -> list[api.Alarm]:
-        return await self._call(c.ListAlarms(limit))
+        return [await self._whole(alarm) for alarm in await self._call(c.ListAlarms(limit))]
+
+    async def _whole(self, alarm: api.Alarm) -> api.Alarm:
+        """A dispute's record holds only the first page of its requests."""
+        requests = page = list(alarm.requests)
+        while alarm.key and len(page) == MAX_LISTED:
+            requests += (page := await self._call(c.ListHanded(alarm.key, page[-1])))
+        return replace(alarm, requests=tuple(requests))
 
     async def status(self) -> api.Status:
         return await status.gather(self._coordinator)

@@ -7,10 +7,15 @@ from rbfoundry import api
 from rbfoundry.catalog.tables import Tables, place
 
 MAX_LISTED = 1000
+"""The requests that an alarm's record holds, and that a page of the rest does."""
 
 
 def is_disputed(tables: Tables, key: str) -> bool:
     return tables.counts.disputes > 0 and tables.disputes.get(key) is not None
+
+
+def handed_after(tables: Tables, key: str, after: str = "") -> list[str]:
+    return list(islice(tables.handed.values(f"{key}/", start=f"{key}/{after}\0"), MAX_LISTED))
 
 
 def raise_alarm(
@@ -36,6 +41,6 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
     numbers = tables.disputes.get(key) or []
     if any(tables.alarms[place(number)].kind == kind for number in numbers):
         return
-    handed = tuple(islice(tables.handed.values(f"{key}/"), MAX_LISTED))
+    handed = tuple(handed_after(tables, key))
     tables.counts.disputes += not numbers
     tables.disputes.put(key, [*numbers, raise_alarm(tables, kind, message, key, handed, evidence)])
