@@ -21,7 +21,7 @@ from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Symmetry, Walk
 from rbfoundry.search.searcher import Searcher
 from testbed.records import RECORDS
-from tests.search.support import first_found, gather, goal_for
+from tests.search.support import CROSSED_RELAYS, first_found, gather, goal_for
 
 # These two have signals that share a lock, and a net gives each its own.
 UNFITTING = ("byzantine2-n8-76-at-2", "byzantine2-n9-50-at-3")
@@ -83,8 +83,7 @@ def test_what_a_walk_proves_the_checker_verifies_at_that_cost(n, faults, counts,
 
 
 @pytest.mark.parametrize(("n", "faults", "counts"), STARTS, ids=str)
-def test_what_a_walk_refutes_the_checker_nearly_always_fails(n, faults, counts):
-    """The exceptions rely on a relay taking an empty lock."""
+def test_what_a_walk_refutes_the_checker_fails(n, faults, counts):
     models = goal_for(n, faults, 0).models
     walk, failed = Walk(Group(models, n), Tactics(), None, 2), []
     walk.start(two_rounds(n, counts))
@@ -94,7 +93,21 @@ def test_what_a_walk_refutes_the_checker_nearly_always_fails(n, faults, counts):
             failed.append(any(one.outcome == "failed" for one in verdicts(net, models)))
         if len(failed) == 30:
             break
-    assert sum(failed) >= 24
+    assert sum(failed) == 30
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_walk_proves_a_net_that_relies_on_a_relay_taking_an_empty_lock(seed):
+    model = Model(6, liars=1)
+    net = to_net(parse(CROSSED_RELAYS, model))
+    assert [verdict.outcome for verdict in verdicts(net, (model,))] == ["verified"]
+    walk = Walk(Group((model,), 6), Tactics(calm=0, full_calm=0), None, seed)
+    assert walk.start(net)
+    for _ in range(10_000):
+        if walk.progress.proofs or walk.progress.moves:
+            break
+        walk.run(1)
+    assert (walk.last_refuted(), walk.progress.proofs, walk.progress.moves) == (None, 1, 0)
 
 
 def proved_by(walk, slices):

@@ -15,7 +15,7 @@ from rbfoundry.search.roles._native import ffi
 from rbfoundry.search.roles.editing import edits
 from rbfoundry.search.roles.rows import ACTION, OFF, Kind
 from rbfoundry.search.roles.screens import Screens, trials_for
-from tests.search.support import screened, shop_for
+from tests.search.support import CROSSED_RELAYS, screened, shop_for
 
 DATA = Path(__file__).parents[2] / "testbed" / "data"
 MODELS = [
@@ -64,6 +64,13 @@ def test_a_floodable_candidate_is_dropped():
     assert screened(shop_for(7, "byzantine:2"), source)["kind"] == Kind.FLOOD
 
 
+def test_a_relay_that_needs_two_different_liars_is_not_floodable_by_one():
+    source = text("bracha").replace("protocol bracha", "protocol p\nrole a = 1\nrole rest = remaining")
+    source += "on INIT from origin and ECHO from a: relay PING to all\n"
+    source += "on PING from 4 of all: send ECHO to all\n"
+    assert screened(shop_for(4, "byzantine:1"), source)["kind"] == Kind.PASSED
+
+
 def test_near_misses_are_told_apart_as_the_checker_does():
     passed = {"verified": [], "failed": []}
     for line in (DATA / "known-answers.jsonl").read_text().splitlines():
@@ -96,9 +103,21 @@ def test_costs_are_the_languages_and_no_right_candidate_is_dropped(n, fault):
             passed += 1
             assert not floodable(protocol, model)
             assert protocol.uses_next or entry["steps"] == verdict.steps
-        elif not (entry["pruned"][:, :, ACTION] == rows.RELAY).any():
-            assert verdict.outcome == "failed"
+        else:
+            assert verdict.outcome == "failed" or floodable(protocol, model)
     assert passed > 10
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_candidate_that_relies_on_a_relay_taking_an_empty_lock_passes(seed):
+    shop = shop_for(6, "byzantine:1", seed)
+    model, wrong = shop.goal.models[0], CROSSED_RELAYS.replace("from x: send", "from x and A from v: relay")
+    assert check(parse(CROSSED_RELAYS, model), model).outcome == "verified"
+    assert screened(shop, CROSSED_RELAYS)["kind"] == Kind.PASSED
+    trace = check(parse(wrong, model), model).trace
+    shop.screens.learn(trace, model, {"A": 1, "B": 2})
+    assert screened(shop, wrong)["kind"] == Kind.TOTALITY
+    assert screened(shop, CROSSED_RELAYS)["kind"] == Kind.PASSED
 
 
 def test_a_checkers_trace_becomes_an_attack_on_other_candidates():

@@ -102,7 +102,7 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
     EACH_SLOT (slot, net->touched & net->deliveries)
         for (int value = 0; value < 2; value++)
             replay->fired[value][slot] = kept[value][net->owner[slot]];
-    doomed |= broken & ~moved[0] & ~moved[1];
+    doomed |= broken & ~moved[0] & ~moved[1] & ~replay->crossed;
     return weigh(walk, block, &doomed, limit) > limit;
 }
 
@@ -120,6 +120,7 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
             EACH_SLOT (slot, net->wiring.live)
                 replay->fired[0][slot] = old->fired[0][slot], replay->fired[1][slot] = old->fired[1][slot],
                 replay->lost[slot] = old->lost[slot];
+            replay->crossed = old->crossed;
             EACH_SLOT (slot, net->touched & net->deliveries)
                 for (int value = 0; value < 2; value++)
                     deliver_at(block, net, replay, slot, value);
@@ -127,6 +128,7 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
             replay_block(block, net, order, replay);
         }
         judge(block, net, replay, &block->trial);
+        keep_ordered(block, net, order, replay, &block->trial);
         sum += weigh(walk, block, &block->trial, limit - sum);
         if (net->tactics->steps && sum <= limit && any_lane(&block->honest)) {
             int late = count_late(block, net, order, net->tactics->steps);

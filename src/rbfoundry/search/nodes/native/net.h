@@ -91,6 +91,14 @@ static inline bool gate_holds(const Gate *gate, Slots heard) {
     return holds;
 }
 
+/* Whether it both sends and relays. Only then can a relay take a lock that a send needs. */
+static inline bool is_mixed(const Gate *gate) {
+    int relays = 0;
+    EACH_TERM (T, gate)
+        relays += T->relay;
+    return relays && relays < gate->terms;
+}
+
 static inline bool same_gate(const Gate *a, const Gate *b) {
     if (a->reads != b->reads || a->terms != b->terms) return false;
     for (const Term *T = a->term, *U = b->term; T < a->term + a->terms; T++, U++)

@@ -33,6 +33,7 @@ typedef struct {
 /* Where each gate fires with each value, and where value 1 has its lock. */
 typedef struct {
     Lanes fired[2][SLOTS], lost[SLOTS];
+    Lanes crossed; /* each value is relayed where the other needs the lock, so no run may match the lane */
 } Replay;
 
 static inline bool any_lane(const Lanes *lanes) {
@@ -172,6 +173,13 @@ static inline void replay_block(const Block *block, const Net *net, const uint8_
         EACH_SLOT (slot, net->wiring.live)
             replay->fired[1][slot] = replay->lost[slot] = (Lanes){0};
     spread_value(block, net, order, replay, 0);
+    Lanes over_zero = {0}, over_one = {0};
+    for (const uint8_t *slot = order; net->group.liars && *slot; slot++) {
+        if (!is_mixed(&net->gate[*slot])) continue;
+        Lanes both = replay->fired[0][*slot] & replay->fired[1][*slot] & ~block->liar[net->owner[*slot]];
+        over_zero |= both & block->kept[*slot], over_one |= both & ~block->kept[*slot];
+    }
+    replay->crossed = over_zero & over_one;
 }
 
 /* The lanes whose deliveries break a property. */
@@ -184,6 +192,36 @@ static inline void judge(const Block *block, const Net *net, const Replay *repla
         starved |= ~replay->fired[0][slot] & block->correct[node];
     }
     *broken = block->used & ((one & (zero | ~block->liar[0])) | (starved & (zero | block->honest)));
+}
+
+/* A relay takes an empty lock, so it must wait while that is meant for the other value. Clears the lanes of
+   `broken` in which relays wait for each other before value 0 has got as far as in the replay. */
+static inline void keep_ordered(const Block *block, const Net *net, const uint8_t *order,
+                                const Replay *replay, Lanes *broken) {
+    Lanes open = *broken & replay->crossed, fired[2][SLOTS];
+    if (!any_lane(&open)) return;
+    fired[0][0] = replay->fired[0][0], fired[1][0] = replay->fired[1][0];
+    for (const uint8_t *slot = order; *slot; slot++)
+        fired[0][*slot] = fired[1][*slot] = block->liar[net->owner[*slot]];
+    for (Lanes grown = open; any_lane(&grown); grown &= open) {
+        Lanes behind = grown = (Lanes){0};
+        for (const uint8_t *slot = order; *slot; slot++) {
+            const Gate *gate = &net->gate[*slot];
+            for (int value = 1; value >= 0; value--) {
+                Lanes due = replay->fired[value][*slot] & ~fired[value][*slot] & open, any, relayed;
+                if (!any_lane(&due)) continue;
+                fire(gate, fired[value], value ? NULL : block->helps[net->owner[*slot]], &any, &relayed);
+                Lanes barred = value ? block->kept[*slot] : replay->lost[*slot];
+                Lanes waits =
+                    replay->fired[!value][*slot] & ~fired[!value][*slot] & -(uint64_t)is_mixed(gate);
+                Lanes fresh = due & ((any & ~barred) | (relayed & ~waits));
+                fired[value][*slot] |= fresh, grown |= fresh;
+            }
+            behind |= replay->fired[0][*slot] & ~fired[0][*slot];
+        }
+        open &= behind;
+    }
+    *broken &= ~open;
 }
 
 /* The nodes that have not delivered after `steps` rounds, summed over the lanes with a correct origin. */

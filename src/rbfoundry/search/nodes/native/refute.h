@@ -3,8 +3,7 @@
    With a faulty origin it searches depth first over which signals are sent with value 0. It picks a gate that
    faulty messages or a lock could make fire, and either promises that it does or rules that out. A branch
    ends when the least that follows has every node deliver, or the most has none. Only at a leaf are the
-   faulty messages chosen, node by node. It ignores that a relay takes an empty lock, so it may refute a right
-   net that relies on that. */
+   faulty messages chosen, node by node, and the two values put in an order that the locks allow. */
 
 enum { BY_SEND = 1, BY_RELAY = 2, LEAF_TRIES = 6, MOST_FAULTY_INPUTS = 10 };
 
@@ -122,6 +121,22 @@ static inline bool choose_help(Refuter *r, const Branch *branch, int node, int d
     return fitting;
 }
 
+/* A relay takes an empty lock, so it must wait while that is meant for the other value. False if relays wait
+   for each other before value 0 has reached all of `sent`. */
+static bool has_order(const Refuter *r, const Branch *branch, const Slots *helps, Slots sent) {
+    Slots signals = signals_of(r->net), kept = branch->promised[0], waiting = 0;
+    EACH_SLOT (slot, sent & signals)
+        waiting |= (Slots)is_mixed(&r->net->gate[slot]) << slot;
+    if (!(waiting & kept) || !(waiting & branch->contested)) return true;
+    Slots one = r->placement.liars, zero = BROADCAST | one;
+    for (Slots before = 0; zero != before;) {
+        one = close_run(r, one, signals, NULL, kept, waiting & kept & ~zero);
+        before = zero;
+        zero = close_run(r, zero, signals, helps, branch->contested, waiting & branch->contested & ~one);
+    }
+    return zero == sent;
+}
+
 /* All is decided but the faulty messages. Those that this net does not have are filled in too, so that the
    scenario is likely to beat its neighbours as well. */
 static bool conclude(Refuter *r, const Branch *branch) {
@@ -154,7 +169,8 @@ static bool conclude(Refuter *r, const Branch *branch) {
         Slots sent =
             close_run(r, BROADCAST | r->placement.liars, signals_of(net), helps, branch->contested, 0);
         Slots done = delivered_by(net, r->counted, sent, helps);
-        if (done && (branch->forged || r->correct & net->deliveries & ~done)) return true;
+        bool broken = done && (branch->forged || r->correct & net->deliveries & ~done);
+        if (broken && has_order(r, branch, helps, sent)) return true;
     }
     return false;
 }

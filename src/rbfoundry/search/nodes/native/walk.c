@@ -42,6 +42,7 @@ WIDE static bool probe(Walk *walk) {
     Replay *replay = &walk->replays[!walk->current];
     replay_block(mutants, net, walk->order, replay);
     judge(mutants, net, replay, &broken);
+    keep_ordered(mutants, net, walk->order, replay, &broken);
     walk->clock += PROBE_WORK, walk->progress->probes++;
     if (!any_lane(&broken)) return false;
 

@@ -91,7 +91,8 @@ static int probe(const Candidate *candidate, Attack *attack, Nodes witness, uint
     start(spread, attack->liars);
     for (int news = ~0; news; news = help_one(candidate, attack, spread, support)) {
         settle(candidate, spread, permit, attack->open, news);
-        if (spread->acted[0] & judged_in(candidate, attack)) return (correct & ~spread->acted[0]) != 0;
+        if (spread->acted[0] & judged_in(candidate, attack))
+            return correct & ~spread->acted[0] && has_order(candidate, attack, spread, locked);
     }
     return 0;
 }

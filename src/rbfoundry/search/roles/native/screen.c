@@ -1,6 +1,6 @@
 /* Puts batches of candidates through the trials that screens.py lists, and reports how each one failed.
  *
- * A screen is untrusted. It may pass a wrong candidate, which the checker then fails, or drop a right one.
+ * A screen is untrusted. It may pass a wrong candidate, which the checker then fails.
  */
 #include <stdint.h>
 #include <string.h>
@@ -214,13 +214,24 @@ static int play_library(Hearing *hearing) {
     return 0;
 }
 
+/* Whether so many liars among `others` can meet all of a rule's tests. */
+static int can_be_met(const Rule *rule, Nodes others, int liars) {
+    int needed = 0;
+    for (const Test *test = rule->tests; test < rule->tests + rule->test_count; test++) {
+        if (test->count > liars || test->count > size_of(test->senders & others)) return 0;
+        needed += test->count;
+    }
+    if (rule->test_count == 2) needed -= size_of(rule->tests[0].senders & rule->tests[1].senders & others);
+    return needed <= liars;
+}
+
 static int floodable(Hearing *hearing) {
     const Candidate *candidate = &hearing->candidate;
     int floods = 0;
     for (const Rule *rule = candidate->rules; rule < candidate->rules + candidate->rule_count; rule++) {
-        int alone = rule->relay && rule->test_count;
-        for (int index = 0; index < rule->test_count; index++)
-            alone &= rule->tests[index].count <= hearing->trial->liars;
+        int alone = 0;
+        for (Nodes left = rule->relay && rule->test_count ? rule->at : 0; left && !alone; left &= left - 1)
+            alone = can_be_met(rule, ~lowest(left), hearing->trial->liars);
         if (alone) hearing->report->fates[rule->slot] = FIRED + HELPED;
         floods |= alone;
     }

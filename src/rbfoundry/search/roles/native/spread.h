@@ -96,6 +96,36 @@ static inline Nodes judged_in(const Candidate *candidate, const Attack *attack) 
     return correct_in(candidate, attack) | (attack->uniform ? attack->crashers : 0);
 }
 
+/* A relay takes an empty lock, so it must wait while that is meant for the other value. Returns 0 if relays
+ * wait for each other before the watched value has got as far as in `whole`. */
+static int has_order(const Candidate *candidate, const Attack *attack, const Spread *whole,
+                     const Nodes *locked) {
+    Nodes senders[TYPES] = {0}, crossed = 0;
+    for (const Rule *rule = candidate->rules; rule < candidate->rules + candidate->rule_count; rule++)
+        if (rule->type && !rule->relay) senders[rule->type] |= rule->at;
+    for (int type = 1; type < TYPES; type++)
+        crossed |= whole->acted[type] & locked[type] & senders[type];
+    if (!crossed) return 1;
+
+    Spread spreads[2], *watched = &spreads[0];
+    Nodes before[RULES], permit[RULES];
+    start(&spreads[0], attack->liars), start(&spreads[1], attack->liars);
+    do {
+        memcpy(before, watched->fired, sizeof before);
+        for (int value = 1; value >= 0; value--) {
+            for (int index = 0; index < candidate->rule_count; index++) {
+                const Rule *rule = &candidate->rules[index];
+                int type = rule->type;
+                Nodes barred = value ? ~attack->turned[type] : locked[type];
+                if (rule->relay) barred &= whole->acted[type] & senders[type] & ~spreads[!value].acted[type];
+                permit[index] = rule->at & ~attack->liars & ~barred;
+            }
+            settle(candidate, &spreads[value], permit, value ? NULL : attack->open, value ? ~1 : ~0);
+        }
+    } while (memcmp(before, watched->fired, sizeof before));
+    return !memcmp(whole->fired, watched->fired, sizeof before);
+}
+
 /* Whether the attack leaves a correct node without a value that it is owed. */
 static int play(const Candidate *candidate, const Attack *attack, Spread *spread, Nodes *locked) {
     Nodes kept[TYPES], permit[RULES], correct = correct_in(candidate, attack);
@@ -105,5 +135,6 @@ static int play(const Candidate *candidate, const Attack *attack, Spread *spread
     permit_all(candidate, permit, ~attack->liars, locked);
     start(spread, attack->liars);
     settle(candidate, spread, permit, attack->open, ~0);
-    return correct & ~spread->acted[0] && (correct & 1 || spread->acted[0] & judged_in(candidate, attack));
+    return correct & ~spread->acted[0] && (correct & 1 || spread->acted[0] & judged_in(candidate, attack)) &&
+           has_order(candidate, attack, spread, locked);
 }
