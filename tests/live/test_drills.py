@@ -1,17 +1,24 @@
 """The drills take the step function's steps, accuse no right protocol, and cover every placement."""
 
+from collections import Counter
 from math import comb
 from random import Random
 
+import numpy as np
 import pytest
 
+from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
+from rbfoundry.core.accounts import tally_placements
 from rbfoundry.core.model import Model
 from rbfoundry.core.properties import violations
+from rbfoundry.core.protocol import ranks
 from rbfoundry.language.parse import parse
 from rbfoundry.live.drills import placements
 from rbfoundry.live.drills.judge import broken_drills
+from rbfoundry.live.drills.wire import frames_of, messages_in
 from testbed.drills import plan, play_all, play_one
 from testbed.known import ANSWERS, DATA, load, source
+from tests.catalog.bench import committee
 
 
 def broken(protocol, model, seed=0):
@@ -70,13 +77,36 @@ def test_every_placement_is_drilled(n, fault, possible):
 
 def test_too_many_placements_are_counted_as_drawn():
     model = Model.parse(32, "crash:9")
-    placed = placements.place(parse(source("eager"), model), model, Random(0))
+    placed = placements.place(parse(source("ring"), model), model, Random(0))
     columns = [f"{drills:0{placed.drills}b}" for drills in placed.crashing]
     assert placed.covered == len(set(zip(*columns, strict=True))) < placed.possible == comb(32, 9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="past 50,000 placements, only some are drawn")
-def test_every_placement_is_drilled_though_there_are_very_many():
-    model = Model.parse(32, "crash:5")
-    placed = placements.place(parse(source("eager"), model), model, Random(0))
-    assert placed.covered == placed.possible
+@pytest.mark.parametrize(
+    ("name", "n", "fault"),
+    [("eager", 32, "crash:5"), ("ring", 32, "crash:5"), ("committee", 16, "byzantine:2,crash:4")],
+)
+def test_every_placement_is_drilled_though_there_are_very_many(name, n, fault):
+    model = Model.parse(n, fault)
+    protocol = parse(committee(n, core=7) if name == "committee" else source(name), model)
+    placed = placements.place(protocol, model, Random(0))
+    assert placed.covered == placed.possible > placements.MAX_SINGLY
+
+    def counts(sets):
+        """For each drill, how many nodes of each class are in it."""
+        digits = [
+            np.frombuffer(f"{drills:0{placed.drills}b}".encode(), np.uint8) - ord("0") for drills in sets
+        ]
+        return [sum(digits[node] for node in ranks(part)) for part in protocol.classes()]
+
+    drilled = set(map(bytes, np.stack([*counts(placed.lying), *counts(placed.crashing)], axis=1)))
+    assert len(drilled) == tally_placements(protocol.classes(), model, only_full=True).states
+
+
+def test_a_set_of_drills_that_is_longer_than_a_frame_arrives_whole():
+    sent, arrived = [(0, 1, Random(0).getrandbits(1_000_000)), (15, 0, 1), (3, 0, 1 << 500_000)], Counter()
+    for frame in frames_of(sent):
+        assert len(frame) <= MAX_FRAME_BYTES
+        for kind, value, drills in messages_in(frame):
+            arrived[kind, value] |= drills
+    assert arrived == {(kind, value): drills for kind, value, drills in sent}

@@ -59,6 +59,8 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
             lines.append(
                 f"{self.drills:,} drills covered {self.placements_covered:,} of the {self.placements:,} "
                 "placements of the faulty nodes"
+                + ", as some nodes are interchangeable"
+                * (self.drills < self.placements_covered)
             )
         if self.checked == "inconclusive":
             lines.append("neither checker decided it in time, so only blind attacks were tried")

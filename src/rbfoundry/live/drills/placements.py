@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from functools import reduce
-from itertools import combinations
+from itertools import chain, combinations, islice
 from math import comb
 from operator import or_
 from random import Random
@@ -11,7 +11,8 @@ from typing import NamedTuple
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, mask, ranks
 
-MAX_COVERED = 50_000  # past this many placements, a run draws some
+MAX_SINGLY = 50_000  # past this many placements, those that differ only in interchangeable nodes are one
+MAX_COVERED = 1_000_000  # the checker's limit too. Past this many even so, a run draws some
 _COVERING_DRILLS = 4096  # at least; they are shared equally by all placements
 _DRAWN, _DRILLS_PER_DRAW = 128, 32
 
@@ -24,7 +25,7 @@ class Placements(NamedTuple):
     drills: int
     lying: list[int]
     crashing: list[int]
-    covered: int  # different placements
+    covered: int  # the placements that were drilled, or that a drilled one stands for
     possible: int
 
 
@@ -39,9 +40,10 @@ def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
     shapes = [(min(liars, faults), max(faults - liars, 0)) for faults in counts]
     possible = sum(comb(n, lying) * comb(n - lying, crashing) for lying, crashing in shapes)
     drawn = list(_draw(protocol, counts[0], rng))
-    if possible <= MAX_COVERED:
-        covering, covered = [faulty for shape in shapes for faulty in _every(n, *shape)], possible
-    else:
+    classes = [1 << node for node in range(n)] if possible <= MAX_SINGLY else protocol.classes()
+    every = chain.from_iterable(_every(classes, *shape) for shape in shapes)
+    covering, covered = list(islice(every, MAX_COVERED + 1)), possible
+    if len(covering) > MAX_COVERED:
         covering = [rng.sample(range(n), counts[drill % len(counts)]) for drill in range(_COVERING_DRILLS)]
         covered = len({(mask(faulty[:liars]), mask(faulty)) for faulty in (*covering, *drawn)})
     drills, lying, crashing = 0, [0] * n, [0] * n
@@ -57,10 +59,22 @@ def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
     return Placements(drills, lying, crashing, covered, possible)
 
 
-def _every(n: int, liars: int, crashers: int) -> Iterator[Faulty]:
-    for lying in combinations(range(n), liars):
-        for crashing in combinations([node for node in range(n) if node not in lying], crashers):
+def _every(classes: Sequence[int], liars: int, crashers: int) -> Iterator[Faulty]:
+    for lying in _choices(classes, liars):
+        honest = ~mask(lying)
+        for crashing in _choices([part & honest for part in classes], crashers) if crashers else [()]:
             yield lying + crashing
+
+
+def _choices(classes: Sequence[int], count: int) -> Iterator[tuple[int, ...]]:
+    """Each way to share `count` among the classes, with the lowest ranks of each."""
+    largest = max(classes, key=int.bit_count, default=0)
+    if largest.bit_count() <= 1:
+        yield from combinations([part.bit_length() - 1 for part in classes if part], count)
+        return
+    members, rest = ranks(largest), [part for part in classes if part != largest]
+    for taken in range(max(count - sum(map(int.bit_count, rest)), 0), min(count, len(members)) + 1):
+        yield from ((*members[:taken], *others) for others in _choices(rest, count - taken))
 
 
 def _draw(protocol: Protocol, faults: int, rng: Random) -> Iterator[Faulty]:

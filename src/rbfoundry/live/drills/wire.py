@@ -6,9 +6,10 @@ from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES, encode
 from rbfoundry.live.drills.player import Message
 
 MARK = b"\xff"  # begins a frame of drills, and no frame of the runtime's
-_OVERHEAD_BYTES = 16  # at most, for one message
+_OVERHEAD_BYTES = 16  # at most, for one piece
+_PIECE_BYTES = MAX_FRAME_BYTES // 2 - _OVERHEAD_BYTES
 
-_decode = msgspec.msgpack.Decoder(list[tuple[int, int, bytes]]).decode
+_decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, bytes]]).decode
 
 
 def pack(drills: int) -> bytes:
@@ -16,10 +17,17 @@ def pack(drills: int) -> bytes:
 
 
 def frames_of(messages: list[Message]) -> list[bytes]:
-    items = [(kind, value, pack(drills)) for kind, value, drills in messages]
+    """A long set goes in pieces, each with the number of bytes that follow it. A receiver unites them."""
+    items = [
+        (kind, value, max(len(data) - start - _PIECE_BYTES, 0), data[start : start + _PIECE_BYTES])
+        for kind, value, drills in messages
+        for data in [pack(drills)]
+        for start in range(0, len(data), _PIECE_BYTES)
+    ]
     count = MAX_FRAME_BYTES // (max(len(drills) for *_, drills in items) + _OVERHEAD_BYTES)
     return [MARK + encode(items[start : start + count]) for start in range(0, len(items), count)]
 
 
 def messages_in(frame: bytes | memoryview) -> list[Message]:
-    return [(kind, value, int.from_bytes(drills)) for kind, value, drills in _decode(frame[len(MARK) :])]
+    pieces = _decode(frame[len(MARK) :])
+    return [(kind, value, int.from_bytes(data) << 8 * after) for kind, value, after, data in pieces]
