@@ -86,6 +86,18 @@ def test_shards_that_reach_their_limit_fail_what_one_process_fails(monkeypatch):
     test_a_violation_that_one_process_meets_at_once_costs_shards_no_more_states()
 
 
+def test_shards_that_run_out_of_time_fail_what_one_process_fails(monkeypatch):
+    """The only shard is paused, so it would use up any time."""
+    monkeypatch.setattr("rbfoundry.shard.start.FIRST_LOOK_STATES", 0)
+    model = Model.parse(18, "byzantine:2")
+    protocol = parse(source("wrong-echo-quorum"), model)
+    with local_pool(1, 1 << 30, TIMING) as pool:
+        os.kill(*pool.pids.values(), signal.SIGSTOP)
+        verdict = pool.check(protocol, model, reduce=Reduction.ORDER, seconds=30)
+    assert verdict == check(protocol, model, reduce=Reduction.ORDER)
+    assert verdict.outcome is Outcome.FAILED
+
+
 def test_a_short_file_with_long_names_and_many_actions_a_line_is_not_too_long():
     names = [f"{'feeder_bay_controller' * 60}_{rank}" for rank in range(3)]
     text = "protocol flood\n" + "".join(f"role {name} = 1\n" for name in names)

@@ -13,6 +13,7 @@ import secrets
 import socket
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -22,7 +23,7 @@ from rbfoundry.check import check
 from rbfoundry.check.conclude import Ending, conclude
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
-from rbfoundry.core.deadline import Deadline
+from rbfoundry.core.deadline import Deadline, TimeUpError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
@@ -48,11 +49,57 @@ LONG_SLICE_SECONDS, REST_SECONDS = 0.1, 0.01
 Apart = Callable[[str, Callable[[], Any], Any], Awaitable[Any]]
 """Computes off the loop. It takes a name for the work, the work, and the type of its result."""
 
+_LIMITS = Reason.STATE_LIMIT, Reason.MEMORY_LIMIT, Reason.TIME_LIMIT
 _log = logging.getLogger(__name__)
 
 
 async def on_thread(name: str, compute: Callable[[], Any], kind: Any) -> Any:
     return await asyncio.to_thread(compute)
+
+
+@dataclass(slots=True)
+class _Alone:
+    """The check in one process. Its order of states is another, so it may fail where shards stop short."""
+
+    protocol: Protocol
+    model: Model
+    reduce: Reduction
+    max_states: int | None
+    max_bytes: int
+    deadline: Deadline
+    is_wanted: bool = True
+
+    def failure(self) -> str:
+        """Its verdict if that is one, or else nothing."""
+        if self.deadline.left < 0:
+            return ""
+        verdict = check(
+            self.protocol,
+            self.model,
+            reduce=self.reduce,
+            max_states=self.max_states,
+            seconds=self.deadline.left,
+            max_bytes=self.max_bytes,
+            progress=self._go_on,
+        )
+        return _as_text(verdict) if verdict.outcome is Outcome.FAILED else ""
+
+    def _go_on(self, *_: int) -> None:
+        """A thread cannot be cancelled."""
+        if not self.is_wanted:
+            raise TimeUpError
+
+
+def _has_failed(alone: asyncio.Future[str] | None) -> bool:
+    return alone is not None and alone.done() and bool(alone.result())
+
+
+def _as_text(verdict: Verdict) -> str:
+    return json.dumps(verdict.to_json())
+
+
+def _from_text(text: str) -> Verdict:
+    return Verdict.from_json(json.loads(text))
 
 
 class ShardHost:
@@ -129,28 +176,27 @@ class ShardHost:
         draft = draft_job(protocol, model, reduce, owner)
         afresh = partial(prepare, protocol, draft, len(current()), max_states, self._max_bytes, deadline)
         start = await self._found_or(draft, current, apart("check", afresh, Start))
+        alone = _Alone(protocol, model, reduce, max_states, self._max_bytes, deadline)
         ending: Ending | None = start.ending
-        states = start.states
-        if ending is None:
-            ending, states = await self._direct(start, current, max_states, deadline, progress)
+        states, beside = start.states, None
+        try:
+            if ending is None:
+                if seconds is not None:  # Afterwards there would be no time for it.
+                    beside = asyncio.ensure_future(apart("check", alone.failure, str))
+                ending, states = await self._direct(start, current, max_states, deadline, progress, beside)
 
-        def decide() -> str:
-            verdict = conclude(protocol, model, reduce, ending, states=states, deadline=deadline)
-            if verdict.reason in (Reason.STATE_LIMIT, Reason.MEMORY_LIMIT):
-                # One process takes the states in another order, and may meet a violation within the limits.
-                most = self._max_bytes
-                alone = check(
-                    protocol,
-                    model,
-                    reduce=reduce,
-                    max_states=max_states,
-                    seconds=deadline.left,
-                    max_bytes=most,
-                )
-                verdict = alone if alone.outcome is Outcome.FAILED else verdict
-            return json.dumps(verdict.to_json())
+            def decide() -> str:
+                return _as_text(conclude(protocol, model, reduce, ending, states=states, deadline=deadline))
 
-        return Verdict.from_json(json.loads(await apart("check", decide, str)))
+            verdict = _from_text(await apart("check", decide, str))
+            if _has_failed(beside) or verdict.reason in _LIMITS:
+                failure = await (beside or apart("check", alone.failure, str))
+                return _from_text(failure) if failure else verdict
+            return verdict
+        finally:
+            alone.is_wanted = False
+            if beside:
+                beside.cancel()
 
     async def _found_or(
         self, draft: Job, workers: Callable[[], Sequence[str]], afresh: Awaitable[Start]
@@ -177,6 +223,7 @@ class ShardHost:
         max_states: int | None,
         deadline: Deadline,
         progress: Callable[[Progress], None] | None,
+        beside: asyncio.Future[str] | None,
     ) -> tuple[Ending, int]:
         """Returns how the search ended, and after how many states."""
         job = start.job
@@ -194,6 +241,8 @@ class ShardHost:
                 self._send(director.tick(now))
                 if deadline.left < 0:
                     director.stop(Reason.TIME_LIMIT, f"stopped at the limit of {deadline.seconds:g} s")
+                if _has_failed(beside):
+                    director.stop(Reason.CANCELLED, "one process has found a violation")
                 if now - shown >= PROGRESS_SECONDS:
                     director.workers = current()
                     latest, shown = director.progress().after(latest, now - started), now

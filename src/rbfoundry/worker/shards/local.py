@@ -33,10 +33,10 @@ def check_sharded(
     max_bytes: int = DEFAULT_MAX_BYTES,
     progress: Callable[[Progress], None] | None = None,
 ) -> Verdict:
-    """Each shard may hold `max_bytes`, or less if together they would exhaust the machine's memory."""
+    """The director and each shard may hold `max_bytes`, or less if that would exhaust the memory."""
     if not 1 <= shards <= MAX_LOCAL_SHARDS:
         raise InputError(f"--shards is {shards}: expected 1 to {MAX_LOCAL_SHARDS} on one machine")
-    share = max(psutil.virtual_memory().available * 3 // 4 // shards - PROCESS_BYTES, PROCESS_BYTES)
+    share = max(psutil.virtual_memory().available * 3 // 4 // (shards + 1) - PROCESS_BYTES, PROCESS_BYTES)
     with local_pool(shards, min(max_bytes, share), LOCAL_TIMING) as pool:
         return pool.check(
             protocol, model, reduce=reduce, max_states=max_states, seconds=seconds, progress=progress
