@@ -1,15 +1,18 @@
-# Workers drop some of the search's failure verdicts
+# Workers dropped some of the search's failure verdicts
 
-Status: open
+Status: fixed
 
 Rank 3. Found by a reading of the project's own records.
 
-**How it showed.** Of a burst of 2,000 failures, a worker keeps about 250. The rest never reach the ledger. None had been acknowledged, and no answer rests on one.
+**How it showed.** Of a burst of 2,000 failures, a worker kept about 250. The rest never reached the ledger. None had been acknowledged, and no answer rests on one.
 
-**Cause.** All workers together save at most 50 kB a second of them, and each holds at most 512 KiB for a ledger that is away or full.
+**Cause.** All workers together saved at most 50 kB a second of them, and each held at most 512 KiB for a ledger that was away or full.
 
-**Fix.** None was built. Keeping all would fill the disks, and slowing the search to that rate would cost answers.
+**Fix.** There is no limit on the rate. The search already bounds it, by keeping one failure a minute once it has run for that long. A worker holds up to 64 MiB, which one search takes
+over ten days to fill, and sends it in batches of 512 KiB. Only past that does it drop any, and count them: stopping the search would hold up answers that a full ledger can still save.
+
+**Cost.** Many short searches now fill the disks faster, at about 3.5 KB for each worker that joins one.
 
 **Tests.**
 
-- `test_every_failure_of_a_burst_is_kept_for_the_ledger` in [test_searching.py](../../tests/worker/test_searching.py), expected to fail
+- `test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size` and `test_a_day_of_searching_on_500_workers_saves_under_five_gigabytes` in [test_searching.py](../../tests/worker/test_searching.py)

@@ -1,15 +1,19 @@
 # A live run that can never finish keeps its request open
 
-Status: open
+Status: open for a fault that every worker has for good, fixed for a run that is only slow
 
 Rank 2. Found by a reading of the fixes to jobs.
 
 **How it showed.** If every worker hands the winner's run back for ever, the request stays open until it is cancelled. Its `delay` and `status` give the reason.
 
-**Cause.** No answer goes out unconfirmed, and nothing tells a run that can never finish from one that passing trouble stops.
+**Cause.** A run had 120 s on every try, so on workers that are too slow for that none could finish. Any other cause is a lack of disk, memory, files or processes, or a bug in the run itself.
 
-**Fix.** None was built. A limit on tries [let unconfirmed answers out](live-run-never-retried.md). It needs an outcome that ends a request without an answer.
+**Fix.** Each time a protocol's run uses up its time on a worker, the next one there gets twice as much.
+
+**Why the rest stays.** Until the repair, a fault that lasts for good looks the same as one that is about to be repaired. So any rule that ends the request also ends it for a
+passing fault, which [let unconfirmed answers out](live-run-never-retried.md). The request is answered as soon as one worker is repaired, upgraded or added.
 
 **Tests.**
 
+- `test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 - `test_a_request_ends_though_no_worker_can_ever_finish_its_live_run` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail

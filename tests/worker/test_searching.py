@@ -3,8 +3,10 @@
 import asyncio
 from collections import Counter
 from dataclasses import replace
+from random import Random
 
 import pytest
+from msgspec import structs
 
 from rbfoundry.catalog.carrying import carries
 from rbfoundry.catalog.commands import Offer, Receipt
@@ -14,6 +16,8 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
 from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
+from rbfoundry.search.goal import Goal
+from rbfoundry.search.referee import Referee
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
@@ -104,24 +108,11 @@ def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(give
     assert (report.done, report.setback, ledger.offers) == (True, setback, [])
 
 
-@pytest.mark.parametrize("workers", [6, 500])
-def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers):
-    now, record = 0.0, evidence("wrong-init-from-anyone").verdict
-    monkeypatch.setattr(session.time, "monotonic", lambda: now)
-    own, size = session_on(Ledger()), 0
-    own.writers = workers
-    for _ in range(24 * 60):
-        now += 60
-        size += sum(len(one.source) + len(one.body) + session.RECORD_BYTES for one in own.add([record] * 100))
-        own._unsaved, own._unsaved_bytes = [], 0
-    assert 1e8 < workers * size < 5e9
-
-
-def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_back(monkeypatch):
-    monkeypatch.setattr(session, "CLUSTER_BYTES_A_SECOND", 1e18)
+def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_back():
     own, record = session_on(Ledger()), evidence("bracha").verdict
-    kept = sum(len(own.add([record] * 100)) for _ in range(100))
-    assert kept * len(record.body) < session.BURST_BYTES
+    kept = len(own.add([record] * 200_000))
+    assert kept * len(record.body) < session.BACKLOG_BYTES
+    assert own.tally["dropped"] == 200_000 - kept > 0
     assert not own.is_stalled
 
 
@@ -145,7 +136,27 @@ def test_a_text_that_passes_under_one_model_and_then_fails_under_another_is_save
     assert [piece.verdict.outcome for piece in ledger.offers[0]] == ["failed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failures past a worker's rate are dropped")
-def test_every_failure_of_a_burst_is_kept_for_the_ledger():
-    burst = [evidence("wrong-init-from-anyone").verdict] * 2000
-    assert len(session_on(Ledger()).add(burst)) == len(burst)
+async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monkeypatch):
+    monkeypatch.setattr(session, "BATCH_SECONDS", 0)
+    ledger, record = Ledger(), evidence("wrong-init-from-anyone").verdict
+    burst = [structs.replace(record, key=str(number)) for number in range(2000)]
+    own, largest = session_on(ledger), 0
+    assert own.add(burst) == burst
+    saving = asyncio.create_task(own.save_batches())
+    while (before := len(ledger.saved)) < len(burst):
+        await asyncio.sleep(0)
+        largest = max(largest, len(ledger.saved) - before)
+    saving.cancel()
+    assert ledger.saved == burst
+    assert largest * len(record.body) < session.BATCH_BYTES
+
+
+def test_a_day_of_searching_on_500_workers_saves_under_five_gigabytes():
+    model, failure = Model(7, liars=1), evidence("wrong-init-from-anyone").verdict
+    verdict, protocol = failure.result(), parse(failure.source, model)
+    referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
+    for _ in range(3600):
+        referee.clock += 1
+        referee.refutation(protocol)
+    size = session.RECORD_BYTES + len(failure.source) + len(failure.body)
+    assert 1e8 < 500 * 24 * len(referee.harvest.checked) * size < 5e9

@@ -97,10 +97,27 @@ def test_a_child_that_fails_before_it_computes_does_not_count_against_its_job(mo
 def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypatch, tmp_path):
     catalog = Catalog()
     catalog.offer(BRACHA)
-    result = SimpleNamespace(to_json=lambda: {"outcome": "unfinished", "reason": "a node was lost"})
+    result = SimpleNamespace(
+        to_json=lambda: {"outcome": "unfinished", "reason": "a node was lost", "seconds": 1}
+    )
     monkeypatch.setattr("rbfoundry.live.run_live", lambda *_, **__: result)
     report = catalog.work(LiveJob("live/x", BRACHA.verdict.key, BRACHA.verdict.source, LIAR), tmp_path)
     assert (report.setback, "a node was lost" in report.why, catalog.counts.live_runs) == ("unable", True, 0)
+
+
+async def test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end(monkeypatch, tmp_path):
+    def slow(*_, seconds=120, **__):
+        outcome = "confirmed" if seconds > 1000 else "unfinished"
+        report = {"outcome": outcome, "reason": "", "seconds": min(seconds, 1000), "drills": 8000}
+        return SimpleNamespace(to_json=lambda: report)
+
+    monkeypatch.setattr("rbfoundry.live.run_live", slow)
+    catalog = Catalog()
+    catalog.offer(BRACHA)
+    session, prover = catalog.session(), proving.Prover("worker", None, None, Offload())
+    order = JobOrder(LiveJob("live/x", BRACHA.verdict.key, BRACHA.verdict.source, LIAR), 1)
+    setbacks = [(await jobs.do(order, session, prover, tmp_path)).setback for _ in range(5)]
+    assert (setbacks, catalog.counts.live_runs) == ([*["unable"] * 4, None], 1)
 
 
 def test_an_audit_of_long_texts_is_saved_in_pieces():

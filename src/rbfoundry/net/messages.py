@@ -140,8 +140,8 @@ class Policy(Struct, array_like=True, frozen=True):
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
-    `workers` is how many there are, and `replica` the ledger's leader as the coordinator last found it. A
-    coordinator with a new `epoch` has not heard of the worker's finds.
+    `workers` is how many there are, which only those of 0.4.0 use. `replica` is the ledger's leader as the
+    coordinator last found it. A coordinator with a new `epoch` has not heard of the worker's finds.
     """
 
     number: int

@@ -144,12 +144,15 @@ def _polish(job: PolishJob) -> tuple[Find, ...]:
 
 async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
     from rbfoundry.live import prune_runs, run_live  # It takes 75 ms to load, and `--first` does without.
+    from rbfoundry.live.run import DEADLINE_SECONDS
 
-    seed = secrets.randbelow(2**31)
+    seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
 
     def run() -> dict[str, Any]:
-        return run_live(job.source, job.model, seed=seed, folder=folder, blind=True).to_json()
+        return run_live(
+            job.source, job.model, seed=seed, folder=folder, blind=True, seconds=seconds
+        ).to_json()
 
     try:
         folder.mkdir(parents=True, exist_ok=True)
@@ -160,6 +163,8 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
         raise
     prune = partial(prune_runs, folder.parent)
     if report["outcome"] == "unfinished":
+        if report["seconds"] >= seconds:
+            session.overruns[job.key] += 1
         await offload.on_thread(prune)
         raise Unable(f"the run did not finish: {report['reason']}")
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)

@@ -170,7 +170,7 @@ class _Shift:
             if polled.epoch < self._lead.epoch:
                 return
             self._lead = replace(self._lead, epoch=polled.epoch)
-            self.policy, self._session.writers = polled.policy or self.policy, polled.workers
+            self.policy = polled.policy or self.policy
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
                 self._session.catalog.ledger.aim(polled.replica)

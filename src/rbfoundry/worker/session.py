@@ -1,7 +1,7 @@
 """A worker's lease, and everything that it saves under it.
 
 Anything that someone waits for is saved at once. The search's own verdicts only teach the learner, so they go
-in batches, and those that the ledger has no room or time for are dropped. When the lease is over, so is the
+in batches, and wait here while the ledger has no room or time for them. When the lease is over, so is the
 session: what it had not saved would not count.
 """
 
@@ -10,7 +10,7 @@ import logging
 import math
 import random
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Sequence
 from typing import TypeVar
 
@@ -22,11 +22,9 @@ from rbfoundry.worker import pace
 
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
-CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 50_000, 50
-"""The most that all searches together may save, before compression, which is 4.3 GB a day. A worker has an
-equal share, but no more than one of this many."""
-BURST_BYTES = 512 << 10
-"""What a worker may save ahead of that rate. It also bounds what waits for a ledger that is away."""
+BATCH_BYTES = 512 << 10
+BACKLOG_BYTES = 64 << 20
+"""The most that waits for a ledger that is away or full. One search takes over ten days to make as much."""
 RECORD_BYTES = 200
 """A verdict's size beside its text, body and note."""
 
@@ -39,14 +37,12 @@ class LeaseOver(Exception):
 
 
 class Session:
-    """`writers` is how many workers share the ledger."""
-
     def __init__(self, stamp: Stamp, catalog: CatalogClient, tally: Counter[str]) -> None:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
-        self.writers = 1
-        self._unsaved: list[VerdictRecord] = []
+        self.overruns: Counter[str] = Counter()
+        """By key, the live runs that used up their time here. Each doubles that of the next."""
+        self._unsaved: deque[VerdictRecord] = deque()
         self._unsaved_bytes = 0
-        self._allowance, self._allowed_at = float(BURST_BYTES), time.monotonic()
         self._asked_at: list[float] = []
         self._unanswered_since = math.inf
         self._waiting, self._doubting = asyncio.Event(), asyncio.Event()
@@ -85,14 +81,10 @@ class Session:
 
     def add(self, verdicts: Sequence[VerdictRecord]) -> list[VerdictRecord]:
         """Returns those that will be saved."""
-        then, self._allowed_at = self._allowed_at, time.monotonic()
-        earned = (self._allowed_at - then) * CLUSTER_BYTES_A_SECOND / max(self.writers, FEWEST_SHARES)
-        self._allowance, kept = min(self._allowance + earned, BURST_BYTES), []
+        kept = []
         for verdict in verdicts:
-            size = RECORD_BYTES + len(verdict.source) + len(verdict.body) + len(verdict.note or b"")
-            if size <= min(self._allowance, BURST_BYTES - self._unsaved_bytes):
-                self._allowance -= size
-                self._unsaved_bytes += size
+            if self._unsaved_bytes + _size(verdict) <= BACKLOG_BYTES:
+                self._unsaved_bytes += _size(verdict)
                 kept.append(verdict)
         self.tally["dropped"] += len(verdicts) - len(kept)
         self._unsaved += kept
@@ -104,11 +96,19 @@ class Session:
         while await self._waiting.wait():
             # Workers that began together must not all save together.
             await asyncio.sleep(BATCH_SECONDS * random.uniform(0.5, 1.5))
-            batch, self._unsaved, self._unsaved_bytes = tuple(self._unsaved), [], 0
-            self._waiting.clear()
+            batch = self._take_batch()
             receipt = await self._submit(SaveVerdicts(self.stamp, batch))
             self.tally["repeated"] += len(receipt.repeated)
             self.tally["saved"] += len(batch) - len(receipt.repeated) - len(receipt.refusals)
+
+    def _take_batch(self) -> tuple[VerdictRecord, ...]:
+        batch, rest = [], self._unsaved_bytes - BATCH_BYTES
+        while self._unsaved and self._unsaved_bytes > rest:
+            batch.append(self._unsaved.popleft())
+            self._unsaved_bytes -= _size(batch[-1])
+        if not self._unsaved:
+            self._waiting.clear()
+        return tuple(batch)
 
     async def _submit(self, command: Write) -> Receipt:
         receipt = await self.catalog.submit(command)
@@ -117,3 +117,7 @@ class Session:
         for refusal in receipt.refusals:
             _log.error("the ledger refused a verdict", extra={"why": refusal})
         return receipt
+
+
+def _size(verdict: VerdictRecord) -> int:
+    return RECORD_BYTES + len(verdict.source) + len(verdict.body) + len(verdict.note or b"")
