@@ -1,15 +1,25 @@
 # A cheaper find with a slow proof is left out of the answer
 
-Status: open
+Status: open for proofs that need shards, fixed for all others
 
 Rank 2. Found by a reading of the project's own records.
 
-**How it showed.** A request that has a protocol allows the proof of a cheaper find 1 to 10 s of computing, and then closes with the dearer one. The find shows as `cheaper` once it is proved.
+**How it showed.** A request that had a protocol allowed the proof of a cheaper find 1 to 10 s of computing, and then closed with the dearer one. At n=16 under
+`byzantine:2,crash:3`, a find of 241 messages against 244 needed 7.7 s and was allowed 1 s.
 
-**Cause.** The allowance is deliberate: a find may take hours to check and then fail, while the request has a proven answer.
+**Cause.** One allowance covered every proof, since some take days and then decide nothing.
 
-**Fix.** None was built. The case of a request with no protocol [is fixed](slow-proof-left-out.md).
+**Fix.** A request waits for the end of the proof of each find that fits and that its search had in time, with the re-check, for as long as that proof stays on one worker.
+Past 10 s its `delay` says so. A request that a new coordinator inherits counts as having searched.
+
+**What was tried.** We first waited for sharded proofs too. A default request for n=32 under `byzantine:7,crash:4` then had no answer after ten minutes on three workers. Its
+find's space was swept at 48 states a second with a frontier of 11,000, so no limit on memory would have ended it. A request that never ends is worse than a
+dearer answer, so a proof that moves to shards keeps the allowance. It goes on after the answer, and shows as `cheaper` if it passes. The same holds for a resized text that needs shards.
+In one search each of 14 shapes, finds needed shards only at n=22 and n=32.
+
+**Cost.** A request can wait for up to a minute of checking and ten of re-checking for each such find. `--first` does not.
 
 **Tests.**
 
-- `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail
+- `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail

@@ -191,7 +191,7 @@ class Request(Struct, frozen=True):
 
     `failures` are the keys of a few candidates of its size and models that failed. `cheaper` is a protocol
     within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
-    `delay` says what holds up an open request, if that is a fault.
+    `delay` says what holds up an open request, if that is a fault or a long proof.
     """
 
     id: str

@@ -255,11 +255,11 @@ def test_a_request_waits_for_the_proof_of_its_only_protocol_past_its_time():
     assert world.costs("r") == [(30, 2)]
 
 
-def test_a_slow_proof_of_a_slight_gain_does_not_hold_up_an_answer():
+def test_a_sharded_proof_of_a_slight_gain_does_not_hold_up_an_answer():
     world = asked()
     world.find(committee(7, core=5))
     world.run(timing.SAVE)
-    world.quick = (LiveJob,)
+    world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3),)
     world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE)
     assert world.costs("r") == [(30, 2)]
@@ -268,11 +268,11 @@ def test_a_slow_proof_of_a_slight_gain_does_not_hold_up_an_answer():
 @pytest.mark.parametrize(
     ("messages", "options", "grace"), [(27, {}, 2), (24, {}, 4), (27, {"seconds": 3.5}, 10)]
 )
-def test_a_slow_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, options, grace):
+def test_a_sharded_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, options, grace):
     world = asked(**options)
     world.find(FAIR)
     world.run(timing.SAVE)
-    world.quick = (LiveJob,)
+    world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, messages, 3),)
     world.run(timing.LONG_STRETCH - timing.SAVE + grace - TICK)
     assert world.costs("r") is None
@@ -336,7 +336,7 @@ def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
     world = asked(quick=(ProveJob,))
     world.find(FAIR)
     world.run(timing.SAVE)
-    world.quick = ()
+    world.quick, world.on_shards = (), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3, checked=True),)
     world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE - TICK)
     assert world.holders(ProveJob)

@@ -1,4 +1,4 @@
-"""A slow proof holds up no search, and a request that has a protocol for no longer than its allowance."""
+"""A slow proof holds up no search. A request that has a protocol awaits it unless it needs shards."""
 
 import pytest
 
@@ -6,7 +6,7 @@ from rbfoundry.catalog.records import LiveJob, ProveJob
 from rbfoundry.coordinator.placing import SLOW_JOB_SECONDS
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, Find
-from tests.coordinator.test_closing import BRACHA, FAIR, asked
+from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
 from tests.coordinator.world import TICK, World
 
 SLOW = Find("# slow\n" + BRACHA, 27, 3)
@@ -17,12 +17,44 @@ def with_a_background_proof(workers, found_at=15):
     world = asked(workers, seconds=3)
     world.find(FAIR)
     world.run(found_at)
-    world.quick = (LiveJob,)
+    world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (SLOW,)
     world.run(20)
     assert world.request("r").closed
     assert world.holders(ProveJob)
     return world
+
+
+@pytest.mark.parametrize("options", [{}, {"seconds": 3}])
+@pytest.mark.parametrize("checked", [True, False])
+@pytest.mark.parametrize("takeover", [True, False])
+def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, checked, takeover):
+    world = asked(**options)
+    world.find(TWO_STEP)
+    world.run(2)
+    world.quick = (LiveJob,)
+    world.find(FAIR, checked=checked)
+    world.run(2 * timing.GAIN_GRACE)
+    if takeover:
+        world.fail_over()
+        world.find(FAIR, checked=checked)
+    world.run(10 * timing.GAIN_GRACE)
+    assert "30 messages" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    world.quick = EVERYTHING
+    world.run(TICK)
+    assert world.costs("r") == [(30, 2)]
+
+
+def test_a_request_that_needs_no_search_is_not_held_up_by_the_slow_proof_of_idle_workers_find():
+    world = asked()
+    world.find(FAIR)
+    world.run(15)
+    world.quick = (LiveJob,)
+    world.finds["byzantine:1/07"] = (SLOW,)
+    world.run(20)
+    world.submit("again")
+    world.run(timing.GAIN_GRACE)
+    assert world.costs("again") == [(30, 2)]
 
 
 def test_the_only_worker_searches_beside_a_slow_proof_that_nobody_needs():

@@ -258,6 +258,23 @@ def test_a_resized_text_that_needs_shards_is_still_proved_if_a_request_has_nothi
     assert world.costs("r") == [(18, 2)]
 
 
+@pytest.mark.parametrize("takeover", [True, False])
+def test_a_resized_text_that_needs_shards_is_served_though_idle_workers_met_it_first(takeover):
+    world = World(2, EVERYTHING)
+    world.too_large = {7}
+    world.offer(proved(committee(5), Model(5, liars=1)))
+    world.submit("small", n=5)
+    world.run(3 * timing.CALM)
+    jobs = len(world.done)
+    world.run(10 * timing.CALM)
+    assert len(world.done) == jobs
+    if takeover:
+        world.fail_over()
+    world.submit("r", seconds=1)
+    world.run(2)
+    assert world.costs("r") == [(18, 2)]
+
+
 def test_a_resized_text_that_was_too_large_bars_no_later_find_of_it():
     world = World(2, EVERYTHING)
     world.too_large = {7}

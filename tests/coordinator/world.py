@@ -33,6 +33,7 @@ class World(Bench):
         self.now, self.silent, self.quorum, self.unsaved, self.quick = 0.0, set(), True, None, quick
         self.stalled, self.setbacks, self.tries, self.finds, self.done = set(), {}, [], {}, {}
         self.frozen, self.computed, self.still, self.too_large = set(), Counter(), Counter(), set()
+        self.on_shards = False
         self.ledgers, self.identity = {}, self.ask(c.GetChanges(None)).ledger
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Report(self.epoch, (self.stamp,)))
@@ -94,9 +95,10 @@ class World(Bench):
         if setback and not order.give_up:
             return JobReport(order.handed, True, setback, why="it went wrong")
         if setback or not isinstance(job, self.quick) or name in self.stalled | self.frozen:
-            return JobReport(
+            report = JobReport(
                 order.handed, awaited=order.awaited, computed=self.computed[own], still=self.still[own]
             )
+            return replace(report, progress={"shards": 2}) if self.on_shards else report
         if isinstance(job, ProveJob) and job.local and job.models[0].n in self.too_large:
             self.done[order] = JobReport(order.handed, True, undecided=True)
         if isinstance(job, ResizeJob):

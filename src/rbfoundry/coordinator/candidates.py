@@ -35,6 +35,8 @@ class Candidate:
     carried: bool
     """It was made from a protocol of another size."""
     owed: bool = False
+    large: bool = False
+    """Its proof has outgrown one worker. It may then take days, and still decide nothing."""
     started: bool = False
     held: bool = False
     """Its proof waits, so that an earlier request can close."""
@@ -96,10 +98,10 @@ class Candidates:
         for one in self:
             one.owed |= wanted(one.entry.messages, one.entry.steps)
 
-    def advance(self, digest: str, computed: float, handed: int = 0) -> None:
+    def advance(self, digest: str, computed: float, handed: int = 0, on_shards: bool = False) -> None:
         """`handed` names the try."""
         if one := self._all.get(digest):
-            one.computed = max(one.computed, computed)
+            one.computed, one.large = max(one.computed, computed), one.large or on_shards
             one.tries[handed] = max(one.tries.pop(handed, 0.0), computed)
             if len(one.tries) > MOST_TRIES:
                 del one.tries[next(iter(one.tries))]
@@ -107,7 +109,7 @@ class Candidates:
     def wait_for_hosts(self, digest: str, seconds: float) -> None:
         """That counts as computing: it has outgrown a worker, and the checks ahead may last for hours."""
         if one := self._all.get(digest):
-            self.advance(digest, one.tries.get(_HOSTLESS, 0.0) + seconds, _HOSTLESS)
+            self.advance(digest, one.tries.get(_HOSTLESS, 0.0) + seconds, _HOSTLESS, True)
 
     def saved(self, digest: str, version: int) -> None:
         if digest in self._all:
@@ -117,7 +119,7 @@ class Candidates:
         """A carried text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
         if (one := self._all.pop(digest, None)) and awaited:
             self._all[digest] = Candidate(
-                one.entry, one.source, one.checked, False, True, computed=one.computed, tries=one.tries
+                one.entry, one.source, one.checked, False, True, True, computed=one.computed, tries=one.tries
             )
 
     def reconsider(self) -> None:

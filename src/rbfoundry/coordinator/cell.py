@@ -3,8 +3,9 @@
 A request waits for four things in turn, and `review` finds out where each stands:
 
 1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
-2. The proofs of the candidates that it is owed. With no protocol, it waits for them however long they take.
-   With one, it allows each so much computing, and time in the queue for a worker is none.
+2. The proofs of the candidates that it is owed. It waits however long they take for one that would be its
+   only protocol, or that fits, was found in its time and needs no shards. Any other is allowed so much
+   computing, and time in the queue for a worker is none.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
 """
@@ -56,7 +57,7 @@ class Waiter:
     began: Effort
     """The cell's effort when its own search began."""
     searched: bool = False
-    """It has needed some search."""
+    """It has needed some search, or may have under an earlier coordinator."""
     decided_at: float | None = None
     """When it stopped needing any."""
     in_time: dict[Indexed, dict[int, float]] = field(default_factory=dict)
@@ -119,6 +120,8 @@ class Cell:
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
         self.carrying: list[Carrying] = []
+        self.deferred: set[str] = set()
+        """The names of carries whose proofs need shards. They are left untried until a request waits."""
         self.depths: dict[str, float] = {}
         """The CPU time that each worker has given it, while it is active."""
         self.polished: Counter[tuple[int, int]] = Counter()
@@ -348,7 +351,8 @@ class Cell:
         replaced = [
             entry
             for entry in waiter.in_time.keys() - present
-            if not is_beaten(entry.messages, entry.steps, self.entries)
+            if entry.digest not in self.candidates.rejected
+            and not is_beaten(entry.messages, entry.steps, self.entries)
         ]
         in_line = {one.entry for one in self.candidates.in_line(self.roomy)}
         waited = now - waiter.decided_at
@@ -362,16 +366,17 @@ class Cell:
             grace = self._grace(question, entry, winner)
             if entry not in waiter.in_time and not any(
                 is_beaten(old.messages, old.steps, [entry]) for old in replaced
-            ):  # It came after the request's time was up, so it is only a bonus.
+            ):  # It came after the request's time was up.
                 slight = winner is not None and _gain(entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
             has_turn = one.checked or one.carried or one.held or entry in in_line
-            return has_turn and one.computed_since(waiter.in_time.get(entry, {})) < grace
+            is_due = fits and waiter.searched and not one.large
+            return has_turn and (is_due or one.computed_since(waiter.in_time.get(entry, {})) < grace)
 
         return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
 
     def _grace(self, question: Question, entry: Indexed, winner: Proven | None) -> float:
-        """The computing that a proof is allowed, if it is not that of the request's only protocol."""
+        """The computing that a proof is allowed, if the request does not wait for its end."""
         if winner is None:
             return timing.SLIGHT_GRACE
         if not question.admits(entry.messages, entry.steps):
@@ -386,6 +391,11 @@ class Cell:
             return False
         slow = (one for one in self.candidates if one.computed >= SLOW_SECONDS)
         return any(one.source == job.source and one.entry.digest not in self.needs.awaited for one in slow)
+
+    def long_proof(self) -> Indexed | None:
+        """A candidate whose proof keeps requests waiting for longer than is usual."""
+        awaited = (one for one in self.candidates if one.carried or one.entry.digest in self.needs.awaited)
+        return next((one.entry for one in awaited if one.computed > timing.GAIN_GRACE), None)
 
     def to_polish(self) -> Iterator[PolishJob]:
         """Nobody waits for these. They stop before an answer, since a new text would need a new live run."""

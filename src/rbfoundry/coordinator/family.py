@@ -98,7 +98,7 @@ class Family:
         return kin
 
     def carry_unasked(self, cell: Cell) -> None:
-        self._start_carrying(cell, untried(self._hopeful_for(cell), set(cell.record.carried)))
+        self._start_carrying(cell, untried(self._hopeful_for(cell), {*cell.record.carried, *cell.deferred}))
 
     def _start_carrying(self, cell: Cell, wanted: list[Carry]) -> None:
         """Those that are not on their way yet. They do not wait for those that are."""
@@ -118,6 +118,13 @@ class Family:
                 one.digests = {text_digest(find.source) for find in finds}
                 for find in finds:
                     cell.candidates.add(find, cell.entries, carried=True)
+
+    def too_large(self, cell: Cell, digest: str) -> None:
+        """Shards are taken for a carried text only if a request waits. Otherwise it stays untried."""
+        cell.candidates.too_large(digest, awaited=bool(cell.waiters))
+        for one in [one for one in cell.carrying if not cell.waiters and digest in (one.digests or ())]:
+            cell.deferred.update(one.names)
+            cell.carrying.remove(one)
 
     def _finish_carrying(self, cell: Cell, hopeful: list[Carry]) -> None:
         unproven = {one.entry.digest for one in cell.candidates if one.carried}

@@ -273,7 +273,11 @@ class Scheduler:
     def _by_cell(self, delays: dict[str, str]) -> dict[str, str]:
         """Adds the reasons for which the requests of cells are held up."""
         staffed = any(not seat.trouble for seat in self._usable())
-        by_cell = {}
+        by_cell = {
+            cell.scope: f"a find of {entry.messages:,} messages is being proved, which takes long"
+            for cell in self.searches.active.values()
+            if cell.needs.closing and (entry := cell.long_proof())
+        }
         for job_id, why in delays.items():
             if isinstance(job := self.backlog.get(job_id), CellJob) and job_id in self.backlog.owners:
                 by_cell[scope_of(job.models)] = f"{_named(job_id)} is held up: {why}"

@@ -117,7 +117,7 @@ class Searches:
         cell = self._cell_of[record.id] = self.active[scope] = family.cell(record.question.n)
         # The ledger's copy of the effort is a pulse old, which must not shorten a request's own time.
         began = record.searched if inherited or not family.loaded else cell.record.effort
-        cell.waiters[record.id] = Waiter(record, began - record.effort)
+        cell.waiters[record.id] = Waiter(record, began - record.effort, searched=inherited)
         cell.reviewed_at, cell.rest_until = -math.inf, -math.inf
         cell.flushed_at = cell.flushed_at if cell.running else self.clock
 
@@ -156,7 +156,9 @@ class Searches:
 
     def proving(self, job: ProveJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):
-            cell.candidates.advance(text_digest(job.source), report.computed, report.handed)
+            cell.candidates.advance(
+                text_digest(job.source), report.computed, report.handed, bool(report.progress)
+            )
 
     def refused_hosts(self, job: ProveJob) -> None:
         if cell := self.active.get(scope_of(job.models)):
@@ -171,7 +173,7 @@ class Searches:
             elif isinstance(job, PolishJob):
                 cell.finish_polish(job, report.finds)
             elif job.local and report.undecided:
-                cell.candidates.too_large(text_digest(job.source), awaited=bool(cell.waiters))
+                self._families[cell.scope[:-3]].too_large(cell, text_digest(job.source))
             else:
                 cell.candidates.saved(text_digest(job.source), report.version)
 

@@ -64,7 +64,7 @@ HEAD_START = 0.5
 SAVE = 1.0
 """How often a search's best candidates are proved while nobody needs them yet."""
 SLIGHT_GRACE, GAIN_GRACE = 1.0, 10.0
-"""How much computing of a proof a request that has a protocol waits for: for each 5% saved, and at most."""
+"""How much computing of a proof is awaited, where its end is not: for each 5% saved, and at most."""
 SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
