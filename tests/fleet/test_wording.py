@@ -314,7 +314,6 @@ def test_a_retired_row_that_is_only_yellow(tmp_path):
     assert outcome(tmp_path, workbook(tmp_path, table))[0] is None
 
 
-@pytest.mark.xfail(strict=True, reason="two spellings that are several letters apart look like two names")
 def test_a_name_that_is_abbreviated_on_several_rows_far_away(tmp_path):
     text = f"{HEADER}\n{rows('Northgate')}{rows('South')}{rows('Nthgate', range(8, 12))}"
     assert read(tmp_path, text).groups[0].n is None

@@ -10,7 +10,8 @@ from decimal import Decimal
 from functools import lru_cache
 from typing import Literal
 
-from rbfoundry.fleet.sheets import UNCALCULATED, fold
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.workbook import UNCALCULATED
 
 Both = Literal["separately", "together"]
 
@@ -21,6 +22,9 @@ class Unreadable(ValueError):
 
 UNIT = r"(?:controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
 BROADCAST = r"(?:broadcast|bcast|bc|alarm|command|event|incident|trip|alert|delivery|run|fault|operation)"
+
+TICKS = ("yes", "y", "true", "t", "1", "x", "\u2713", "\u2714")
+CROSSES = ("no", "n", "false", "f", "0")
 
 _SMALL_NUMBERS = ("zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten")
 _NUMBER_WORDS = {word: number for number, word in enumerate(_SMALL_NUMBERS)} | {"single": 1, "double": 2}
@@ -75,9 +79,9 @@ def reads(read: Callable[[str], object], cell: str) -> bool:
 
 
 def yes_or_no(cell: str) -> bool:
-    if fold(cell) in ("yes", "y", "true", "1", "x", "uniform", "required"):
+    if fold(cell) in (*TICKS, "uniform", "required"):
         return True
-    if fold(cell) in ("", "no", "n", "none", "false", "0", "-"):
+    if fold(cell) in (*CROSSES, "", "none", "-"):
         return False
     _require_result(fold(cell))
     raise Unreadable("is neither yes nor no")
@@ -106,7 +110,7 @@ LIAR_WORDS = (
 )
 _WORDS = {
     "crash": CRASH_WORDS,
-    "byzantine": LIAR_WORDS,
+    "byzantine": f"{LIAR_WORDS}|conflicting",
     "uniform": "uniform",
     "separately": "or|either|separately",
     "together": r"\+|plus|mixed|together|simultaneous(?:ly)?|at once|at the same time",
@@ -114,7 +118,8 @@ _WORDS = {
     "number": r"(?:n )?\d{1,6}|" + "|".join(_NUMBER_WORDS),
     "filler": r"up to|at most|max|must|tolerates?|toleran(?:t|ce)|survives?|withstands?|only|any|of|with|x|f"
     r"|faults?|faulty|failures?|controllers?|nodes?|devices?|units?|messages?|contingency|delivery"
-    r"|msgs?|ctrls?|ctlrs?|ctrlrs?|ieds?|rtus?|plcs?|relays?|devs?|flts?|fails?|tol|maximum|upto",
+    r"|msgs?|ctrls?|ctlrs?|ctrlrs?|ieds?|rtus?|plcs?|relays?|devs?|flts?|fails?|tol|maximum|upto"
+    r"|send(?:s|ing)?|can|may",
 }
 _WORD = re.compile("|".join(f"(?P<{name}>(?:{pattern})(?= |$))" for name, pattern in _WORDS.items()))
 _INDEFINITE = re.compile(r"\d[.,]\d|(?<![a-z ]) ?-\d|[?>≥%~≈±¬!]|<(?!=)|\d\+ ?\D*$")
@@ -128,7 +133,7 @@ def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)
     _require_result(text)
-    words = _classify(text)
+    words = _without_synonyms(_classify(text))
     said = {name for name, _ in words}
     counts = _pair_up([word for word in words if word[0] in ("crash", "byzantine", "number")])
     if not counts:
@@ -155,6 +160,16 @@ def _classify(text: str) -> list[tuple[str, str]]:
         words.append((str(match.lastgroup), match.group()))
         rest = rest[match.end() :].lstrip()
     return words
+
+
+def _without_synonyms(words: list[tuple[str, str]]) -> list[tuple[str, str]]:
+    """The "or" of "hacked or forged" says nothing of how two kinds combine."""
+    names = ["", *(name for name, _ in words), ""]
+    return [
+        word
+        for before, word, after in zip(names, words, names[2:], strict=False)
+        if not (word[0] in ("separately", "and") and before == after and after in ("crash", "byzantine"))
+    ]
 
 
 def _pair_up(words: list[tuple[str, str]]) -> dict[str, int | None]:

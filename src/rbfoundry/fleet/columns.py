@@ -40,6 +40,10 @@ class Layout:
         found = self.candidates.get(role)
         return found[0] if found else None
 
+    def sample(self, column: int) -> list[str]:
+        start = self.header.number
+        return [row.cell(column) for row in self.sheet.rows[start : start + _ROWS_SAMPLED]]
+
     def restarted_at(self, row: Row) -> "Layout | None":
         """The layout from `row` on, if that is a header too. Its columns may have another order or name."""
         filled = [cell for cell in row.cells if cell]
@@ -207,16 +211,24 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
             if role in NUMBERS:  # "Budget (corrected)" beside "Budget" objects wherever it differs.
                 best = [index for index in best if not has_remark(row.cells[index])] or best
             is_tied = role in NUMBERS and len(best) > 1  # "Units" may hold no number at all
-            counting = [one for one in best if is_tied and re.search(r"\d", "".join(_sample(layout, one)))]
+            counting = [one for one in best if is_tied and re.search(r"\d", "".join(layout.sample(one)))]
             found[role] = counting or best
         if "group" not in found:
             return None
+    if found.keys().isdisjoint(("controller", "size")) and "controller" not in met:
+        found |= _named_rows(layout)
     return layout if len(found) > 1 else None
 
 
-def _sample(layout: Layout, column: int) -> list[str]:
-    start = layout.header.number
-    return [row.cell(column) for row in layout.sheet.rows[start : start + _ROWS_SAMPLED]]
+def _named_rows(layout: Layout) -> dict[str, list[int]]:
+    """Where groups have several rows and nothing else counts them, "Name" holds the controllers."""
+    taken = {index for indexes in layout.candidates.values() for index in indexes}
+    titles = enumerate(map(plain_name, layout.header.cells))
+    named = [index for index, title in titles if title in ("name", "title") and index not in taken][:1]
+    if not named:
+        return {}
+    groups, names = (set(layout.sample(column)) for column in (layout.candidates["group"][0], named[0]))
+    return {"controller": named} if len(names) >= 2 * len(groups - {""}) > 0 else {}
 
 
 def _numbers_the_rows(layout: Layout, column: int) -> bool:
@@ -224,7 +236,7 @@ def _numbers_the_rows(layout: Layout, column: int) -> bool:
     name = plain_name(layout.header.cell(column))
     if name not in ("n", "number"):
         return False
-    numbers = [int(cell.rstrip(".")) for cell in _sample(layout, column) if re.fullmatch(r"\d{1,9}\.?", cell)]
+    numbers = [int(cell.rstrip(".")) for cell in layout.sample(column) if re.fullmatch(r"\d{1,9}\.?", cell)]
     rises = [later - earlier == 1 for earlier, later in pairwise(numbers)]
     counts_up = len(rises) > 1 and 3 * sum(rises) > 2 * len(rises)
     leads = column < (layout.column("group") or 0)

@@ -17,6 +17,7 @@ _HOW_MANY = (
 )
 _SURVIVE = (
     r"tolerat(?:es?|ing)|surviv(?:es?|ing)|withstands?|(?:cope|deal) with|ride through|handle|protect against"
+    r"|assume|(?:allow|design) for"
     r"|(?:resilient|resistant|robust|tolerant|be protected|be secured?) (?:to|against|of)"
     r"|(?:upgraded?|raised?|increased?|changed?)(?: from \d+)? to(?= \w+ (?:crash|compromised|liar|byz))"
 )
@@ -24,10 +25,10 @@ _ORDER = r"must|shall|should|needs?|needed|requir\w+|ha(?:s|ve) to|mandat\w+"
 _NEGATED = re.compile(r"(?:\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than)|n't\b)[^,]*")
 _BETWEEN = (
     rf"(?: (?:{UNIT}s?|simultaneous(?:ly)?|concurrent|single|more|further|additional|extra|of|the|its|being"
-    r"|going|fully|total|complete|independent|arbitrary(?= \w)|\w+ed))"
+    r"|can|may|could|be|going|fully|total|complete|independent|arbitrary(?= \w)|\w+ed))"
 )
 _FAILURE = re.compile(
-    rf"(?:{_HOW_MANY}{_BETWEEN}{{0,4}}? )?\b(?:(?P<byzantine>{LIAR_WORDS}|attackers?|traitors?)"
+    rf"(?:{_HOW_MANY}{_BETWEEN}{{0,4}}? )?\b(?:(?P<byzantine>{LIAR_WORDS}|attackers?|traitors?|taken over)"
     rf"|(?P<crash>{CRASH_WORDS}|failures?|faults|faulty|failed|failing|loss|losing))\b"
     rf"(?:(?: of)?(?: up to| any)? (?P<after>{_HOW_MANY}) (?:of (?:the|its) )?{UNIT}s?\b)?"
 )
@@ -48,6 +49,16 @@ _FIGURES = {
         rf"\b(?:now(?: has)?|(?:grown|expanded|extended|reduced|cut) to) (\d{{1,2}}) {UNIT}s\b"
     ),
 }
+# These change a value, and do not say to what.
+_CHANGES = {
+    "size": re.compile(
+        rf"{_HOW_MANY} (?:(?:more|extra|additional|further|fewer) {UNIT}s?\b(?! \w+s\b)"
+        rf"|{UNIT}s? (?:\w+ ){{0,2}}added\b)"
+    ),
+    "budget": re.compile(
+        r"\b(?:halve|lower|reduce|cut|tighten) (?:the|its) (?:message )?(?:budget|allowance)\b"
+    ),
+}
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
 _EXPLAINS = re.compile(r"\b(e\.g|example|means|if|enter|write)\b")
 
@@ -56,7 +67,7 @@ _EXPLAINS = re.compile(r"\b(e\.g|example|means|if|enter|write)\b")
 class Demand:
     kinds: tuple[Kind, ...]
     is_uniform: bool
-    figures: tuple[tuple[str, int], ...]  # by role
+    figures: tuple[tuple[str, int], ...]  # by role; 0 for a change to a value that is not given
 
 
 @lru_cache(maxsize=4096)
@@ -75,6 +86,9 @@ def demanded(cell: str) -> Demand | None:
         for role, pattern in _FIGURES.items()
         if (found := pattern.search(text))
         and not re.search(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)", text[: found.end()])
+    ]
+    figures = figures or [
+        (role, 0) for role, change in _CHANGES.items() if change.search(_NEGATED.sub("", text))
     ]
     is_uniform = bool(_UNIFORM.search(text))
     return Demand(tuple(kinds), is_uniform, tuple(figures)) if kinds or figures or is_uniform else None

@@ -7,7 +7,7 @@ import re
 import unicodedata
 from collections import Counter
 from difflib import get_close_matches
-from itertools import groupby, pairwise, zip_longest
+from itertools import groupby, pairwise, permutations, zip_longest
 from operator import itemgetter
 
 from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, stem
@@ -16,6 +16,7 @@ from rbfoundry.fleet.sheets import FOOTNOTE, fold
 _ALIKE = 0.8  # the share of two names that must match
 _COMPARED = 80  # letters of a name
 _LONG_WORD = 5  # letters; shorter words that differ in one are seldom slips
+_CONSONANTS = re.compile(r"\b[b-df-hj-np-tv-xz]{1,2}\b|[b-df-hj-np-tv-xz]{3,}")
 _MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
 
 
@@ -25,6 +26,8 @@ def cast_doubts(listings: list[Listing]) -> None:
     _several_in_one_cell(counted)
     _misspellings(counted)
     _repeated_misspellings(counted)
+    _abbreviations(counted)
+    _lost_zeros(counted)
     _misfiled(counted)
     _on_several_sheets(counted)
 
@@ -74,10 +77,43 @@ def _repeated_misspellings(listings: dict[str, Listing]) -> None:
                 by_rest.setdefault(name[:index] + name[index + 1 :], {})[name] = None
     # Three or more such names are a scheme, and so are two that end in different letters: "ZoneA", "ZoneB".
     for name, other in {tuple(names): None for names in by_rest.values() if len(names) == 2}:
-        one, its = listings[name], listings[other]
-        if name[:-1] != other[:-1] and _could_be_one(one, its) and not _are_whole(one, its, listings):
-            one.doubts.append(f"{_cited(its)} may be the same group; spell them alike, or give the sizes")
-            its.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
+        if name[:-1] != other[:-1]:
+            _doubt_if_one(listings[name], listings[other], listings)
+
+
+def _abbreviations(listings: dict[str, Listing]) -> None:
+    """Such as "Nthgate" for "Northgate" and "Mill Rd" for "Mill Road": consonants that have lost a vowel."""
+    alike: dict[tuple[str, ...], list[str]] = {}
+    for name in listings:
+        alike.setdefault((name[0], name[-1], *re.findall(r"\d+| ", name)), []).append(name)
+    for names in alike.values():
+        for short, long in permutations(names[:_MOST_SLIPS], 2):
+            letters = iter(long)
+            if all(one in letters for one in short.replace(".", "")) and any(
+                not re.search(run + r"\b" * (len(run) < 3), long) for run in _CONSONANTS.findall(short)
+            ):
+                _doubt_if_one(listings[short], listings[long], listings)
+
+
+def _lost_zeros(listings: dict[str, Listing]) -> None:
+    """A spreadsheet program saves the group 1.10 as 1.1."""
+    for name, listing in listings.items():
+        if parts := re.fullmatch(r"(\d+\.)(\d{1,3})", name):
+            before, lost, after = (f"{parts[1]}{int(parts[2]) * 10 + step}" for step in (-1, 0, 1))
+            numbers = [entry.row.number for entry in listing.entries]
+            ends_before = before in listings and listings[before].entries[-1].row.number
+            stands_there = ends_before and numbers[0] < ends_before and ends_before + 1 in numbers
+            if lost not in listings and before in listings and (after in listings or stands_there):
+                listing.doubts.append(
+                    f'{_cited(listing)} may also hold the group "{lost}"; '
+                    "save that column as text, or give the sizes"
+                )
+
+
+def _doubt_if_one(one: Listing, other: Listing, listings: dict[str, Listing]) -> None:
+    if _could_be_one(one, other) and not _are_whole(one, other, listings):
+        one.doubts.append(f"{_cited(other)} may be the same group; spell them alike, or give the sizes")
+        other.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
 
 
 def _could_be_one(one: Listing, other: Listing) -> bool:

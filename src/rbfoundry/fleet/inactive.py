@@ -13,7 +13,7 @@ from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from rbfoundry.fleet import wording as words
-from rbfoundry.fleet.cells import UNIT
+from rbfoundry.fleet.cells import CROSSES, TICKS, UNIT
 from rbfoundry.fleet.colours import RULED, set_apart
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing
@@ -36,12 +36,10 @@ _OTHER_EQUIPMENT = re.compile(
 _IN_SERVICE = re.compile(
     r"|active|in[ -]?(?:service|svc|use|operation|production)|ok|good|on[ -]?line|on|live|running|operational"
     r"|operating|up|commissioned|installed|deployed|energi[sz]ed|healthy|normal|enabled|prod(?:uction)?"
-    r"|yes|y|true|1|x|[\u2713\u2714]|[\d/. :-]{8,}"  # the date on which it went into service
+    rf"|{'|'.join(TICKS)}|[\d/. :-]{{8,}}"  # the date on which it went into service
 )
-_NO = re.compile(r"|no|n|false|0|n/a|none|null|nan|never|[-\u2013]|(000\d|1899|1900|1970-01-01|9999)\b.*")
+_NO = re.compile(r"|no|n|false|f|0|n/a|none|null|nan|never|[-\u2013]|(000\d|1899|1900|1970-01-01|9999)\b.*")
 _COLOUR = re.compile(r"\b(yellow|orange|amber|green|blue|purple|pink|colou?r|highlight|shad)")
-_TICKS = ("yes", "y", "true", "1", "x", "\u2713", "\u2714")
-_NOT_IN_SERVICE = ("no", "n", "false", "0")
 
 
 class _Doubt(NamedTuple):
@@ -137,7 +135,7 @@ class _Judge:
             title = layout.header.cell(column)
             texts = [self._status(cell) for entry in self._rows[layout] if (cell := entry.row.cell(column))]
             if event(title) == "working":
-                is_status = any(text in (*_TICKS, *_NOT_IN_SERVICE) for text in texts)
+                is_status = any(text in (*TICKS, *CROSSES) for text in texts)
             elif subject(title) == "part" or (title and REMARKS.fullmatch(plain_name(title))):
                 is_status = False
             elif _STATUS_TITLE.fullmatch(plain_name(title)):
@@ -194,7 +192,7 @@ class _Judge:
             return _Doubt(_has(entry, column), cell) if when(text) == "ahead" else None
         if text == "obsolete" and "status" not in plain_name(title):  # as its maker sees it
             return None if is_working else _Doubt(_has(entry, column), cell)
-        if text in _NOT_IN_SERVICE or wording(text) == "gone":
+        if text in CROSSES or wording(text) == "gone":
             is_plain = fold(cell) in self._meanings or (not is_working and _is_own(entry.layout, column))
             return _Doubt(_has(entry, column), None if is_plain else cell)
         is_a_date = column in entry.layout.unread and event(title) and re.search(r"\d", text)
@@ -325,7 +323,7 @@ class _Judge:
             title = layout.header.cell(column)
             ticks = [entry for entry in rows if entry.row.cell(column) and not self._by_status(entry, column)]
             is_asked = re.fullmatch(r"(is )?(active|in service|in use)", plain_name(title)) or (
-                ticks and all(fold(entry.row.cell(column)) in _TICKS for entry in ticks)
+                ticks and all(fold(entry.row.cell(column)) in TICKS for entry in ticks)
             )
             if is_asked and ticks and not is_merged:
                 blank = self._by_mark("blank", f'has a blank under "{title[:40]}"')
@@ -376,7 +374,7 @@ def _by_event(title: str, text: str, is_working: bool) -> words.Wording:
         return wording(text) or ("unclear" if is_ahead else None)
     if _NO.fullmatch(text) or (kind == "leaving" and (time == "ahead" or words.is_pending(text))):
         return None
-    is_done = (text in _TICKS or time == "past") and not re.search(r"\bto be\b|planned", plain_name(title))
+    is_done = (text in TICKS or time == "past") and not re.search(r"\bto be\b|planned", plain_name(title))
     return wording(text) or ("gone" if is_done else "unclear")
 
 

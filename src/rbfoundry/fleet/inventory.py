@@ -25,6 +25,7 @@ from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
 from rbfoundry.fleet.sheets import Row, Sheet, fold, read_sheets, tidy
 from rbfoundry.fleet.titles import ROLES, concern, ranks
+from rbfoundry.fleet.unlisted import doubt_unlisted, require_whole
 
 T = TypeVar("T")
 
@@ -96,6 +97,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     notes[:0] = unread.name_columns(listings)
     reader = _GroupReader(options, remarks, notes)
     cast_doubts(listings)
+    doubt_unlisted(listings)
     doubt_reused_names(listings, reader.fewest, notes)
     groups = [reader.read(listing) for listing in listings]
     notes += members.shared_controllers(listings)
@@ -147,6 +149,7 @@ def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes
         if layout.sheet.damage:
             raise InputError(f"{path}: {layout.sheet.damage}")
         layout.require_unambiguous()
+        require_whole(layout)
     return layouts
 
 

@@ -3,7 +3,8 @@
 import re
 from collections import Counter
 
-from rbfoundry.fleet.cells import UNIT, whole_number
+from rbfoundry.core.model import MAX_NODES
+from rbfoundry.fleet.cells import UNIT, Unreadable, whole_number
 from rbfoundry.fleet.columns import letter
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing, Unsettled, shape
 from rbfoundry.fleet.remarks import TALLY
@@ -13,6 +14,7 @@ from rbfoundry.fleet.titles import REMARKS, plain_name, ranks
 _RANGE = re.compile(
     r"\.\.|\d (to|through|thru) |^(?P<stem>.*\D)\d+ ?[-\u2013] ?(?P=stem)\d+$|\(x ?\d+\)|\(\d+ ?x\)|\xd7"
 )
+_FULL_RANGE = re.compile(r"(.*\D)(\d{1,6})(?: ?(?:[-\u2013]|\.\.+) ?| (?:to|through|thru) )\1(\d{1,6})")
 _TIMES = re.compile(r" x ?\d$|^\d ?x ")
 _ONE_WORD = re.compile(r"[\w.-]+")
 _JOINT = re.compile(r" ?([,;/&+|]| and ) ?")
@@ -30,9 +32,21 @@ def size_cell(cell: str) -> int:
     names = {part.strip() for part in _JOINT.split(fold(cell))[::2]} - {""}
     if len(names) == 1 and len(words := set(fold(cell).split())) > 1 and len(set(map(shape, words))) == 1:
         names = words
+    names = {one for name in names for one in _spelled_out(name, names)}
     if len(names) > 1 and all(re.fullmatch(r"[^\W\d][\w-]*\d\w*", name) for name in names):
         return len(names)
     return whole_number(cell)
+
+
+def _spelled_out(name: str, names: set[str]) -> list[str]:
+    """Each name of "C1-C4". "C1-4" may be a name too, unless another starts as it does."""
+    if (ends := _FULL_RANGE.fullmatch(name)) and 0 < int(ends[3]) - int(ends[2]) < MAX_NODES:
+        return [f"{ends[1]}{number:0{len(ends[2])}}" for number in range(int(ends[2]), int(ends[3]) + 1)]
+    short = re.fullmatch(r"(\D+(\d{1,6})-)(\d{1,6})", name)
+    is_short = short and int(short[2]) < int(short[3]) and sum(one.startswith(short[1]) for one in names) < 2
+    if ends or is_short:
+        raise Unreadable(f'has "{name}", which may be a range; list each, or give a size')
+    return [name]
 
 
 def count_listed(entries: list[Entry], stated: int | None, notes: list[str]) -> int | None:

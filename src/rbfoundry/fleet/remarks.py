@@ -14,9 +14,10 @@ from itertools import pairwise
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.entries import DITTO, FAULT_ROLES, NO_NAME, Entry, shape, stem
-from rbfoundry.fleet.sheets import UNCALCULATED, fold
+from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import NUMBERS, REGION, REMARKS, plain_name
 from rbfoundry.fleet.wording import is_gone_heading
+from rbfoundry.fleet.workbook import UNCALCULATED
 
 TALLY = re.compile(rf"1 {UNIT}|\d+ {UNIT}s")
 _TOTAL_WORD = r"(?:(?:grand|sub|group|fleet)[ -]?)?totals?|sum|summe|gesamt"
@@ -32,6 +33,7 @@ _NUMBERED = r"notes?|remarks?|page|rev|revision|version|date|draft|sheet"
 _LABELLED = re.compile(
     rf"({_NUMBERED}|comments?|legend|key|sources?|author|owner|contact|file|report|summary|classification"
     rf"|groups|rows|records|{UNIT}s)( ?[:.]| -| history|$)|({_NUMBERED}) \d|number of |n\.?b\b[.: ]"
+    r"|\(?\d+ (rows?|records?)\b"
 )
 _REMARKS = re.compile(
     r"\b(exported|generated|printed|prepared|approved|checked|reviewed|updated|created|issued|extracted|added"

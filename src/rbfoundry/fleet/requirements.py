@@ -10,8 +10,9 @@ from typing import TypeVar
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import Both, Kind, Unreadable
 from rbfoundry.fleet.entries import FAULT_ROLES, Entry, Unsettled
-from rbfoundry.fleet.sheets import UNCALCULATED, fold
-from rbfoundry.fleet.titles import plain_name, says_uniform
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.titles import own_count, plain_name, says_uniform
+from rbfoundry.fleet.workbook import UNCALCULATED
 
 T = TypeVar("T")
 
@@ -77,7 +78,7 @@ class FaultReader:
         by_column = {
             name: count
             for name, column in (("byzantine", "liars"), ("crash", "crashes"))
-            if (count := agreed(entries, column, _counter(name)))
+            if (count := agreed(entries, column, _counter(name, entries, column)))
         }
         # A column such as "Failures" may hold the whole requirement in words.
         is_in_words = not any(entry.has_column("kind") for entry in entries) and not (
@@ -89,7 +90,8 @@ class FaultReader:
         kind = required(entries, "kind", kind)
         count = None
         if not is_in_words and not all(self.count_is_size(entry) for entry in entries):
-            count = agreed(entries, "count", _counter(kind.counts[0][0] if len(kind.counts) == 1 else None))
+            only = kind.counts[0][0] if len(kind.counts) == 1 else None
+            count = agreed(entries, "count", _counter(only, entries, "count"))
             titles = {plain_name(entry.layout.chosen["count"]) for entry in entries if entry["count"]}
             if kind.is_counted and count == n and titles <= {"count", "number", "how many"}:
                 count = None  # It repeats the size.
@@ -112,10 +114,18 @@ class FaultReader:
             raise Unsettled(f"{place}: the failure kind {error}") from error
 
 
-def _counter(name: str | None) -> Callable[[str], int]:
-    """Reads a number of failures, which may repeat the name of their kind: 2, or "2 liars"."""
+def _counter(name: str | None, entries: list[Entry], role: str) -> Callable[[str], int]:
+    """Reads a number of failures: 2, "2 liars", or a tick under a title that has the number."""
 
     def read(cell: str) -> int:
+        layout = next(entry.layout for entry in entries if entry[role] == cell)
+        if (ticked := own_count(title := layout.chosen[role])) and cells.reads(cells.yes_or_no, cell):
+            if fold(cell) != "1" or ticked == 1:
+                return ticked * cells.yes_or_no(cell)
+            if not any(re.fullmatch("[2-9]", one) for one in layout.sample(layout.candidates[role][0])):
+                raise Unreadable(
+                    f'may be a tick under "{title[:40]}"; write "yes", or take the number out of the title'
+                )
         if not cells.reads(cells.fault_count, cell) and cells.reads(cells.failure_kind, cell):
             kind = cells.failure_kind(cell)
             (its, count), *others = kind.counts
@@ -179,6 +189,7 @@ def required(entries: list[Entry], role: str, value: T | None) -> T:
     label = {"kind": "failure kind"}.get(role, role)
     if any(entry.has_column(role) for entry in entries):
         raise Unsettled(f"{entries[0].place}: the {label} is empty")
+    other = ", or to the controllers' names with --column controller=NAME" * (role == "size")
     raise Unsettled(
-        f"{entries[0].place}: no column gives the {label}; point to one with --column {role}=NAME"
+        f"{entries[0].place}: no column gives the {label}; point to one with --column {role}=NAME{other}"
     )

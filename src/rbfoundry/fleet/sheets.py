@@ -29,8 +29,6 @@ MAX_FILE_BYTES = 32 << 20
 MAX_UNPACKED_BYTES = 128 << 20
 MAX_ROWS = 250_000
 MAX_COLUMNS = 256
-UNCALCULATED = "#UNCALCULATED!"
-"""Stands for a formula whose result was not saved with it."""
 FOOTNOTE = re.compile("([\xb2\xb3\xb9\u2070-\u2079]+)")
 
 _ROWS_KEPT_IF_TOO_LARGE = 100  # enough to tell whether the sheet is the inventory
@@ -205,9 +203,9 @@ def _worksheet(sheet: CalamineSheet, hidden: bool, looks: Looks) -> Sheet:
         is_there = 0 < number <= len(grid) and column < len(grid[0])
         if is_there and type(value := values[number - 1][column]) in (int, float):
             grid[number - 1][column] = shown.show(float(str(value)))
-    for number, column in looks.uncalculated:
+    for (number, column), text in looks.texts.items():
         if 0 < number <= len(grid) and column < len(grid[0]):
-            grid[number - 1][column] = UNCALCULATED
+            grid[number - 1][column] = text
     for (top, left), (bottom, right) in sheet.merged_cell_ranges:
         text = grid[top][left] if top < len(grid) and left < len(grid[0]) else ""
         # Text that is merged sideways is a title or a remark. A number holds for each of its columns.

@@ -4,7 +4,8 @@ import re
 from collections.abc import Mapping
 from functools import lru_cache
 
-from rbfoundry.fleet.cells import BROADCAST, CRASH_WORDS, LIAR_WORDS, UNIT
+from rbfoundry.core.model import MAX_NODES
+from rbfoundry.fleet.cells import BROADCAST, CRASH_WORDS, LIAR_WORDS, UNIT, reads, whole_number
 from rbfoundry.fleet.sheets import FOOTNOTE, fold
 
 REGION = r"(region|area|district|division)"
@@ -16,8 +17,12 @@ HISTORY = 2
 """The rank of a title such as "Outages", which beside a failure kind tells of the past."""
 
 _PLACE = rf"({SITE}|cluster|zone|feeder|bay|ring|segment)"
-_LABEL = r"( (id|name|no|number|code|tag|ref))?"
-_FAULT = r"(failure|fault|faulty|failed|threat)"
+_LABEL = r"( (id|name|no|nr|num|number|code|tag|ref)|id|name|num|no)?"
+_ANOTHER_GROUP = (  # of people, or not the row's own
+    r"(support|assignment|assigned|approval|approver|owner|user|admin|security|resource|work"
+    r"|neighbou?r(ing)?|adjacent|previous|former) "
+)
+_FAULT = r"(?:failure|fault|faulty|failed|threat)"
 _KIND = rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?"
 _CRASH = r"crash|crashes|crashed|crashers|fail stop"
 _OUTAGE = r"outages?|dead|offline|down|power (loss|losses|cuts|failures)"
@@ -30,6 +35,7 @@ _SUFFIX = rf"( ({_FAULT}s?|{UNIT}s))*( (count|number|tolerance|tolerated|allowed
 _MESSAGE = r"(message|msg)s?"
 _EACH_BROADCAST = rf"(per|each|for one) {BROADCAST}"
 _TOLERATE = r"toler\w+|surviv\w+|withstands?"
+_FORGERIES = rf"(forged|spoofed|conflicting)( or \w+)? {_MESSAGE}"
 _LIMIT = rf"max|maximum|most|limits?|cap|bound|ceiling|quota|allow\w+|permitted|required|must|f|{_TOLERATE}"
 _COUNTING = r"number|no|nr|num|n|count|total|of|to|at|up|upper|the|be|in"
 _FAILING = rf"{_FAULT}s?|{UNIT}s?|simultaneous(ly)?|concurrent|once|uniform|(per|in) group"
@@ -43,18 +49,19 @@ def _made_of(topic: str, *others: str, is_limit: bool = False) -> str:
 
 # For each role, patterns for a whole name, the surest first.
 _NAMES = {
-    "group": (rf"(\w+ )?(group|grp){_LABEL}", rf"{_PLACE}{_LABEL}", "name"),
+    "group": (rf"(?!{_ANOTHER_GROUP})(\w+ )?(group|grp){_LABEL}", rf"{_PLACE}{_LABEL}", "name", "title"),
     "controller": (
         rf"(controller|ctrl){_LABEL}",
         rf"{UNIT}{_LABEL}",
         rf"(controller )?serial{_LABEL}|host ?name",
     ),
     "size": (
-        rf"n|(group )?size( n)?|{_HOW_MANY}{UNIT}s( (in|per) group| n)?|{UNIT}s? (count|qty|quantity)",
+        rf"n|(group )?size( n)?|{_HOW_MANY}{UNIT}s( (in|per) group| n)?|{UNIT}s? (count|qty|quantity)"
+        rf"|(distinct )?count of {UNIT}{_LABEL}|sum of {UNIT}s",
         "qty|quantity",
     ),
     "kind": (
-        rf"{_KIND}|(kind|type) of {_FAULT}s?",
+        rf"{_KIND}|(kind|type) of {_FAULT}s?( (to )?({_TOLERATE}))?",
         r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
         "kind",
     ),
@@ -72,7 +79,7 @@ _NAMES = {
     "liars": (
         _made_of(_LIAR, _FAILING),
         _made_of(f"{LIAR_WORDS}|{_ATTACK}", _FAILING, is_limit=True),
-        _made_of(_ATTACK, _FAILING),
+        _made_of(f"{_ATTACK}|{_FORGERIES}", _FAILING),
     ),
     "uniform": ("uniform(ity)?( (delivery|agreement|broadcast))?( required)?",),
     "budget": (
@@ -118,6 +125,13 @@ _QUALIFIED = re.compile(
     r"|\b(last|past|prev\w*|prior|old|histor\w+|ytd|recorded|observed|seen|logged|avg|average|mean|measured"
     r"|used|retired|removed|decom\w*)\b"
 )
+_CUSTOM_FIELD = re.compile(
+    r"^(u|cf)_|__c$|^custom field \((?=.*\)$)"
+)  # as asset and ticket systems name them
+_ASKING = re.compile(
+    r"\b(what|which|is|are|there|does|do|must|should|can|it|have|has|the|this|your)\b"
+    r"|\b(in|of|for) (the|this|your) group\b|(?<=\bmust )the group\b|(?<=\bdoes )the group\b"
+)
 _INNER_CAPITAL = re.compile(r"(?<=[a-z])(?<!\b[km])(?=[A-Z])")  # of "MsgBudget", and not of "kV"
 _MEASURE = re.compile(
     r"\b(per|each|every|second|minute|hour|day|month|year|current|level|size|time|date|tap|bank|queue|log|dump"
@@ -160,6 +174,9 @@ _KNOWN = rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{_VERSION}|{CRASH_WORDS}|{LIAR_WORDS
 def _parts(title: str) -> tuple[str, str]:
     """Lower-case words, outside brackets and inside: "MsgBudget (max)" is "msg budget" and "max"."""
     text = fold(_INNER_CAPITAL.sub(" ", FOOTNOTE.sub("", title[:100]))).replace("#", " number ")
+    text = _CUSTOM_FIELD.sub("", text)
+    if text.endswith("?") and re.match("(what|which|how many) ", text):  # a form's question
+        text = _ASKING.sub("", text.replace("how many", "number of"))
     text = re.sub(rf"/ ?(?=({BROADCAST}|{_TIME})\b)|(?<=msg)/|(?<=msgs)/|(?<=messages)/", " per ", text)
     brackets = r"\(.*?\)|\[.*?\]"
     name, remark = re.sub(brackets, " ", text), " ".join(re.findall(brackets, text))
@@ -214,6 +231,17 @@ def says_uniform(title: str) -> bool:
     return bool(re.search(r"(?<!non )(?<!not )\buniform\b", " ".join(_parts(title))))
 
 
+@lru_cache(maxsize=256)
+def own_count(title: str) -> int | None:
+    """The number of failures in a title such as "Crash (up to 3)", under which a cell may be a tick."""
+    text = all_words(title)
+    after = rf"\b(?:up to|at most|max|maximum|{_TOLERATE}|f|n)(?= (\w+))"
+    before = rf"\b(\w+)(?= (?:{CRASH_WORDS}|{LIAR_WORDS}|{_FAULT}s|{UNIT}s)\b)"
+    words = [*re.findall(after, text), *re.findall(before, text), _parts(title)[1]]
+    counts = (whole_number(word) for word in words if reads(whole_number, word))
+    return next((count for count in counts if 0 < count < MAX_NODES), None)
+
+
 def is_limit(title: str) -> bool:
     return bool(re.search(rf"\b({_LIMIT})\b", " ".join(_parts(title))))
 
@@ -240,6 +268,9 @@ def concern(title: str) -> str | None:
     is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title[:100])) or not _is_plain(title)
     if not is_limit(title) and (is_measure or is_past(title)):
         return None
+    for role, words in (("liars", LIAR_WORDS), ("crashes", CRASH_WORDS)):
+        if own_count(title) and not is_measure and re.search(rf"\b({words})\b", text):
+            return role
     for role, words in _TELLING.items():
         if re.search(rf"\b({words})\b", text) and not _is_of_another_thing(name, words):
             return role

@@ -10,7 +10,7 @@ from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.demands import Remark, demanded
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
 from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.titles import is_limit, is_past, is_telling, plain_name
+from rbfoundry.fleet.titles import is_limit, is_past, is_telling, own_count, plain_name
 
 _SAYS_NOTHING = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|[-\u2013\u2014]")
 _FAULTS = ("kind", "count", "crashes", "liars", "uniform")
@@ -115,7 +115,9 @@ def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
         return False
     if role in _FAULTS and cells.reads(cells.failure_kind, cell):
         return not reading.covers(cells.failure_kind(cell))
-    is_yes = is_telling(title) and cells.reads(cells.yes_or_no, cell)
+    is_yes = (is_telling(title) or (role in _FAULTS and bool(own_count(title)))) and cells.reads(
+        cells.yes_or_no, cell
+    )
     if role == "uniform":
         return is_yes and not reading.is_uniform
     if role == "kind" and (is_telling(cell) or "attack" in text):
@@ -123,7 +125,7 @@ def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
     if not is_yes and not cells.reads(cells.fault_count, cell):
         # A word that is not understood matters only where the title leaves no doubt.
         return is_limit(title) and (is_telling(title) or role == "kind" or bool(NO_NAME.fullmatch(text)))
-    number = 1 if is_yes else cells.fault_count(cell)
+    number = own_count(title) or 1 if is_yes else cells.fault_count(cell)
     if role in _FAULTS and not is_telling(title) and number > (reading.size or MAX_NODES):
         return False  # It counts something else than controllers.
     if not is_limit(title) and re.fullmatch("messages|msgs", plain_name(title)):

@@ -17,6 +17,9 @@ PUT_TO_WORK = (
     r"installed|commissioned|deployed|energi[sz]ed|operational|in (?:service|svc|use|operation|production)"
 )
 _START = r"install(?:ation)?|commissioning|deployment|energi[sz]ation|go[ -]?live"
+_HOLDS = r"valid|validity|effective|active|member|membership|in (?:service|use|group)"
+_FROM = rf"(?:{_HOLDS}) (?:from|start)|start|effective"
+_UNTIL = rf"(?:{_HOLDS}) (?:to|until|till|through|end)|end|ended|until"
 _OF_A_WHOLE = r"decom\w*|retired?|retires|retiring|disposed(?: of)?|scrapped|mothballed|dismantled"
 _GONE_FOR_SURE = (
     rf"{_OF_A_WHOLE}|removed|deleted|withdrawn|uninstalled|in (?:stock|storage)|on order"
@@ -179,13 +182,13 @@ def event(title: str) -> Literal["gone", "leaving", "working", "start"] | None:
     """What a tick or a date records under titles such as "IS_DELETED", "Removal date" and "Go-live"."""
     core = " ".join(_TITLE_FILLER.sub("", all_words(title).replace("out of", "out_of")).split())
     core = core.replace("out_of", "out of")
-    if re.fullmatch(r"retirement|removal|disposal|deletion|withdrawal|decommission(ing)?", core):
+    if re.fullmatch(rf"retirement|removal|disposal|deletion|withdrawal|decommission(ing)?|{_UNTIL}", core):
         return "leaving"
     if re.fullmatch(rf"(to be )?{_GONE}( from service)?|archived|excluded", core):
         return "gone"
     if re.fullmatch(rf"{PUT_TO_WORK}|active|enabled|live|fitted|present|included?|in (group|scope)", core):
         return None if re.search(r"\bby\b", all_words(title)) else "working"
-    return "start" if re.fullmatch(_START, core) else None
+    return "start" if re.fullmatch(f"{_START}|{_FROM}", core) else None
 
 
 def is_pending(text: str) -> bool:

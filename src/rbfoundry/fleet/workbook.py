@@ -11,8 +11,12 @@ from zipfile import ZipFile
 
 from rbfoundry.fleet.formats import BUILT_IN, Colour, NumberFormat, colour, number_format
 
+UNCALCULATED = "#UNCALCULATED!"
+"""Stands for a formula whose result was not saved with it."""
+
+_RAISED = str.maketrans("0123456789", "\u2070\xb9\xb2\xb3\u2074\u2075\u2076\u2077\u2078\u2079")
 # Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
-_MAY_MATTER = re.compile(rb"""hidden|strike|cfRule|[<:]f[\s>/]|\sht\s*=\s*["'][^1-9]|\x00""")
+_MAY_MATTER = re.compile(rb"""hidden|strike|superscript|cfRule|[<:]f[\s>/]|\sht\s*=\s*["'][^1-9]|\x00""")
 _SOLID_COLOUR = "{*}patternFill[@patternType='solid']/{*}fgColor"
 _PALETTE = (
     "000000 FFFFFF FF0000 00FF00 0000FF FFFF00 FF00FF 00FFFF "
@@ -69,7 +73,7 @@ class Looks:
 
     marks: Marks = field(default_factory=dict)
     formats: dict[tuple[int, int], NumberFormat] = field(default_factory=dict)
-    uncalculated: list[tuple[int, int]] = field(default_factory=list)
+    texts: dict[tuple[int, int], str] = field(default_factory=dict)  # in place of the saved values
     rules: list[Rule] = field(default_factory=list)
     comments: dict[tuple[int, int], str] = field(default_factory=dict)
 
@@ -88,11 +92,13 @@ class Workbook:
         self._theme = self._read_theme()
         self._read_styles(self._optional("styles"))
         self._struck_texts: dict[str | None, Mark] = {}
+        self._raised_texts: dict[str | None, str] = {}
         if (strings := self._parts.get("sharedStrings")) and _MAY_MATTER.search(self._read(strings)):
-            texts = self._elements(strings, "si")
-            self._struck_texts = {
-                str(index): mark for index, text in enumerate(texts) if (mark := _strike(text))
-            }
+            for index, text in enumerate(self._elements(strings, "si")):
+                if mark := _strike(text):
+                    self._struck_texts[str(index)] = mark
+                if raised := _with_raised_runs(text):
+                    self._raised_texts[str(index)] = raised
         calculation = self._root.find("{*}calcPr")
         settings = {} if calculation is None else calculation.attrib
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
@@ -120,7 +126,8 @@ class Workbook:
         }
         path = self._paths[keys[name]]
         looks = Looks(comments=dict(self._comments(path)))
-        if not (self._marks or self._formats or self._struck_texts or _MAY_MATTER.search(self._read(path))):
+        is_styled = self._marks or self._formats or self._struck_texts or self._raised_texts
+        if not (is_styled or _MAY_MATTER.search(self._read(path))):
             return looks
         number = 0
         for element in self._elements(path, "row", "conditionalFormatting"):
@@ -150,6 +157,13 @@ class Workbook:
             struck = self._struck_texts.get(value) if kind == "s" else kind == "inlineStr" and _strike(cell)
             if mark := struck or self._marks.get(style):
                 looks.marks.setdefault(number, {})[column] = mark
+            raised = (
+                self._raised_texts.get(value)
+                if kind == "s"
+                else kind == "inlineStr" and _with_raised_runs(cell)
+            )
+            if raised:
+                looks.texts[number, column] = raised
             if shown := self._formats.get(style):
                 looks.formats[number, column] = shown
             if cell.find(f"{space}f") is not None and (
@@ -157,7 +171,7 @@ class Workbook:
                 or (not value and kind != "inlineStr" and (kind != "str" or value is None))
                 or (self._zero_is_no_result and value in ("0", "0.0"))
             ):
-                looks.uncalculated.append((number, column))
+                looks.texts[number, column] = UNCALCULATED
 
     def _rules(self, element: Element) -> Iterator[Rule]:
         areas = element.get("sqref") or element.findtext("{*}sqref") or ""
@@ -255,6 +269,17 @@ def _strike(text: Element) -> Mark | None:
         return None
     runs = ("\0" if _is_struck(run) else run.findtext("{*}t", "") for run in text.iterfind(".//{*}r"))
     return Mark(is_struck=True, is_amended=bool(re.search(r"\w", re.sub(r"[^\s\0]*\0", "", "".join(runs)))))
+
+
+def _with_raised_runs(text: Element) -> str | None:
+    """A footnote's mark must not become a digit of the number before it."""
+    runs = [
+        (run.findtext("{*}t", ""), run.find("{*}rPr/{*}vertAlign[@val='superscript']") is not None)
+        for run in text.iterfind(".//{*}r")
+    ]
+    if not any(is_raised for _, is_raised in runs):
+        return None
+    return "".join(run.translate(_RAISED) if is_raised else run for run, is_raised in runs)
 
 
 def _is_struck(element: Element) -> bool:

@@ -1,0 +1,22 @@
+# Nine of thirty inventories that were written blind are misread, and eight ordinary ones refused
+
+Status: partly fixed
+
+Rank 1. Found by the testing of the clients, with [thirty new files](scripts/clients2/blind_inventories.py).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A tick under "Crash (up to 3)" was `crash:1` | A title's number was ignored | A tick takes the title's number. A 1 among no other counts is a problem |
+| A budget of 40 with a raised footnote mark was 401 | The reader of values drops styles | Raised digits stay raised |
+| `C1-C5, C7` was two controllers | A range looked like a name | Ranges are spelled out, and `C1-5` is a problem |
+| Rows whose "Valid to" had passed were counted | The title was not known | It reads as a date of removal |
+| "Backup controller" and "Also in group" were only named as not read | Nothing looked for members in other columns | `fleet/unlisted.py` |
+| "Showing 1 to 24 of 28" cut a group short | It was one more footer | The file is refused |
+| Groups 1.1 and 1.10 were merged; "Nthgate" split "Northgate" | The names are saved alike; they are several letters apart | Both give a problem |
+| "3 crashes and 2 hacked or forged" was two separate models (found while fixing) | Any "or" settled how kinds combine | One between synonyms does not |
+| Exports of asset systems, databases and forms were refused | "Name", `ASSETNUM`, `u_` prefixes, questions, `t` and "(28 rows)" were not known, and "Support group" was taken for the group | They are read |
+
+**Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
+complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.
+
+**Test.** `tests/fleet/test_exports.py`

@@ -1,0 +1,85 @@
+"""Finds signs that a group has controllers beyond the rows that stand under its name."""
+
+import re
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.columns import Layout, letter
+from rbfoundry.fleet.entries import Entry, Listing, shape
+from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.titles import all_words, is_past
+
+_PARTNER = re.compile(
+    r"\b(back ?up|stand ?by|secondary|second|2nd|redundant|reserve|partner|mate|twin|pair(ed)?|additional"
+    r"|other)\b| [2b]$"
+)
+_MEMBERSHIP = re.compile(r"\b(groups?|grp|member|also|shared)\b")
+_PART_OF_A_LIST = re.compile(
+    r"\W*(?:(?:showing|displaying|first|top)(?: \w+)?? (?:\d+ ?(?:to|-|\u2013) ?)?"
+    r"|(?:rows |records |results )?\d+ ?(?:to|-|\u2013) ?)"
+    r"([\d,]{1,9})(?: \w+)? (?:out )?of ([\d,]{1,9})( \w+)?\W*"
+)
+
+
+def require_whole(layout: Layout) -> None:
+    """Refuses one page of a longer list, by a line such as "Showing 1 to 25 of 80 entries"."""
+    lines = [row for row in layout.sheet.rows if row.cells.count("") == len(row.cells) - 1]
+    pages = [
+        (int(found[1].replace(",", "") or 0), int(found[2].replace(",", "") or 0), row)
+        for row in lines
+        if (found := _PART_OF_A_LIST.fullmatch(fold(max(row.cells)[:100])))
+    ]
+    if pages and all(last < total for last, total, _ in pages):
+        row = pages[-1][2]
+        raise InputError(
+            f'row {row.number} says "{max(row.cells)[:60]}": expected the whole list. '
+            "Export it again, or delete that row if the groups are whole"
+        )
+
+
+def doubt_unlisted(listings: list[Listing]) -> None:
+    """For a second column of controllers, or of groups, that is not read."""
+    by_name = {fold(listing.name): listing for listing in listings}
+    listed = {fold(entry["controller"]) for listing in listings for entry in listing.entries}
+    columns: dict[Layout, tuple[list[int], list[int]]] = {}
+    for listing in listings:
+        for entry in listing.members:
+            if entry.layout not in columns:
+                columns[entry.layout] = (
+                    _titled(entry.layout, _PARTNER, "controller"),
+                    _titled(entry.layout, _MEMBERSHIP, "group"),
+                )
+            partners, homes = columns[entry.layout]
+            for column in partners if not entry["size"] else ():
+                name = fold(entry.row.cell(column))
+                is_alike = "9" in shape(name) and shape(name) == shape(fold(entry["controller"]))
+                if is_alike and name not in listed and not _is_the_groups(listing, column):
+                    listing.doubts.append(_doubt(entry, column, "controller"))
+            for column in homes:
+                for name in re.split(r" ?[,;/&] ?", fold(entry.row.cell(column))):
+                    other = by_name.get(name, listing)
+                    is_there = any(
+                        one["size"] or fold(one["controller"]) == fold(entry["controller"])
+                        for one in other.entries
+                    )
+                    if not is_there and not _is_the_groups(listing, column):
+                        other.doubts.append(_doubt(entry, column, "group"))
+
+
+def _titled(layout: Layout, words: re.Pattern[str], role: str) -> list[int]:
+    titles = {column: layout.header.cell(column) for column in layout.unread if role not in layout.overrides}
+    return [
+        column for column, title in titles.items() if words.search(all_words(title)) and not is_past(title)
+    ]
+
+
+def _is_the_groups(listing: Listing, column: int) -> bool:
+    """A value that all of a group's rows share, such as its neighbour, is none of one controller's."""
+    return len({entry.row.cell(column) for entry in listing.members}) == 1
+
+
+def _doubt(entry: Entry, column: int, role: str) -> str:
+    return (
+        f'{entry.place} has "{entry.row.cell(column)[:40]}" under "{entry.layout.header.cell(column)[:40]}", '
+        "so this group may have another controller; give that a row, "
+        f"or pass --column {role}={letter(entry.layout.candidates[role][0])} to leave it out"
+    )
