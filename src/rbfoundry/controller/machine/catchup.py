@@ -41,9 +41,9 @@ from rbfoundry.controller.machine.wire import (
 )
 
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
-# The most that an origin is believed alone to have pruned: streams of one epoch, and slots of one stream.
-# No correct origin reaches that many slots, and a liar's leave room for every count that follows from them.
-LONE_STREAMS, LONE_SLOTS = 256, 1 << 44
+# The most slots of one stream that a member is believed alone to have pruned. No correct origin reaches that
+# many, and a liar's leave room for every count that follows from them.
+LONE_SLOTS = 1 << 44
 
 
 def reports(streams: list[Stream]) -> Job:
@@ -87,6 +87,7 @@ class CatchUp:
         self._streams, self._payloads, self._order = streams, payloads, order
         self._store, self._skipping = store, Skipping(limits.timing, epochs, payloads)
         self._lags: dict[Stream, _Lag] = {}
+        self._ticked_at = 0.0
 
     @property
     def busy(self) -> bool:
@@ -175,6 +176,7 @@ class CatchUp:
             self._order.advance(stream)
 
     def tick(self, now: float) -> None:
+        self._ticked_at = now
         self.weigh_reports(now)
         self._skipping.tick(now)
         for stream in list(self._lags):
@@ -256,17 +258,14 @@ class CatchUp:
 
     def on_last(self, peer: Peer, last: Last) -> None:
         name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)
-        is_believed = self._epochs.may_prune_alone(peer, name) and last.slot < LONE_SLOTS
-        alone = min(peer.floor(last.stream), last.slot + 1) if is_believed else 0
-        if alone and stream is None:
-            known = self._streams.by_origin.get(name.origin, ())
-            if sum(each.name.epoch == name.epoch for each in known) >= LONE_STREAMS:
-                return
+        is_believed = self._epochs.may_prune_alone(peer, name, stream.taken if stream else 0)
+        alone = min(peer.floor(last.stream), last.slot + 1) if is_believed and last.slot < LONE_SLOTS else 0
         is_news = stream is not None and stream in self._lags and last.slot >= self._real_slots(stream)
         if (alone or is_news) and is_authentic(
             self._epochs, name, last.slot, last.value, read_value(last.value)
         ):
-            stream = self._streams.open(last.stream)
+            if (stream := self._streams.open_on_word(peer.name, last.stream, self._ticked_at)) is None:
+                return
             stream.last = last if last.slot >= self._real_slots(stream) else stream.last
             if alone > stream.taken:
                 stream.witnessed, stream.pruned = max(stream.witnessed, alone), max(stream.pruned, alone)

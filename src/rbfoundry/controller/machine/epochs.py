@@ -161,9 +161,10 @@ class Epochs:
 
     def is_stale(self, name: StreamName) -> bool:
         """Whether the stream's origin was removed long ago."""
-        return name.epoch < self.seals.stale_before and not any(
-            name.origin in epoch.roster.names for epoch in self.open
-        )
+        return name.epoch < self.seals.stale_before and self.is_removed(name.origin)
+
+    def is_removed(self, member: str) -> bool:
+        return not any(member in epoch.roster.names for epoch in self.open)
 
     def build_bridges(self) -> bool:
         """Let the members of a weaker epoch, which this one never ran, vouch for it while it is open.
@@ -241,10 +242,20 @@ class Epochs:
         write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
         self.save()
 
-    def may_prune_alone(self, peer: Peer, name: StreamName) -> bool:
-        """An origin may have pruned what too few others ever had. A lie harms only its own broadcasts."""
+    def may_prune_alone(self, peer: Peer, name: StreamName, slot: int) -> bool:
+        """A member may have pruned what too few others ever had. It is believed about its own broadcasts.
+
+        It is also about a removed member's, if none of n - f members has the slot: what was stable since the
+        seal is with one of those.
+        """
         epoch, roster = self.open[0], self.rosters.get(name.epoch)
-        if name.epoch >= self.seals.open_from or peer.name != name.origin or peer not in epoch.members():
+        if name.epoch >= self.seals.open_from or peer not in epoch.members():
+            return False
+        if peer.name != name.origin and (
+            not self.is_removed(name.origin)
+            or 1 + len(epoch.present()) < epoch.quorum
+            or any(each.floor(name.id) <= slot < each.taken(name.id) for each in epoch.members())
+        ):
             return False
         if roster and roster.liars and name.generation >= GENERATIONS:
             return False

@@ -18,6 +18,7 @@ import heapq
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 
 from rbfoundry.controller.config import Limits
@@ -228,7 +229,7 @@ class Handover:
         """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
         for stream in self._unheld:
             if (
-                stream.own
+                (stream.own or self._epochs.is_removed(stream.name.origin))
                 and held[stream] < stream.floor
                 and (last := self._streams.last(stream)) is not None
             ):
@@ -304,11 +305,12 @@ class Handover:
     def _land_next(self, lane: Stream) -> bool:
         slot, waiting = lane.delivered, self._waiting.pop(lane, None)
         self._order.advance_decided()
-        if waiting is not None and waiting[0] == slot and not all(map(self._may_land, waiting[1])):
+        may_land = partial(self._may_land, lane.name.origin)
+        if waiting is not None and waiting[0] == slot and not all(map(may_land, waiting[1])):
             self._waiting[lane] = waiting
             return False
         layers = unpack(self._parcel(lane, slot, self._streams.value(lane, slot)).payload, lane.name.epoch)
-        if not all(map(self._may_land, layers)):
+        if not all(map(may_land, layers)):
             self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
             return False
         fits = [self._place(parcel) for parcel in reversed(layers)]
@@ -320,11 +322,12 @@ class Handover:
         for epoch in self._epochs.open:
             epoch.landed = sum(lane.delivered for lane in self._lanes if lane.epoch is epoch)
 
-    def _may_land(self, parcel: Parcel) -> bool:
+    def _may_land(self, carrier: str, parcel: Parcel) -> bool:
         """A value that lands is delivered at once, so that none can hold up the parcels behind it."""
         if StreamName.read(parcel.stream).epoch >= self._epochs.seals.open_from:
             return False
-        stream = self._streams.open(parcel.stream)
+        if (stream := self._streams.open_on_word(carrier, parcel.stream, self._checked_at)) is None:
+            return False
         if stream.delivered != parcel.slot:
             return stream.delivered > parcel.slot
         if stream.taken == parcel.slot < stream.overtaken:

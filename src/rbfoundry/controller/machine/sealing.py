@@ -174,11 +174,10 @@ class Sealing:
         return peer.outbox is not None or epoch.vouched(reaches) > 0
 
     def _has_history(self, epoch: Epoch, wait: _Wait, now: float, follows: bool = False) -> bool:
-        """Waits as long as it spreads, and for ever for what could not be carried after the seal."""
+        """Before a removal or more liars it waits while that spreads, and for what could not be carried."""
         if wait.owed is None:
             earlier = (stream for stream in self._streams if stream.name.epoch < epoch.number)
             wait.owed = {each: max(min(each.stable, each.taken), each.witnessed) for each in earlier}
-            wait.gained_at = now
         peers = list(dict.fromkeys(peer for each in self._epochs.open for peer in each.peers if peer.outbox))
         lacking, is_needed = 0, False
         is_safe = self._epochs.keeps_holders(self._epochs.open[0].number, epoch.number)
@@ -194,11 +193,12 @@ class Sealing:
                 is_needed |= not is_safe and held < min(count, cannot_carry)
         if lacking < wait.lacking or not wait.lacking:
             wait.lacking, wait.gained_at = lacking, now
+        is_overdue = is_safe and now >= wait.since + self._limits.overlap_seconds  # it can spread afterwards
         # A member that has sealed no longer votes, so the rest must not stay behind for long.
         said = _claim(lambda status: status.oldest_open)
         hurried = follows or any(said(peer) >= epoch.number for peer in epoch.peers)
         patience = self._limits.timing.stall if hurried else self._limits.overlap_seconds
-        waits = is_needed or (lacking > 0 and now < wait.gained_at + patience)
+        waits = is_needed or (lacking > 0 and now < wait.gained_at + patience and not is_overdue)
         self.busy |= waits
         return not waits
 

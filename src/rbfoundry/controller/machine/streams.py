@@ -14,7 +14,14 @@ from msgspec import Struct
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.store import Store, read_slot_key, slot_key, stream_key
+from rbfoundry.controller.machine.store import (
+    Store,
+    read_note,
+    read_slot_key,
+    slot_key,
+    stream_key,
+    write_note,
+)
 from rbfoundry.controller.machine.wire import (
     CARRY,
     GENERATIONS,
@@ -29,6 +36,7 @@ from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.core.step import Node, Program
 
+LONE_STREAMS = 256  # of epochs without liars, that one member's word opens at once after a seal
 VALUE_ROW = struct.Struct("!Q?")  # the log's position then, and whether that entry is this value's; the value
 _NO_RULES = Program(Protocol("", 1, (), (), ()), 0)  # of a member that does not run the stream's epoch
 
@@ -174,8 +182,11 @@ class Streams:
         # What the next commit must write. Dictionaries keep the order the same in every run.
         self.changed: dict[Stream, None] = {}
         self.acted: dict[tuple[Stream, int], None] = {}
+        # By `open_from` and member: how many streams of sealed epochs are there on its account.
+        self._opened = read_note(store, "opened", dict[int, dict[str, int]], {})
+        self._refused_at: dict[str, float] = {}  # by member: since when it has waited for one more
         for stream_id, data in store.scan(tables.STREAM):
-            stream, row = self.open(stream_id), _decode_stream(data)
+            stream, row = self._add(stream_id), _decode_stream(data)
             stream.floor, stream.delivered = row.floor, row.delivered
             stream.base, stream.stable = row.base, row.stable
             stream.taken = stream.saved = row.taken
@@ -186,17 +197,49 @@ class Streams:
                 instance.decided.held = True
         for key, data in store.scan(tables.OPEN):
             stream_id, slot = read_slot_key(key)
-            self._thaw(self.open(stream_id), slot, data)
+            self._thaw(self.by_id.get(stream_id) or self._add(stream_id), slot, data)
 
     def __iter__(self) -> Iterator[Stream]:
         return iter(list(self.by_id.values()))
 
     def open(self, stream_id: bytes) -> Stream:
         """Only for a stream that `epoch_of` admits, or that some correct member is known to have."""
-        if (stream := self.by_id.get(stream_id)) is None:
-            stream = self.by_id[stream_id] = Stream(stream_id, self._epochs.newest.config.name)
-            self.by_origin.setdefault(stream.name.origin, []).append(stream)
-            stream.attach(self.epoch_of(stream.name))
+        return self.by_id.get(stream_id) or self._open_for(StreamName.read(stream_id).origin, stream_id)
+
+    def open_on_word(self, member: str, stream_id: bytes, now: float) -> Stream | None:
+        """For a stream of a sealed epoch that one member has shown to be signed. None means not yet.
+
+        Without liars an origin had a stream for each of its starts, so no number of them proves a lie. Past
+        `LONE_STREAMS`, each waits a second for each one before it.
+        """
+        if stream_id not in self.by_id and self._is_unbounded(StreamName.read(stream_id)):
+            count = self._opened.get(self._epochs.seals.open_from, {}).get(member, 0)
+            if count >= LONE_STREAMS and now < self._refused_at.setdefault(member, now) + count:
+                return None
+            self._refused_at.pop(member, None)
+        return self.by_id.get(stream_id) or self._open_for(member, stream_id)
+
+    def _is_unbounded(self, name: StreamName) -> bool:
+        """Whether a liar of today may be able to sign for any number of streams like that one."""
+        epochs, roster = self._epochs, self._epochs.rosters.get(name.epoch)
+        is_sealed = name.epoch < epochs.seals.open_from
+        return bool(
+            is_sealed and epochs.open[0].config.liars and roster and roster.signers and not roster.liars
+        )
+
+    def _open_for(self, member: str, stream_id: bytes) -> Stream:
+        """What others vouch for is charged to its origin, or each correct member would add its own share."""
+        stream, open_from = self._add(stream_id), self._epochs.seals.open_from
+        if self._is_unbounded(stream.name):
+            counts = self._opened.get(open_from, {})
+            self._opened = {open_from: counts | {member: counts.get(member, 0) + 1}}
+            write_note(self._store, "opened", self._opened)
+        return stream
+
+    def _add(self, stream_id: bytes) -> Stream:
+        stream = self.by_id[stream_id] = Stream(stream_id, self._epochs.newest.config.name)
+        self.by_origin.setdefault(stream.name.origin, []).append(stream)
+        stream.attach(self.epoch_of(stream.name))
         return stream
 
     def epoch_of(self, name: StreamName) -> Epoch | None:
