@@ -5,10 +5,21 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.streams import LONE_STREAMS
-from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report, Status
-from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, come_back, turn, warnings
+from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report
+from tests.controller.epochs_rig import (
+    BRACHA,
+    ONE,
+    RING,
+    TWO,
+    begin,
+    change,
+    come_back,
+    is_sealed,
+    turn,
+    warnings,
+)
 from tests.controller.test_handover import carry
-from tests.controller.test_scenarios import payloads, stream, value
+from tests.controller.test_scenarios import SEVEN, payloads, stream, value
 
 
 def claim_pruned(text, fault, streams, slots):
@@ -142,14 +153,14 @@ def has_the_rest(node):
 def test_what_follows_a_gap_at_its_only_holder_reaches_all_once_its_origin_is_removed(at_once):
     world = outlive_the_origin()
     if not at_once:
-        change(world, BRACHA, ONE, "abcde", seconds=0)
+        change(world, BRACHA, TWO, SEVEN, seconds=400)
         come_back(world["b"])
-        world.run(400)
-    change(world, BRACHA, ONE, "bcde", seconds=400)
+        world.run(60)
+    change(world, BRACHA, ONE, "bcdefg", seconds=400)
     if at_once:
         come_back(world["b"])
     world.run(60)
-    assert all(has_the_rest(world[name]) for name in "bcde")
+    assert all(has_the_rest(world[name]) for name in "bcdefg")
     assert set(world["b"].machine.health().members.values()) == {"up"}
     assert not warnings(world, "b")
 
@@ -157,7 +168,7 @@ def test_what_follows_a_gap_at_its_only_holder_reaches_all_once_its_origin_is_re
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="b looks like the liar of the next test")
 def test_it_does_while_the_dead_origin_is_still_a_member():
     world = outlive_the_origin()
-    change(world, BRACHA, ONE, "abcde", seconds=0)
+    change(world, BRACHA, TWO, SEVEN, seconds=400)
     come_back(world["b"])
     world.run(400)
     assert has_the_rest(world["c"])
@@ -175,12 +186,10 @@ def test_a_liar_cannot_make_its_peers_skip_the_lines_of_an_origin_that_is_only_a
     world["a"].stop()
     liar = turn(world, "b", 2)
     world.partition([])
-    change(world, BRACHA, ONE, "abcde", seconds=0)
-    liar.status = Status(2, False, ["a"], b"", 1, 2)
-    world.drop_connections("b")
-    world.run(400)
-    liar.say("cde", Report([(used.id, 9, 10)]), last)
+    change(world, BRACHA, TWO, SEVEN, seconds=400)
+    assert is_sealed(world, "cd")
+    liar.say("cdefg", Report([(used.id, 9, 10)]), last)
     world.run(60)
     come_back(world["a"])
     world.run(30)
-    assert [(payloads(node), missed(node)) for node in world.nodes] == [(sent, 0)] * 4
+    assert [(payloads(node), missed(node)) for node in world.nodes] == [(sent, 0)] * 6

@@ -192,3 +192,18 @@ def test_an_epoch_that_nobody_is_left_to_run_is_sealed_all_the_same():
         come_back(node)
     world.run(310)
     assert [node.machine.epochs.seals.open_from for node in world.nodes] == [2] * 3
+
+
+def test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders():
+    world = begin(RING, "crash:1", "abc")
+    sent = [(b"%d" % number).ljust(500) for number in range(2000)]
+    for payload in sent:
+        world["a"].broadcast(payload)
+    world.run(10)
+    world.uplinks = dict.fromkeys("abc", 2000)
+    change(world, RING, "crash:1", "abcde", seconds=world.limits.overlap_seconds + 10)
+    assert 0 < len(payloads(world["d"])) < len(sent)
+    assert is_sealed(world, "abc")
+    world.uplinks = {}
+    world.run(60)
+    assert [payloads(node) for node in world.nodes] == [sent] * 5
