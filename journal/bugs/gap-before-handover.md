@@ -1,6 +1,6 @@
 # A broadcast that follows a gap at its only holder reaches nobody else
 
-Status: fixed while the origin runs; open if it is gone
+Status: fixed, but while a dead origin is still a member
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -9,11 +9,19 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **Cause.** A parcel lands only in the next slot of its stream, and the slots before it are gone. With liars, one peer's word is too little for a skip.
 
-**Fix.** An origin that has not handed over is believed about what it has pruned of its own, as far as its
-signature goes. The others report that as `missed`, and it carries the rest. A holder that is not the origin is not believed alone, so the gap stays
-open if only such a one has the later values.
+**Fix.** A member that has not handed over is believed about what it has pruned, as far as the origin's signature goes. The others report that as
+`missed`, and it carries the rest. That holds for its own broadcasts, and for those of a removed member if none of n - f members offers the next slot.
+So removing a dead origin closes the gap. Until then the holder warns.
 
-**Test.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+**Why not while the origin is a member.** Take a and b, cut off together under `crash:3`, and a change to liars while both are away.
 
-**Still open.** If the origin has died or been removed, and the only holder has pruned the first slots, the set still splits. The simulator showed
-that in one changing run of 2,000: `test_short_histories_break_no_promise_through_a_change` in [test_simulation.py](../../tests/controller/test_simulation.py).
+- In one run a is dead. b is correct, has pruned slots 0 to 8, and shows slot 9.
+- In the other a is correct, holds all ten slots, and is only switched off. b lies, and sends the same bytes.
+
+The others hear the same for as long as a stays off, which may be any time. If they ever skip, or deliver slot 9, then in the second run a liar has
+made a correct origin's lines `missed` or put them out of order. If they never do, the first run splits. Only the operator can say that a will not return.
+
+A liar that claims to hold the next slot also keeps the gap open, until it is replaced: it looks like a correct holder that is slow.
+
+**Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py). The last
+three of [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py) are the removal, the first run, which is expected to fail, and the second.

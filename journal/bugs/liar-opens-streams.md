@@ -15,6 +15,7 @@ handed over cost 0.01 cores.
 `GENERATIONS`, and an epoch without liars has no such bound. Each stream is then skipped, reported to the peers and walked by the ticks. Each also raises
 the number of unknown streams that the liar may report.
 
-**Fix.** Its word opens no more streams than the old epoch allowed, and at most 256 of one epoch. A correct origin that alone pruned more than that would leave a gap.
+**Fix.** Its word opens no more streams than the old epoch allowed. An epoch without liars allowed any number, so there it has
+the same share as [its parcels](parcels-open-streams.md).
 
 **Test.** [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).

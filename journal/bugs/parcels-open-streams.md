@@ -1,6 +1,6 @@
 # After a change from a crash model, a liar's parcels open streams without bound
 
-Status: open
+Status: fixed
 
 Rank 2: it takes a change from a crash model to one with liars. Found by reading the fix of [liar-opens-streams](liar-opens-streams.md).
 Shown on real processes and in simulated time.
@@ -23,7 +23,15 @@ after the flood. With `--control`, 18,850 parcels left 2 streams and 0.01 cores.
 **Cause.** `is_sound` in `machine/signatures.py` applies `GENERATIONS` only if the parcel's epoch had liars. `Handover._may_land` in `machine/handover.py`
 then opens the stream. `LONE_STREAMS` bounds only `CatchUp.on_last`.
 
-**What might fix it.** A bound that all members apply alike, such as one on the streams that each carry lane may name. A count of the streams that a
-member happens to know could split the sets.
+**Fix.** `Streams.open_on_word` is the one place where one member's word opens a stream, by a parcel or by `Last`. After each seal it opens 256 at
+once for each member, and the count is on disk. Each further one waits a second for each before it, so a liar gains about 240 in its first day and
+7,700 in a year, all the while `behind`. A stream that peers vouch for is charged to its origin, or the liar could use each member's share in turn.
+The script now leaves 257 streams and 0.00 cores. Its check that the flood took place asked for 1,000 landed parcels, and now asks for 200.
 
-**Test.** `test_its_parcels_open_a_bounded_number_of_streams` in [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py), expected to fail.
+**Why not a hard bound.** Without liars an origin opens a stream at each start. A correct member that restarted N times while cut off, and a liar that
+signs N streams, send the same parcels, so refusing any would split the set. Delivering the surplus without a stream was worked out and left: nothing
+would then keep such an origin's order.
+
+**Cost.** A correct member that alone holds more than 256 streams takes over four minutes for each further one.
+
+**Tests.** `test_its_parcels_open_a_bounded_number_of_streams` and the three after it, in [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).

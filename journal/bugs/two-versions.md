@@ -9,8 +9,20 @@ that keep the highest version agree.
 
 **Cause.** An id leaves out the time, because an origin that has lost its disk must give out ids before it knows how high its versions have been.
 
-**What was tried.** Putting a raised time into the id would give a correct origin's broadcast another id than `accepted` did, and could make it two
-deliveries. Letting the first win splits the versions for good. A fix that is left is to hold `accepted` back until n - f members have answered, which
-stops a member from accepting alarms in a blackout.
+**Why there is no fix.** Members can agree on one version for an id only if the id fixes it. Otherwise a liar gives the id one version at a member
+that then sleeps through a change, and another in the next epoch. The others cannot wait for the sleeper, and nothing tells them of the first.
 
-**Test.** `test_a_liars_id_comes_once_with_one_version` in [test_open_limits.py](../../tests/controller/test_open_limits.py).
+So the version would be final at `accepted`. Now take a correct origin with a new disk, that accepts a setting while it is cut off.
+
+- In one run its clock is right, and its earlier versions are lower.
+- In the other the clock has gone back to the same reading, and its earlier versions are higher.
+
+It gives out the same id in both, so in the second its newer setting loses to the older at every member. One of three things must go: accepting while
+alone, rising versions after a lost disk, or one version for a liar's id. The first two protect correct origins in ordinary faults. The third concerns only
+a liar's own broadcast, which is still one `delivery`, and every member ends with the same highest version.
+
+**What was tried.** Putting a raised time into the id gives a correct origin's broadcast another id than `accepted` did, and only renames the liar's two
+events. Letting the first win splits the versions for good.
+
+**Test.** `test_a_liars_id_comes_once_with_one_version` in [test_open_limits.py](../../tests/controller/test_open_limits.py). `scripts/liars/two_versions.py`
+shows it on real processes.

@@ -1,4 +1,4 @@
-"""One member is believed alone about what it has pruned or carries of a sealed epoch, but only within its share."""
+"""One member is believed alone about what it carries or has pruned of a sealed epoch, within its share."""
 
 import pytest
 

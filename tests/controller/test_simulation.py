@@ -37,7 +37,6 @@ def test_every_promise_holds_through_any_change(first):
     ("seed", "kind"),
     [
         pytest.param(50010, ChangingRun, id="older line after newer"),
-        pytest.param(50869, ChangingRun, id="gap at only holder"),
         pytest.param(61158, Run, id="undiagnosed: needless miss of five"),
         pytest.param(61633, Run, id="undiagnosed: needless miss of six"),
     ],
@@ -45,6 +44,10 @@ def test_every_promise_holds_through_any_change(first):
 def test_short_histories_break_no_promise_through_a_change(seed, kind):
     counts = simulate(seed, kind=kind)
     assert kind is Run or counts["epochs"]
+
+
+def test_a_gap_at_the_only_holder_splits_no_set():
+    assert simulate(50869, kind=ChangingRun)["epochs"]
 
 
 @pytest.mark.parametrize("kind", [Run, ChangingRun])

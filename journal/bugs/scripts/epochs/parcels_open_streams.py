@@ -44,7 +44,8 @@ async def main():
     await asyncio.sleep(SECONDS)
     task.cancel()
     await asyncio.sleep(5)
-    await rig.must(lambda: len(nodes[0].events) > 1000, 1, "too few parcels landed")
+    enough = 1000 if rig.CONTROL else 200  # past its share of streams, a carrier's parcels wait
+    await rig.must(lambda: len(nodes[0].events) > enough, 1, "too few parcels landed")
     process = psutil.Process(nodes[0].process.pid)
     before = sum(process.cpu_times()[:2])
     await asyncio.sleep(3)
