@@ -354,6 +354,16 @@ def missed_overcounts(patch):
         original(log, stream, start - 2, stop)
 
 
+@breaks("accepted everywhere", CRASH, steps=("talk", "stop_reading", "blackout", "wait"))
+def handled_too_early(patch):
+    """An event counts as handled once it is on disk, whether or not the program has had it."""
+
+    @_wrap(patch, Machine, "synced")
+    def _(original, machine):
+        original(machine)
+        machine.bookmark.handled = machine.log.durable
+
+
 @breaks("one id, one payload", CRASH, steps=("talk", "stop_reading", "rot"), spare=1)
 def rot_is_served(patch):
     """Rows have no checksum."""
