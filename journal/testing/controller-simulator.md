@@ -75,7 +75,7 @@ held for Bracha among four and for `crash:2,uniform` among five.
 
 ## Fixes taken out
 
-[mutants.py](../../testbed/controller/mutants.py) has 19 more, and CI demands that each is found and that its seed passes with the fix.
+[mutants.py](../../testbed/controller/mutants.py) has 20 more, and CI demands that each is found and that its seed passes with the fix.
 
 | Kind of fault in 0.4.0 | Mutants |
 |---|---|
@@ -85,9 +85,10 @@ held for Bracha among four and for `crash:2,uniform` among five.
 | Split sets | `nothing_is_carried`, `too_few_witnesses` |
 | A seal comes too early | `new_member_seals`, `blip_seals` |
 | Catch-up | `never_skips`, `blip_skips`, `pruned_values_have_no_witness`, `skip_breaks_order`, `missed_undercounts`, `missed_overcounts` |
+| Output is marked handled too early | `handled_too_early` |
 | A flipped bit; false health | `rot_is_served`, `stuck_shows_up`, `new_member_is_up_early` |
 
-Output that is marked handled too early, and files read halfway through a copy, lie outside the machine and are not simulated. The
+Pipes, output files and files read halfway through a copy lie outside the machine, and are not simulated. The
 simulated disk only stands in for the real one's checksums. Several mutants went unseen at first, which showed gaps in the runs: no member
 kept an older history than the rest, and a sleeper never woke among enough removed members to recover.
 

@@ -194,10 +194,19 @@ class Handover:
             self._spread_at, may_finish = now, True
         else:
             may_finish = now > self._spread_at + self._limits.timing.stall
-            if may_finish and not epoch.ignores_parcels(epoch.config.name):
+            is_due = may_finish or (now > self._spread_at + self._limits.timing.lag and self._is_scarce(held))
+            if is_due and not epoch.ignores_parcels(epoch.config.name):
                 self._carry(held)
         if may_finish and not self._owes(held):
             self._on_finished(epoch.config.name, epoch.number, epoch.landed)
+
+    def _is_scarce(self, held: dict[Stream, int]) -> bool:
+        """Its own lanes wait for what is left, and that has too few holders to be sure to spread."""
+        epoch = self._epoch
+        return any(each.own for each in self._unheld) and all(
+            1 + sum(peer.taken(each.id) > held[each] for peer in epoch.present()) <= 2 * epoch.liars
+            for each in self._unheld
+        )
 
     def _held(self, epoch: Epoch, stream: Stream) -> int:
         held = epoch.held(stream.id, stream.saved)
