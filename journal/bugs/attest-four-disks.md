@@ -1,6 +1,6 @@
 # `attest` of four disks can fail, and sets a current disk aside
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger's fixes.
 
@@ -13,7 +13,11 @@ ledger was running by then, so a second `attest` would be refused. Nothing was l
 **Cause.** `admin.attest` (replica/admin.py) moves the disks one by one. Once three have the new identity, `Machine._follow_identity`
 (ledger/machine.py) at the fourth hears them agree and raises `DiskUnusable`, before its own `Attest` arrives.
 
-**Why it is open.** No fix was tried. Sending the requests at once would only narrow the race, and would no longer attest the latest log first.
-Every named replica would have to learn of the new identity before any takes it, which needs a new message.
+**Fix.** Only the three latest disks are attested. Any other that is named is told of the new identity first (`Invite`). When it hears three agree on
+that identity, it takes it, and recovers from them as a restarted replica does. So it cannot help to elect a leader that lacks the latest log, and a named
+disk that is behind is no longer set aside either.
 
-**Test.** `test_a_fourth_disk_that_is_attested_late_is_kept` in tests/ledger/test_attesting.py, expected to fail.
+**Cost.** One new message. The fourth counts a moment after the three, and not at once.
+
+**Tests.** `test_a_fourth_disk_that_is_named_is_kept_however_slow_the_operator` in [test_attesting.py](../../tests/ledger/test_attesting.py), and
+`test_seeds_pass_with_passing_disk_errors_and_invited_disks` in the simulator.

@@ -1,6 +1,6 @@
 # The console said things that were not so
 
-Status: fixed, except for restarts that nobody watched
+Status: fixed
 
 Rank 2. Found by the testing of the console, in Chromium on a default cluster.
 
@@ -13,8 +13,7 @@ Rank 2. Found by the testing of the console, in Chromium on a default cluster.
 | Health showed nothing after a replica was killed, and no warning after several were | Only three restarts were told, and only the replicas counted them | The page lists every recent restart, and whoever inspects the replicas counts too |
 | The atlas said "open" at a gap of 0. A point for two models led to one model's proof | A cell is open while any quicker protocol might be cheaper. A point had one key | It says that the cheapest is optimal, and links each model's proof |
 
-**Still open.** Restarts are counted in memory. If all five replicas restart together while nobody asks for their health, they are forgotten. We did not try a file
-of start times in the replica's folder. `test_restarts_of_all_five_that_nobody_watched` in [test_processes.py](../../tests/ledger/test_processes.py) shows it.
+Restarts that nobody watched have [their own file](restarts-not-counted.md).
 
 **Test.** [test_console_truth.py](../../tests/web/test_console_truth.py), in Chromium, and `test_whoever_watches_counts_restarts_that_the_replicas_forget`.
 The paused replicas, the restarts and the atlas were also tried on a real cluster.

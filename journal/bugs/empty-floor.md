@@ -1,6 +1,6 @@
 # An emptied `floor` of formats 1 to 3 is read as 0
 
-Status: open
+Status: fixed, except for a log that has lost only its end
 
 Rank 3. Found by the review of the project's own records, on release 0.4.0.
 
@@ -8,9 +8,12 @@ Rank 3. Found by the review of the project's own records, on release 0.4.0.
 
 **Cause.** Those formats began the file empty and never synced it.
 
-**Why it stays.** A sound folder looks the same after a power cut, so refusing such files could set all five disks aside. A log that is too short is
-an old disk, of which two are survived.
+**Fix.** An empty floor is taken as unknown, and the log must then speak for itself. A sound record after a bad one, or after a missing file, is damage,
+and the disk is set aside.
 
-**Tests.**
+**What remains.** A log that has lost only its end, beside an emptied floor. A sound folder looks the same after a power cut, so refusing it could set
+all five disks aside. It counts as an old disk, of which two are survived. The age of the log's entries does not settle it, since a replacement takes
+hours of entries in the seconds before its floor is first written back.
 
-- `test_an_emptied_floor_of_format_3_is_noticed` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+**Tests.** `test_with_no_floor_a_bad_record_before_a_sound_one_is_damage` in [test_storage.py](../../tests/ledger/test_storage.py).
+`test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed` in [test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail.

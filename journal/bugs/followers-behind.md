@@ -1,6 +1,6 @@
 # Writes waited for followers that were behind in applying
 
-Status: partly fixed
+Status: fixed
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -8,12 +8,13 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
 **Cause.** Nothing held bulk back for them.
 
-**Fix.** The guard and its test are back: bulk waits while three followers have 8 MiB to apply. One case is open. If only a follower that is behind
-has a log late enough to win, writes wait until it has caught up. It could lead just long enough to hand its log on, which has not been built.
+**Fix.** The guard and its test are back: bulk waits while three followers have 8 MiB to apply.
 
-**Tests.**
+Writes also waited if only a follower that was behind had a log late enough to win. It now stands when no fit replica can win, and leads as a caretaker.
+It takes no commands, so that its log stops growing, and resigns once a fit follower holds all of it. If it catches up first, it serves.
 
-- `test_bulk_waits_while_three_followers_are_behind_and_other_commands_pass` in [test_slow_followers.py](../../tests/ledger/test_slow_followers.py)
-- `test_writes_do_not_wait_for_a_follower_that_is_behind` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+**Tests.** In [test_slow_followers.py](../../tests/ledger/test_slow_followers.py): `test_bulk_waits_while_three_followers_are_behind_and_other_commands_pass`,
+`test_a_follower_that_is_behind_hands_on_a_log_that_nobody_else_has`, and the same in the simulator.
 
-**Costs and choices.** With three slow followers, verdicts are saved at their pace.
+**Costs and choices.** With three slow followers, verdicts are saved at their pace. A hand-over takes a second election. Reports and acknowledgements
+have one more field.

@@ -1,6 +1,6 @@
 # `ledger status` says "no quorum" while it talks to a leader that has one
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger's fixes. It is a case that [status-of-cut-off-coordinator.md](status-of-cut-off-coordinator.md) leaves.
 
@@ -14,6 +14,8 @@ that the ledger works.
 **Cause.** `assess` (ledger/health.py) counts only the replicas that answer it, and returns `_without_quorum` before it looks at the leader's `serving`
 and `useless`. By the code, `admin._require_no_way_back` counts in the same way, so `attest` does not see that quorum either.
 
-**Why it is open.** No fix was tried. `serving` also counts followers that are catching up, so it does not say how many can vote, or what margin is left.
+**Fix.** The leader lists those that have just answered it, and the asker has it fetch the status of each that it cannot reach itself. If the leader is out
+of reach too, that goes through a follower. So `status` and `attest` judge by all five replicas' own words, and `status` names the broken links.
+Trusting the leader's `serving` was rejected: it stays true for a second after the quorum is gone.
 
-**Test.** `test_a_leader_that_serves_has_a_quorum_though_few_answer` in tests/ledger/test_attesting.py, expected to fail.
+**Test.** `test_a_quorum_is_seen_through_one_replica` in [test_attesting.py](../../tests/ledger/test_attesting.py).

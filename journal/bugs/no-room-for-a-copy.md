@@ -13,5 +13,7 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 **Tests.**
 
 - `test_a_replica_without_room_for_a_copy_says_so_and_goes_on_once_it_has` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled`, in the same file, is expected to fail
 
-**Costs and choices.** The room is still needed. The old state may be the only good one, so nothing deletes it.
+**Costs and choices.** The room is still needed. The old state may be the only good one, so nothing deletes it. A replica that dropped its state to make
+room would be an empty disk until the copy was whole, which is a third bad one if two machines are lost meanwhile.

@@ -1,6 +1,6 @@
 # A replaced machine that wakes up logs nothing about it
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger's fixes.
 
@@ -12,6 +12,8 @@ Rank 3. Found by the testing of the ledger's fixes.
 **Cause.** `Machine._note_claims` (ledger/machine.py) learns of the later claim only from a message. `Life._turn` (replica/life.py) sends each reply
 to the number's address, which the procedure has given to the new machine, so the old process hears nothing.
 
-**Why it is open.** No fix was tried. The old process could be told only over the connection that it opened, and replicas send no replies that way.
+**Fix.** Each second, a process that hears no leader asks another replica for the status of whatever it finds at this process's address. That is a call, so
+the answer comes back on the asker's connection. If another life answers there, the process says so in its log and its status. That also covers an old
+machine that has rebooted, and so never held a claim.
 
-**Test.** `test_a_replaced_process_learns_of_it` in tests/ledger/test_open_limits.py, expected to fail.
+**Test.** `test_a_process_whose_address_has_gone_to_a_replacement_says_so` in [test_rejoining.py](../../tests/ledger/test_rejoining.py).

@@ -11,6 +11,14 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 **Why it stays.** No ledger can know what its backup lacks. It proves every text and runs every winner again, so a dispute that repeats is found
 again. A build can be [withdrawn again](withdraw-after-restore.md) at once.
 
+Each other place that could remember one was weighed:
+
+| Place | Why it does not close the gap |
+|---|---|
+| A surviving replica's folder | It holds the disputes that reached it. `restore` takes it in place of the backup, and `status` names the latest |
+| Coordinators, workers and the learner | They hold nothing that must last, and may be lost with the disks. A restore is for the case in which they were |
+| Serving no restored key ever again | It forgets nothing, but bars every sound protocol in the backup. A key that was first found after the backup would still come back |
+
 **Tests.**
 
 - `test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)

@@ -21,8 +21,9 @@ EVERYONE = range(REPLICAS)
 
 
 class Storm:
-    def __init__(self, world: World, slow_appliers: bool, twins: bool) -> None:
-        self._world = world
+    def __init__(self, world: World, slow_appliers: bool, twins: bool, second_chances: bool) -> None:
+        """With `second_chances`, many lives end in a disk error, and `attest` invites further disks."""
+        self._world, self._second_chances = world, second_chances
         chance = self._chance = world.chance
         self._raging = True
         self._old_disks = [[disk.after_power_loss(chance)] for disk in world.disks]
@@ -109,7 +110,10 @@ class Storm:
         world, chance = self._world, self._chance
         if not self._raging:
             return
-        world.crash(index)
+        if self._second_chances and chance.random() < 0.7:
+            world.fail_disk(index)
+        else:
+            world.crash(index)
         if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS:
             world.bad.add(index)
             wiped = chance.random() < 0.3
@@ -187,16 +191,26 @@ class Storm:
             world.identity = Identity(world.identity.origin, world.identity.era + 1)
             world.bad = set(EVERYONE) - {process.machine.index for process in chosen}
             world.counts["attestations"] += 1
+            latest = max(process.machine.log.last for process in chosen)
+            for process in world.processes if self._second_chances else ():
+                meta = process.disk.meta
+                if not meta.blank and process.machine.log.last <= latest:
+                    world.give(process, process.machine.invite, world.identity)
             for process in chosen:
                 world.give(process, process.machine.attest, world.identity)
 
 
 def simulate(
-    seed: int, *, slow_appliers: bool = False, upgraded: bool = False, twins: bool = False
+    seed: int,
+    *,
+    slow_appliers: bool = False,
+    upgraded: bool = False,
+    twins: bool = False,
+    second_chances: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded)
-    storm = Storm(world, slow_appliers, twins)
+    storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)
     storm.end()
     world.run(5)

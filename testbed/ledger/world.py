@@ -13,7 +13,7 @@ from typing import Any
 
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.ledger.machine import Lag, Machine
+from rbfoundry.ledger.machine import Lag, Machine, Readmitted
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
@@ -50,7 +50,7 @@ class Process:
         self.alive = True
         self.paused_until = 0.0
         self.applies_from = 0.0
-        """Until this time it logs entries and applies none, unless it leads."""
+        """Until this time it logs entries and applies none, unless it serves."""
         self.syncing = self.fetching = False
 
 
@@ -74,6 +74,8 @@ class World:
         """For a link from one replica to another, the time until which it loses everything."""
         self.twins: dict[int, tuple[Process, set[int]]] = {}
         """A replica's earlier process that still runs, with the senders whose messages go to that one."""
+        self.stopped: dict[int, Machine] = {}
+        """The lives that a disk error has stopped, while their processes remember them."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
         self.accepting = True
         self.open_calls = 0
@@ -95,7 +97,13 @@ class World:
 
     # Replicas
 
+    def fail_disk(self, index: int) -> None:
+        if (process := self.processes[index]).alive:
+            self.crash(index)
+            self.stopped[index] = process.machine
+
     def crash(self, index: int) -> None:
+        self.stopped.pop(index, None)
         if self.processes[index].alive:
             self.processes[index].alive = False
             self.disks[index] = self.disks[index].after_power_loss(self.chance)
@@ -128,6 +136,11 @@ class World:
                 self.restart(machine.index)
             process.alive = False
             return
+        except Readmitted:
+            self.counts["invited disks"] += 1
+            self.crash(machine.index)
+            self.restart(machine.index)
+            return
         except DiskUnusable:
             if machine.disk.meta.identity == self.identity:
                 raise
@@ -142,7 +155,7 @@ class World:
         if blocked := slowness * (process.disk.blocking_syncs - syncs):
             process.paused_until = self.now + blocked
             self.counts["slow saves"] += 1
-        if process.applies_from <= self.now or machine.leadership is not None:
+        if process.applies_from <= self.now or machine.serving is not None:
             while process.service.advance():
                 pass
         else:
@@ -162,6 +175,9 @@ class World:
 
     def _boot(self, index: int) -> Process:
         process = Process(index, next(self._serial), self.disks[index])
+        if (stopped := self.stopped.pop(index, None)) is not None:
+            process.machine.resume(stopped)
+            self.counts["resumed lives"] += process.machine.life == stopped.life
         self.after(self.chance.random(), self._tick, process, self.chance.uniform(0.8, 1.25))
         self.after(0, self.give, process, lambda: None)
         return process
@@ -180,6 +196,7 @@ class World:
         machine = process.machine
         if machine.leadership is not None:
             self.promises.leads(machine)
+            self.counts["turns of caretakers"] += machine.leadership.caretaker
         if machine.commit > process.checked:
             self.promises.commits(machine, process.checked, self.disks, self.bad)
             process.checked = machine.commit

@@ -53,6 +53,24 @@ def test_a_damaged_record_is_not_taken_for_the_end_of_the_redo_file(tmp_path, ke
         Disk(tmp_path)
 
 
+@pytest.mark.parametrize("use", ["get", "scan", "commit"])
+def test_a_damaged_page_is_named_with_the_remedy(tmp_path, use):
+    write(tmp_path)
+    with closing(Disk(tmp_path)) as disk:  # a start moves the rows to the database
+        [(size,)] = disk._db.execute("PRAGMA page_size")
+    pages = bytearray((tmp_path / "history.db").read_bytes())
+    key = KEYS[-1]
+    pages[pages.index(key) // size * size] = 0xFF
+    (tmp_path / "history.db").write_bytes(pages)
+    with pytest.raises((OSError, InputError), match="Move the folder aside"), closing(Disk(tmp_path)) as disk:
+        if use == "commit":
+            disk.put(key, bytes(8 << 20))
+            disk.commit()
+            disk.sync()
+        else:
+            getattr(disk, use)(key)
+
+
 async def test_a_member_stops_rather_than_serve_a_damaged_value(tmp_path):
     async with Rig(tmp_path, "ring", "abc", "crash:1") as rig:
         await rig.stop("c")

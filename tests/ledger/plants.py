@@ -64,6 +64,17 @@ def forget_sessions(patch):
     patch.setattr(state.State, "_once", forgetful)
 
 
+def resume_on_any_disk(patch):
+    """It needs disk errors, so it is not among the PLANTS."""
+    resume = machine.Machine.resume
+
+    def trusting(self, earlier):
+        earlier._durable = self.log.last
+        resume(self, earlier)
+
+    patch.setattr(machine.Machine, "resume", trusting)
+
+
 PLANTS = [
     acknowledge_at_two,
     skip_fsync,

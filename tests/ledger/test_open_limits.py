@@ -4,12 +4,11 @@ import pytest
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity
-from rbfoundry.ledger.machine import Lag
-from rbfoundry.ledger.storage import folder as layout
-from testbed.ledger import world as simulated
+from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.promises import Violation
 from testbed.ledger.world import World
 from tests.catalog.bench import Bench, evidence
+from tests.ledger.test_storage import with_no_floor
 
 
 def started() -> tuple[World, int, list[int]]:
@@ -42,7 +41,7 @@ def test_with_two_machines_lost_a_third_may_restart():
 @pytest.mark.xfail(
     strict=True, raises=Violation, reason="nothing in reach shows that the operator's word is wrong"
 )
-def test_attesting_an_old_disk_loses_nothing():
+def test_attesting_an_old_image_of_a_disk_loses_nothing():
     world, leader, (old, other, *behind) = started()
     copy = world.disks[old].after_power_loss(world.chance)
     cut(world, behind)
@@ -58,28 +57,6 @@ def test_attesting_an_old_disk_loses_nothing():
     assert goes_on(world)
 
 
-@pytest.mark.xfail(strict=True, reason="only a follower that is behind has a log late enough to be elected")
-def test_writes_do_not_wait_for_a_follower_that_is_behind(monkeypatch):
-    world, leader, (slow, other, *fit) = started()
-    monkeypatch.setattr(simulated, "_lag", lambda entries: Lag.LITTLE if entries < 3 else Lag.MUCH)
-    world.processes[slow].applies_from = 1e9
-    cut(world, fit)
-    world.run(30)
-    world.crash(leader), world.crash(other)
-    world.cut.clear()
-    assert goes_on(world)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every reply goes to the address that the new machine has"
-)
-def test_a_replaced_process_learns_of_it():
-    world, _, followers = started()
-    world.replace_machine(followers[0], set())
-    world.run(300)
-    assert world.counts["superseded lives"]
-
-
 @pytest.mark.xfail(strict=True, reason="a backup cannot know of a later dispute")
 def test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup():
     bracha, original, backup = evidence("bracha"), Bench(), Bench()
@@ -90,8 +67,11 @@ def test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_back
     assert backup.standing(bracha.verdict.key) == original.standing(bracha.verdict.key)
 
 
-@pytest.mark.xfail(strict=True, reason="sound folders of formats 1 to 3 have such a floor too")
-def test_an_emptied_floor_of_format_3_is_noticed(tmp_path):
-    (tmp_path / layout.FLOOR_FILE).touch()
+@pytest.mark.xfail(
+    strict=True, reason="a power cut leaves the same files in a sound folder of formats 1 to 3"
+)
+def test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed(tmp_path):
+    log = max((folder := with_no_floor(tmp_path)).glob("log-*"))
+    log.write_bytes(log.read_bytes()[:-1])
     with pytest.raises(DiskUnusable):
-        layout.read_floor(tmp_path, layout.Label(format=3))
+        Volume(folder).close()

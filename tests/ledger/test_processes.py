@@ -136,12 +136,20 @@ async def test_whoever_watches_counts_restarts_that_the_replicas_forget(rig, cli
     assert "replica 1 has restarted" in (await client.health()).explanation
 
 
-@pytest.mark.xfail(strict=True, reason="restarts are counted in memory alone")
 @trial
 async def test_restarts_of_all_five_that_nobody_watched(rig, client):
     await restart_all_three_times(rig, client)
     with closing(rig.client()) as newcomer:
-        assert "replica 1 has restarted" in (await newcomer.health()).explanation
+        assert "replica 1 has restarted 3 times" in (await newcomer.health()).explanation
+
+
+@trial
+async def test_a_cluster_that_is_stopped_and_started_on_purpose_is_not_reported(rig, client):
+    for _ in range(4):
+        rig.kill(*rig.processes, signal_number=signal.SIGTERM)
+        await start_settled(rig, client, *ALL)
+    with closing(rig.client()) as newcomer:
+        assert "restarted" not in (await newcomer.health()).explanation
 
 
 @trial

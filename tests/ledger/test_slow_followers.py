@@ -12,7 +12,9 @@ from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import life as replica_life
-from testbed.ledger.rig import ALL, read, write
+from testbed.ledger import world as simulated
+from testbed.ledger.rig import ALL, obey_cuts, read, write
+from tests.ledger.test_open_limits import cut, goes_on, started
 from tests.ledger.test_processes import fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]
@@ -21,6 +23,7 @@ __all__ = ["rig"]
 def obey_stalls(data: Path) -> None:
     """While `data` holds a file stall-N, replica N applies nothing. The limits are small."""
     replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
+    obey_cuts(data)
     advance = Service.advance
     Service.advance = lambda own: not (data / f"stall-{own.machine.index + 1}").exists() and advance(own)
 
@@ -59,6 +62,35 @@ async def test_a_follower_that_is_behind_is_not_elected(rig, client):
     rig.kill(leader)
     assert (await until(client, lambda health: health.available)).leader != stalled
     assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_follower_that_is_behind_hands_on_a_log_that_nobody_else_has(rig, client):
+    leader, [stalled] = await stall(rig, client, 1)
+    other, *fit = (number for number in ALL if number not in (leader, stalled))
+    saved = await fill(client, "early", size=1000)
+    assert await client.settle(120)
+    for number in fit:
+        (rig.data / f"cut-{number}").touch()
+    saved |= await fill(client, "late", 5)
+    await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    rig.kill(leader, other)
+    for number in fit:
+        (rig.data / f"cut-{number}").unlink()
+    saved |= await fill(client, "after", 5)
+    assert await read(client, saved) == saved
+
+
+def test_in_the_simulator_too_writes_do_not_wait_for_a_follower_that_is_behind(monkeypatch):
+    world, leader, (slow, other, *fit) = started()
+    monkeypatch.setattr(simulated, "_lag", lambda entries: Lag.LITTLE if entries < 3 else Lag.MUCH)
+    world.processes[slow].applies_from = 1e9
+    cut(world, fit)
+    world.run(30)
+    world.crash(leader), world.crash(other)
+    world.cut.clear()
+    assert goes_on(world)
+    assert world.processes[slow].machine.leadership is None
 
 
 @trial

@@ -173,6 +173,39 @@ def test_a_floor_that_an_earlier_release_never_wrote_is_no_damage(tmp_path):
     assert layout.read_label(folder).format == layout.FORMAT_VERSION
 
 
+def with_no_floor(data, count=6):
+    """A folder of format 3 with an empty floor, whose entries are in its log alone."""
+    folder = layout.format_ledger(data)[0]
+    volume = Volume(folder)
+    for number in range(count):
+        volume.log.append([Entry(1, b"entry %d" % number)])
+    volume.close()
+    layout.write_label(folder, msgspec.structs.replace(layout.read_label(folder), format=3))
+    (folder / layout.FLOOR_FILE).write_bytes(b"")
+    return folder
+
+
+@pytest.mark.parametrize("harm", ["none", "torn end", "flipped bit", "zeroed start", "lost file"])
+def test_with_no_floor_a_bad_record_before_a_sound_one_is_damage(tmp_path, monkeypatch, harm):
+    monkeypatch.setattr(segments, "SEGMENT_BYTES", 60 if harm == "lost file" else 1000)
+    logs = sorted((folder := with_no_floor(tmp_path)).glob("log-*"))
+    whole = logs[0].read_bytes()
+    harmed = {
+        "torn end": whole[:-3] + bytes(5000),
+        "flipped bit": whole.replace(b"entry 4", b"entry 5"),
+        "zeroed start": bytes(100) + whole[100:],
+    }
+    logs[0].write_bytes(harmed.get(harm, whole))
+    if harm == "lost file":
+        logs[1].unlink()
+    if harm in ("none", "torn end"):
+        (volume := Volume(folder)).close()
+        assert volume.log.last.op == 6 - (harm == "torn end")
+    else:
+        with pytest.raises(DiskUnusable, match="held 6 entries"):
+            Volume(folder)
+
+
 def test_opening_trusts_no_meta_file_or_manifest_whose_sync_may_have_failed(tmp_path):
     folder = layout.format_ledger(tmp_path)[0]
     Volume(folder).close()

@@ -17,9 +17,11 @@ import os
 import secrets
 import sqlite3
 import zlib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
@@ -63,6 +65,10 @@ _ROUND = b"\0"  # the key under which the database names the redo file's round
 _SECRET = NOTE + b"epochs"
 _ABOVE = b"\xff" * 256  # any key's ending
 
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
+
+_Arguments = ParamSpec("_Arguments")
+_Result = TypeVar("_Result")
 Rows = dict[bytes, bytes | None]
 
 _decode_record = msgspec.msgpack.Decoder(Rows).decode
@@ -70,6 +76,22 @@ _decode_record = msgspec.msgpack.Decoder(Rows).decode
 
 def _checksum(key: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key))
+
+
+def _naming_damage(
+    method: Callable[Concatenate["Disk", _Arguments], _Result],
+) -> Callable[Concatenate["Disk", _Arguments], _Result]:
+    """SQLite's errors become OSErrors, as the rest of the disk's are."""
+
+    def named(disk: "Disk", /, *arguments: _Arguments.args, **options: _Arguments.kwargs) -> _Result:
+        try:
+            return method(disk, *arguments, **options)
+        except sqlite3.DatabaseError as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE:
+                raise OSError(f"{disk._folder} is damaged. {ADVICE}") from error
+            raise OSError(f"{disk._folder}: {error}") from error
+
+    return named
 
 
 class Disk:
@@ -88,11 +110,12 @@ class Disk:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 self._open(path, files)
                 self._files = files.pop_all()
-        except (OSError, sqlite3.Error, msgspec.DecodeError, Malformed) as error:
+        except (OSError, msgspec.DecodeError, Malformed) as error:
             if isinstance(error, BlockingIOError) or "locked" in str(error):
                 raise InputError(f"{folder}: another controller is running on this folder") from None
             raise InputError(f"{path}: cannot open a controller's history there: {error}") from None
 
+    @_naming_damage
     def _open(self, path: Path, files: ExitStack) -> None:
         self._db = db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(db.close)
@@ -145,6 +168,7 @@ class Disk:
         self._wait()
         return self._read(key)
 
+    @_naming_damage
     def _read(self, key: bytes) -> bytes | None:
         row = self._db.execute(f"SELECT * FROM {_TABLES[key[0]]} WHERE key = ?", (key,)).fetchone()
         if row is None:
@@ -172,6 +196,7 @@ class Disk:
         if key != _SECRET or value != self.get(key):
             self._fresh[key] = value
 
+    @_naming_damage
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
         self._wait()
         self._write(self._recent | self._fresh)
@@ -207,6 +232,7 @@ class Disk:
         self._writing.result()
         self._handed = {}
 
+    @_naming_damage
     def _end_round(self, rows: Rows, next_round: int) -> None:
         self._write(rows | {_ROUND: next_round.to_bytes(8)})
         self._db.commit()

@@ -28,6 +28,7 @@ class Running(Struct, frozen=True):
     coordinators: tuple[str, ...]
     ca_file: str | None
     format: int = 1
+    """2 from release 0.5.0 on."""
 
 
 class Lasting(Struct, frozen=True):
@@ -100,6 +101,7 @@ def describe(plan: Plan, pid: int) -> Running:
         tuple(map(str, plan.layout.replicas)),
         tuple(map(str, plan.layout.coordinators)),
         str(plan.layout.credentials / AUTHORITY_FILE) if plan.scheme == "https" else None,
+        format=2,
     )
     with using(plan.data):
         (draft := plan.data / "run" / "cluster.draft").write_bytes(json.encode(running))

@@ -53,14 +53,20 @@ def _cold_rank(report: Report) -> tuple[Position, bool, bool, int]:
 def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool:
     """Whether two recovered others have lost their leader too, and would vote for this replica.
 
-    With `defer`, it leaves the election to any of them that is better placed.
+    With `defer`, it leaves the election to any of them that is better placed. One that is not fit stands only
+    to hand its log on, to a fit one that cannot win without it.
     """
     willing = [report for report in recovered_witnesses(own, reports) if report.leaderless]
-    return (
-        own.header.standing is Standing.RECOVERED
-        and 1 + sum(report.last <= own.last for report in willing) >= QUORUM
-        and not (defer and any(_rank(report) > _rank(own) for report in willing))
-    )
+
+    def could_win(candidate: Report) -> bool:
+        return sum(voter.last <= candidate.last for voter in (own, *willing)) >= QUORUM
+
+    if own.header.standing is not Standing.RECOVERED or not could_win(own):
+        return False
+    if own.fit:
+        return not (defer and any(_rank(report) > _rank(own) for report in willing))
+    heirs = [report for report in willing if report.fit]
+    return not defer and bool(heirs) and not any(map(could_win, heirs))
 
 
 def should_start_cold(own: Report, reports: Collection[Report]) -> bool:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
+from rbfoundry.ledger.election import leader_of
 from rbfoundry.ledger.space import Room
 
 RECENT_SECONDS = 600
@@ -22,7 +23,7 @@ MAX_LIVES_COUNTED = 1000
 
 
 class Restarts:
-    """Counts the lives of a replica, which cannot count its own: it may return with an empty disk."""
+    """Counts the lives of a replica, whose own count is lost if it returns with an empty disk."""
 
     def __init__(self) -> None:
         self._lives: dict[int, float] = {}
@@ -77,6 +78,12 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """Its disk proves that those of earlier eras were fenced."""
     views_seen: tuple[int, ...] = (0,) * REPLICAS
     """The view that each of the five had promised when it was last heard from as a voter."""
+    saved_seen: int = 0
+    """The last entry that a leader has told it is saved. Its own log may end before that."""
+    copied: bool = False
+    """Its folder is a copy, on which it has not yet recovered."""
+    hears: tuple[int, ...] = ()
+    """At the leader, the numbers of those that have just answered it."""
 
     @property
     def last(self) -> Position:
@@ -133,10 +140,18 @@ def fenced(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
 
 
 def gone_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
-    """Those whose disks lack a promise that another replica has heard from them, and so are old copies."""
+    """Those whose disks lack a promise that another replica has heard from them, and so are old copies.
+
+    An entry in another's log shows such a promise too: its leader had entered its view.
+    """
+
+    def promised(replica: ReplicaStatus, other: ReplicaStatus) -> int:
+        led = other.identity == replica.identity and leader_of(other.head_view) == replica.number - 1
+        return max(other.views_seen[replica.number - 1], other.head_view if led else 0)
+
     kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
     restarted = (r for r in kin if r.state == "recovering" and not r.blank)
-    return [r for r in restarted if any(other.views_seen[r.number - 1] > r.view for other in kin)]
+    return [r for r in restarted if any(promised(r, other) > r.view for other in kin)]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -248,6 +263,8 @@ def _without_quorum(
         why += f" An attestation fenced the disk at {named(left_out)}."
     if old := gone_back(replicas):
         why += f" The disk at {named(old)} is an old copy."
+    if copies := [r for r in holders if r.copied and r not in old]:
+        why += f" The folder at {named(copies)} is a copy, and may be old."
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
     if faulty := [r for r in down if r not in silent]:
@@ -257,7 +274,7 @@ def _without_quorum(
             f" A restarted replica cannot tell whether its disk is old, so it waits for {QUORUM} recovered "
             f"others, or for all {REPLICAS}. Start {named(silent)}; an empty folder will do for a lost disk."
         )
-    if len([r for r in holders if r not in old]) >= QUORUM:
+    if len([r for r in holders if r not in (*old, *copies)]) >= QUORUM:
         why += ' If that cannot be done, read "Attesting" in docs/recovery.md.'
     return why, start, False
 

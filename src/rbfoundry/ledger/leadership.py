@@ -32,6 +32,7 @@ class Follower(msgspec.Struct):
     """For how long it has lacked entries, and synced none."""
     room: Room = Room.BULK
     behind: bool = False
+    fit: bool = False
     due: bool = True
     """It gets an Append even if there are no entries for it."""
 
@@ -41,6 +42,8 @@ class Leadership:
         """Call this with the view's opening entry last in `log`. `voters` gives each voter's life."""
         self._log = log
         self.opening = log.last.op
+        self.caretaker = False
+        """It has much saved log to apply, so it serves nobody, and leads only until it has an heir."""
         self.beat = 0
         self.followers = {
             other: Follower(self.opening, voters.get(other), vouched=cold)
@@ -61,7 +64,7 @@ class Leadership:
         if ack.header.standing is Standing.DOUBTFUL:
             return
         follower.quiet_ticks = 0
-        follower.room, follower.behind = ack.room, ack.behind
+        follower.room, follower.behind, follower.fit = ack.room, ack.behind, ack.fit
         if ack.synced > follower.synced:
             follower.synced, follower.stalled_ticks = ack.synced, 0
         if ack.header.standing is Standing.RECOVERED:
@@ -107,6 +110,16 @@ class Leadership:
     def has_support(self, patience: int) -> bool:
         """Whether enough followers are in touch, and have recovered or can."""
         return 1 + sum(f.quiet_ticks < patience for f in self.followers.values()) >= QUORUM
+
+    def in_touch(self, patience: int) -> list[int]:
+        return [i for i, f in self.followers.items() if f.standing is not None and f.quiet_ticks < patience]
+
+    def has_heir(self, patience: int) -> bool:
+        """Whether a follower that is fit to lead could win the next election."""
+        holding = (f for f in self.followers.values() if f.synced >= self._log.last.op)
+        return bool(self.committed()) and any(
+            f.fit and f.standing is Standing.RECOVERED and f.quiet_ticks < patience for f in holding
+        )
 
     def useless(self, quiet: int, stalled: int) -> list[int]:
         """The followers that have been silent, or have saved nothing of what they lack, for so many ticks."""

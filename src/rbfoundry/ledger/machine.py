@@ -28,6 +28,9 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
+A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
+holds that, the same life goes on (`resume`). To the others it was only paused.
+
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
 the leader's, and copies the leader's state first. So a log that ends in a view goes with the basis of that
@@ -48,7 +51,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger import election
 from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, DiskUnusable, Entry, Identity
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, DiskUnusable, Entry, Identity, Position
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
 from rbfoundry.ledger.space import Room
@@ -56,6 +59,7 @@ from rbfoundry.ledger.timing import (
     DEFER_TICKS,
     GIVE_UP_TICKS,
     HEARTBEAT_TICKS,
+    IN_TOUCH_TICKS,
     LEAST_PATIENCE_TICKS,
     LEFT_TICKS,
     PATIENCE_TICKS,
@@ -68,11 +72,15 @@ class Lag(enum.IntEnum):
 
     LITTLE = enum.auto()
     SOME = enum.auto()
-    """As a leader it could answer nobody for a while, so it does not stand."""
+    """As a leader it could answer nobody for a while, so it stands only to hand its log on."""
     MUCH = enum.auto()
     """It tells the leader, which holds bulk back if three say so."""
     HOPELESS = enum.auto()
     """Copying the leader's state would be quicker."""
+
+
+class Readmitted(Exception):
+    """The disk has moved to a new era. This life ends, and the next recovers there as after any restart."""
 
 
 class Machine:
@@ -108,6 +116,9 @@ class Machine:
         """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
         self._left_at: int | None = None
+        self._invited: Identity | None = None
+        self._durable = self.log.base
+        """What the log had synced when messages last left."""
         # These belong to the current view.
         self._voted_for: int | None = None
         """The life of the candidate that has this replica's vote."""
@@ -132,6 +143,11 @@ class Machine:
         return min(self._matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
+    def serving(self) -> Leadership | None:
+        """Its leadership, if it takes commands and queries."""
+        return None if self.leadership is None or self.leadership.caretaker else self.leadership
+
+    @property
     def diverged(self) -> bool:
         """This view's leader has another basis, so this state must be replaced by a copy of its."""
         return self._leaders_basis not in (None, self.basis)
@@ -142,6 +158,20 @@ class Machine:
         return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
 
     # Inputs
+
+    def resume(self, earlier: "Machine") -> None:
+        """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
+        synced, meta = earlier._durable, earlier.disk.meta
+        if (
+            earlier.standing is Standing.RECOVERED
+            and (self.disk.meta.identity, self.disk.meta.blank) == (meta.identity, False)
+            and self.view >= meta.view
+            and (synced.op <= self.commit or self.log.view_at(synced.op) == synced.view)
+        ):
+            self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
+            self._durable = synced
+            self._outbox.clear()
+            self._probe_all()
 
     def receive(self, message: Message) -> None:
         if message.header.sender == self.index or not self._note_claims(message):
@@ -172,7 +202,9 @@ class Machine:
             self.leadership.tick()
             if self._now % HEARTBEAT_TICKS == 0:
                 self.leadership.call_roll()
-            if not self.leadership.has_support(GIVE_UP_TICKS):
+            self.leadership.caretaker &= self.lag > Lag.LITTLE
+            relieved = self.leadership.caretaker and self.leadership.has_heir(IN_TOUCH_TICKS)
+            if relieved or not self.leadership.has_support(GIVE_UP_TICKS):
                 self._give_up()
         elif self._leaderless():
             if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
@@ -213,21 +245,29 @@ class Machine:
 
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
-        meta, last = self.disk.meta, self.log.last
-        if meta.blank or (current := meta.identity) is None or not _supersedes(identity, current):
-            raise ValueError(f"cannot attest a blank disk, or move a disk from {meta.identity} to {identity}")
-        self.disk.save(
-            replace(meta, identity=identity, attested_at=last, oldest_era=meta.oldest_era_at(last))
-        )
+        self.invite(identity)
+        self._move_to(identity)
         self._enter(self.view)
         self.standing = Standing.RECOVERED
         self._give_up()
+
+    def invite(self, identity: Identity) -> None:
+        """Spare this disk when three others are attested into that era. It then recovers from them."""
+        meta = self.disk.meta
+        if meta.blank or (current := meta.identity) is None or not _supersedes(identity, current):
+            raise ValueError(f"cannot attest a blank disk, or move a disk from {meta.identity} to {identity}")
+        self._invited = identity
+
+    def _move_to(self, era: Identity) -> None:
+        meta, last = self.disk.meta, self.log.last
+        self.disk.save(replace(meta, identity=era, attested_at=last, oldest_era=meta.oldest_era_at(last)))
 
     # Output
 
     def flush(self) -> list[tuple[int, Message]]:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
         synced = self.held
+        self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
         if self.standing is Standing.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
@@ -294,7 +334,7 @@ class Machine:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
                 return
             defer = self._now - self._search_at < DEFER_TICKS
-            if self.lag is Lag.LITTLE and election.should_stand(own, reports, defer=defer):
+            if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
             elif election.should_start_cold(own, reports):
                 self._stand(reports, cold=True)
@@ -325,6 +365,9 @@ class Machine:
             self.disk.save(replace(self.disk.meta, identity=agreed))
         elif agreed.origin != own.origin:
             raise DiskUnusable(f"it belongs to ledger {own.origin}, and three others to {agreed.origin}")
+        elif agreed == self._invited and _supersedes(agreed, own):
+            self._move_to(agreed)
+            raise Readmitted
         elif agreed.era >= own.era:
             raise DiskUnusable(f"it was fenced when an operator attested the others (era {agreed.era})")
 
@@ -374,6 +417,7 @@ class Machine:
         self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.life for voter, vote in campaign.votes.items()}
         self.leadership = Leadership(self.index, self.log, voters, cold=campaign.cold)
+        self.leadership.caretaker = self.lag > Lag.LITTLE
         self.leader = self.index
         self.standing = max(self.standing, Standing.CATCHING_UP)
         self._target = self.log.last.op
@@ -468,7 +512,7 @@ class Machine:
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         self._acknowledged = self.held
         condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, *condition)
+        ack = Ack(self._header(), beat, self._acknowledged, resend_from, *condition, self.lag is Lag.LITTLE)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages
@@ -482,7 +526,8 @@ class Machine:
         )
 
     def _report(self, to_life: int) -> Report:
-        return Report(self._header(), to_life, self.log.last, self.disk.meta.blank, self._leaderless())
+        condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
+        return Report(self._header(), to_life, self.log.last, *condition)
 
     def _probe_all(self) -> None:
         self._broadcast(Probe(self._header(), returned=False))

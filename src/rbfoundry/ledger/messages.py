@@ -50,6 +50,8 @@ class Report(_Message, frozen=True):
     last: Position
     blank: bool
     leaderless: bool
+    fit: bool = True
+    """The sender has so little saved log to apply that it could lead at once."""
 
 
 class Elect(_Message, frozen=True):
@@ -95,6 +97,7 @@ class Ack(_Message, frozen=True):
     """The sender has much saved log still to apply."""
     commit: int = 0
     """From one that must copy the leader's state. The leader's must get this far first."""
+    fit: bool = True
 
 
 Message = Probe | Report | Elect | Vote | Append | Ack

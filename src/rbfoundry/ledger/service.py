@@ -112,9 +112,9 @@ class Service:
         read.waiting = None
 
     def _current_leadership(self) -> Leadership | None:
-        if self._leadership is not self.machine.leadership:
+        if self._leadership is not self.machine.serving:
             self.dismiss()
-            self._leadership = self.machine.leadership
+            self._leadership = self.machine.serving
         return self._leadership
 
     def dismiss(self) -> None:

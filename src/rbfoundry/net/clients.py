@@ -35,6 +35,12 @@ class CatalogClient:
     async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
         return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
 
+    async def peek(self, query: Query[R], timeout: float) -> list[R]:
+        """The answers of the replicas in reach, which may be old."""
+        return [
+            decode(answer, result_type(query)) for answer in await self.ledger.peek(encode(query), timeout)
+        ]
+
 
 async def _outcome(call: Awaitable[bytes], message: Command[R] | Query[R]) -> R:
     try:

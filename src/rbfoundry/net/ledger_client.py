@@ -12,7 +12,7 @@ import os
 import shlex
 from collections.abc import Callable, Sequence
 
-import msgspec
+from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
@@ -101,14 +101,21 @@ class LedgerClient:
 
         return await self._call(request, self._room, timeout, wait)
 
+    async def peek(self, query: bytes, timeout: float) -> list[bytes]:
+        """What each replica in reach would answer from its own state. It needs no quorum, and may be old."""
+
+        async def ask(channel: Channel) -> list[bytes]:
+            with contextlib.suppress(Unreachable, Refused, Rejected):
+                outcome: Outcome = await channel.call(wire.Peek(query), Outcome, timeout)
+                return [outcome.unwrap()]
+            return []
+
+        return list(itertools.chain(*await asyncio.gather(*map(ask, self.channels))))
+
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
         statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
-        for follower in list(statuses):
-            if follower.follows is not None and statuses[follower.follows - 1].state == "unreachable":
-                hidden = statuses[follower.follows - 1]
-                statuses[hidden.number - 1] = await self._inspect_through(follower, hidden, timeout)
-                break
+        await self._inspect_hidden(statuses, timeout)
         health = assess(statuses, self._options)
         health.warnings.extend(filter(None, [self._credentials.expiry_warning()]))
         return health
@@ -299,19 +306,33 @@ class LedgerClient:
         await asyncio.sleep(WATCH_SECONDS / 4)
         return named
 
-    async def _inspect_through(
-        self, follower: ReplicaStatus, leader: ReplicaStatus, timeout: float
-    ) -> ReplicaStatus:
-        asked = wire.PassOn(wire.Inspect())
-        with contextlib.suppress(Unreachable, Refused):  # A Redirect is refused as the wrong reply.
-            status: ReplicaStatus = await self.channels[follower.number - 1].call(
-                asked, ReplicaStatus, timeout
+    async def _inspect_hidden(self, statuses: list[ReplicaStatus], timeout: float) -> None:
+        """Fill in those that do not answer from here: a leader through a follower, and others through it."""
+
+        def is_hidden(number: int | None) -> bool:
+            return number is not None and statuses[number - 1].state == "unreachable"
+
+        async def ask(via: int, request: wire.Inspect | wire.PassOn, number: int) -> None:
+            hidden = statuses[number - 1]
+            with contextlib.suppress(Unreachable, Refused):  # A Redirect is refused as the wrong reply.
+                status: ReplicaStatus = await self.channels[via - 1].call(request, ReplicaStatus, timeout)
+                if status.number == number:
+                    detour = f"it is reached from here only through replica {via} ({hidden.problem})"
+                    problem = "; ".join(filter(None, (detour, status.problem)))
+                    statuses[number - 1] = replace(status, address=hidden.address, problem=problem)
+
+        follower = next((status for status in statuses if is_hidden(status.follows)), None)
+        if follower is not None and follower.follows is not None:
+            await ask(follower.number, wire.PassOn(wire.Inspect()), follower.follows)
+        await asyncio.gather(
+            *(
+                ask(follower.number, wire.PassOn(wire.Inspect(number - 1)), number)
+                if follower is not None and follower.follows == leader.number
+                else ask(leader.number, wire.Inspect(number - 1), number)
+                for leader in statuses
+                for number in filter(is_hidden, leader.hears)
             )
-            if status.number == leader.number:
-                detour = f"it is reached from here only through replica {follower.number} ({leader.problem})"
-                problem = "; ".join(filter(None, (detour, status.problem)))
-                return msgspec.structs.replace(status, address=leader.address, problem=problem)
-        return leader
+        )
 
     async def _inspect(self, index: int, timeout: float) -> ReplicaStatus:
         channel = self.channels[index]
@@ -323,9 +344,8 @@ class LedgerClient:
             status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
         if status.life:
             self._restarts[index].heard(status.life)
-        return msgspec.structs.replace(
-            status, address=str(channel.address), restarts=self._restarts[index].recent
-        )
+        restarts = max(status.restarts, self._restarts[index].recent)
+        return replace(status, address=str(channel.address), restarts=restarts)
 
 
 async def _locate(channel: Channel, timeout: float, suspect: int | None = None) -> wire.Redirect | None:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from rbfoundry.ledger.disk import Identity, Position
+from rbfoundry.ledger.disk import REPLICAS, Identity, Position
 from rbfoundry.ledger.messages import Message
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net.credentials import Role
@@ -35,6 +35,12 @@ class Query(_Wire, frozen=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 
 
+class Peek(_Wire, frozen=True):
+    """A query of what one replica has applied, which may be old. Answered with an Outcome."""
+
+    payload: bytes
+
+
 class Locate(_Wire, frozen=True):
     """Answered with a Redirect, which may name the replica itself."""
 
@@ -48,6 +54,9 @@ class Redirect(_Wire, frozen=True):
 
 class Inspect(_Wire, frozen=True):
     """Answered with a ReplicaStatus."""
+
+    peer: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)] | None = None
+    """The replica is to ask this one, and pass its answer back."""
 
 
 class PassOn(_Wire, frozen=True):
@@ -65,6 +74,13 @@ class Passed(_Wire, frozen=True):
 
 class Attest(_Wire, frozen=True):
     """From an operator. Answered with a ReplicaStatus."""
+
+    life: int
+    identity: Identity
+
+
+class Invite(_Wire, frozen=True):
+    """From an operator, to a further disk that is to join the attested. Answered with a ReplicaStatus."""
 
     life: int
     identity: Identity
@@ -94,4 +110,6 @@ class Fetch(_Wire, frozen=True):
 
 
 Answer = Outcome | Redirect
-Request = Message | Submit | Query | Locate | Inspect | PassOn | Passed | Attest | Borrow | Fetch
+Request = (
+    Message | Submit | Query | Peek | Locate | Inspect | PassOn | Passed | Attest | Invite | Borrow | Fetch
+)

@@ -39,7 +39,8 @@ PATIENCE_SECONDS = 30.0
 async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
     """Restart the ledger on these replicas, whose disks the operator knows to be current. Fences the rest.
 
-    Returns those that were attested.
+    The three with the latest logs are attested, since any three can elect a leader. Further ones recover
+    from those. Returns all that were named.
     """
     if len(set(numbers)) < QUORUM or not all(1 <= number <= REPLICAS for number in numbers):
         raise InputError(f"replicas {sorted(numbers)}: expected {QUORUM} or more of 1 to {REPLICAS}")
@@ -47,11 +48,13 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
     _require_no_way_back(replicas)
     chosen = [replicas[number - 1] for number in sorted(set(numbers))]
     current = _require_attestable(chosen, replicas)
-    chosen = _safe_to_attest(chosen, replicas, current.origin)
+    _require_nothing_later(chosen, replicas, current.origin)
+    _require_three_originals(chosen, replicas)
+    ranked = sorted(chosen, key=lambda replica: replica.last, reverse=True)
     identity = Identity(current.origin, current.era + 1, secrets.randbits(32))
     try:
-        for replica in chosen:
-            request = wire.Attest(replica.life, identity)
+        for replica in (*ranked[QUORUM:], *ranked[:QUORUM]):
+            request = (wire.Attest if replica in ranked[:QUORUM] else wire.Invite)(replica.life, identity)
             await client.channels[replica.number - 1].call(request, ReplicaStatus, PATIENCE_SECONDS)
     except (Unreachable, Refused) as error:
         raise LedgerUnavailable(f"the attestation was cut short, so run it again: {error}") from error
@@ -83,35 +86,50 @@ def _require_attestable(chosen: list[ReplicaStatus], replicas: list[ReplicaStatu
                 f"{refusal}: an earlier attestation fenced its disk, and the ledger has gone on since. "
                 "Start the replicas whose disks it went on with"
             )
-        if replica in gone_back(replicas):
-            raise InputError(
-                f"{refusal}: its disk is an old copy, since the others have heard later news from it"
-            )
     if current is None:
         raise InputError("no replica holds a ledger")
     return current
 
 
-def _safe_to_attest(
-    chosen: list[ReplicaStatus], replicas: list[ReplicaStatus], origin: str
-) -> list[ReplicaStatus]:
+def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus], origin: str) -> None:
     """The operator's word cannot be checked in general, but nothing that a running replica holds is given up.
 
-    A replica that has restarted does not know which of its entries are saved, so every one counts. Any three
-    attested replicas can elect a leader, so at most two of them may lack the latest log.
+    A replica that has restarted does not know which of its entries are saved, so every one counts.
     """
     latest = max(replica.last for replica in chosen)
     era = min(replica.identity.era for replica in chosen if replica.identity)
     for replica in replicas:
         identity = replica.identity
-        if identity and identity.origin == origin and identity.era >= era and replica.last > latest:
+        if not (identity and identity.origin == origin and identity.era >= era):
+            continue
+        if replica.last > latest:
             raise InputError(
                 f"those disks may not be current: their logs end at entry {latest.op} of view {latest.view}, "
                 f"and replica {replica.number} holds entry {replica.head} of view {replica.head_view}. "
                 "Bring it back, or include it in the attestation"
             )
-    ranked = sorted(chosen, key=lambda replica: replica.last, reverse=True)
-    return ranked[: sum(replica.last == latest for replica in ranked) + QUORUM - 1]
+        if replica.saved_seen > latest.op:
+            raise InputError(
+                f"those disks are not current: their logs end at entry {latest.op}, and replica "
+                f"{replica.number} was told that entry {replica.saved_seen} is saved. "
+                "Bring back a replica that holds it"
+            )
+
+
+def _require_three_originals(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus]) -> None:
+    """Three current disks hold every saved entry between them. A further one may be old."""
+    old = [replica for replica in chosen if replica in gone_back(replicas)]
+    copies = [replica for replica in chosen if replica.copied and replica not in old]
+    if len(chosen) - len(old) < QUORUM:
+        raise InputError(
+            f"{named(old)} cannot be attested: the disk there is an old copy, since the others have heard "
+            "later news from it"
+        )
+    if len(chosen) - len(old) - len(copies) < QUORUM:
+        raise InputError(
+            f"those disks may not be current: the folder at {named(copies)} is a copy, and may be old. "
+            "Put the original back, or start the missing replicas"
+        )
 
 
 async def back_up(client: LedgerClient, destination: Path) -> int:
@@ -152,7 +170,7 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
 
 async def _copy(channel: Channel, saved: int, folder: Path) -> int:
     loan: wire.Loan = await channel.call(wire.Borrow(saved, FORMAT_VERSION), wire.Loan, TRANSFER_SECONDS)
-    label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False))
+    label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False), home=layout.NOWHERE)
     layout.state_folder(folder, label).mkdir()
     await download(channel, loan, layout.state_folder(folder, label))
     layout.write_floor(folder, loan.position.op)

@@ -61,7 +61,9 @@ class Life:
         addresses: Sequence[Address],
         credentials: Credentials,
         application: Application,
+        stopped: Machine | None = None,
     ) -> None:
+        """`stopped` is the machine of the life before, if a disk error ended that."""
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
@@ -70,6 +72,8 @@ class Life:
         state = State(volume.table, application)
         self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op, time.time_ns() // 1000)
         self.machine.basis = basis(volume.table)
+        if stopped is not None:
+            self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
         self.lender = Lender(volume)
         self._measure_space()
@@ -121,17 +125,27 @@ class Life:
 
             return await self._serve(begin)
 
+    def peek(self, peek: wire.Peek, role: Role) -> Outcome:
+        if not self._ended:
+            with self._step():
+                result = self._service.state.query(peek.payload, role)
+                return result if isinstance(result, Outcome) else Outcome(result.answer)
+        raise Refused("the replica's disk failed")
+
     async def locate(self, suspect: int | None = None) -> wire.Redirect:
         until = time.monotonic() + HOLD_SECONDS
         while self._leader in (None, suspect) and (left := until - time.monotonic()) > 0:
             await asyncio.wait([self.leader_changed], timeout=left)
         return self._redirect()
 
-    def attest(self, attest: wire.Attest) -> None:
+    def attest(self, attest: wire.Attest | wire.Invite) -> None:
         if attest.life != self.machine.life or self._ended:
             raise Refused("the replica restarted while it was being attested")
         with self._step():
             try:
+                if isinstance(attest, wire.Invite):
+                    self.machine.invite(attest.identity)
+                    return
                 self.machine.attest(attest.identity)
                 _log.warning("replica %d was attested into %s", self.machine.index + 1, attest.identity)
                 return
@@ -179,10 +193,13 @@ class Life:
             format=FORMAT_VERSION,
             follows=None if machine.leader is None else machine.leader + 1,
             serving=leading is not None
+            and not leading.caretaker
             and machine.commit >= leading.opening
             and leading.has_support(PATIENCE_TICKS),
             useless=tuple(i + 1 for i in leading.useless(GIVE_UP_TICKS, STALLED_TICKS)) if leading else (),
             oldest_era=meta.oldest_era_at(machine.log.last),
+            copied=self._volume.copied,
+            hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 
     async def close(self) -> None:
@@ -237,6 +254,8 @@ class Life:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
             self._volume.note_commit(machine.commit)
+            if self._volume.copied and machine.standing is Standing.RECOVERED:
+                self._volume.settle()
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
             if messages:
                 self._loop.call_soon(self._apply)
@@ -244,8 +263,9 @@ class Life:
                 self._apply()
         except Exception as error:
             self.fail(error)
-        in_touch = machine.leadership is None or machine.leadership.has_support(IN_TOUCH_TICKS)
-        if (leader := machine.leader if in_touch else None) != self._leader:
+        leading = machine.leadership
+        named = leading is None or (leading.has_support(IN_TOUCH_TICKS) and not leading.caretaker)
+        if (leader := machine.leader if named else None) != self._leader:
             self._leader = leader
             self.leader_changed.set_result(None)
             self.leader_changed = self._loop.create_future()

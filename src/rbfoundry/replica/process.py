@@ -7,6 +7,7 @@ and rebuilt from the others, and a full or failing one is tried again until it w
 import asyncio
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import shutil
@@ -26,7 +27,8 @@ from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Appl
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
-from rbfoundry.ledger.messages import Standing
+from rbfoundry.ledger.machine import Machine, Readmitted
+from rbfoundry.ledger.messages import Append, Standing
 from rbfoundry.ledger.space import LAST_RESERVE_BYTES
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import Volume
@@ -38,6 +40,7 @@ from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life
 from rbfoundry.replica.relay import Relay
+from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
 
 RETRY_SECONDS = 1.0
@@ -61,14 +64,19 @@ class _Replica:
         self._folder = folder
         self.intake = Intake(application)
         self.relay = Relay(addresses, credentials)
+        self.starts = Starts(folder)
         self._surroundings = addresses, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
         self._superseded: str | None = None
+        self._replaced: str | None = None
+        self._stopped: Machine | None = None
+        """That of the life which a disk error ended."""
         self._senders: dict[Peer, int] = {}
         self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
+        self._saved_seen = 0
         self._before_fault: ReplicaStatus | None = None
         """What the disk held when the last life ended. An attestation must not overlook it."""
 
@@ -81,14 +89,16 @@ class _Replica:
                     aside = set_aside(self._folder, str(damage))
                     done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
-                    damage = self._before_fault = None
-                    self._views_seen = [0] * REPLICAS
+                    damage = self._before_fault = self._stopped = None
+                    self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
                 await self._one_life()
             except DiskUnusable as error:
                 if damage is not None or last_set_aside(self._folder) is not None:
                     await asyncio.sleep(RETRY_SECONDS)
                 damage = error
+            except Readmitted:
+                _log.warning("replica %d joins those that were attested", self._number)
             except Superseded as error:
                 _log.error("replica %d: %s. Stop one of the two", self._number, error)
                 self._superseded = f"{error}. Stop one of the two"
@@ -103,13 +113,34 @@ class _Replica:
     async def _one_life(self) -> None:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
+            self.starts.note()
             volume = held.enter_context(closing(Volume(self._folder)))
-            life = self._life = Life(self._number - 1, volume, *self._surroundings)
+            life = self._life = Life(self._number - 1, volume, *self._surroundings, self._stopped)
+            self._stopped = None
             try:
                 raise await asyncio.shield(life.failure)
+            except OSError:
+                self._stopped = life.machine
+                raise
             finally:
                 self._life, self._before_fault = None, life.status()
                 await life.close()
+
+    async def watch_place(self) -> None:
+        """Say so if the others find another process at this one's address, as it then hears nothing."""
+        index = self._number - 1
+        for other in itertools.cycle(other for other in range(REPLICAS) if other != index):
+            await asyncio.sleep(RETRY_SECONDS)
+            if (life := self._life) is None or life.machine.leader is not None:
+                self._replaced = None
+                continue
+            with contextlib.suppress(Refused):
+                found = await self.relay.inspect(other, index)
+                if found.number != self._number or found.life in (0, life.machine.life):
+                    self._replaced = None
+                elif life is self._life and self._replaced is None:
+                    self._replaced = f"another process has taken its place as replica {self._number}"
+                    _log.error("replica %d: %s. Stop one of the two", self._number, self._replaced)
 
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
@@ -135,7 +166,7 @@ class _Replica:
     def _status(self) -> ReplicaStatus:
         if self._superseded:
             return ReplicaStatus(self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION)
-        problems = []
+        problems = [self._replaced] if self._replaced else []
         if self._life is None and self._problem:
             problems.append(f"{self._problem}. It rejoins once the disk works")
         elif self._problem and (age := time.monotonic() - self._problem_at) < RECENT_SECONDS:
@@ -146,10 +177,12 @@ class _Replica:
             status = self._life.status()
         else:
             before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
-            status = replace(before, state="disk fault", problem=None, follows=None, serving=False)
+            status = replace(before, state="disk fault", problem=None, follows=None, serving=False, hears=())
         return replace(
             status,
             problem="; ".join(filter(None, (status.problem, *problems))) or None,
+            restarts=self.starts.recent,
+            saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),
         )
@@ -177,16 +210,18 @@ class _Replica:
     def handle(self, request: wire.Request, peer: Peer) -> object:
         life = self._life
         match request:
-            case wire.Submit() | wire.Query() if len(request.payload) > MAX_COMMAND_BYTES:
+            case wire.Submit() | wire.Query() | wire.Peek() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Submit():
                 return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None)
             case wire.Query():
                 return life.query(request, peer.role) if life else wire.Redirect(None)
+            case wire.Peek():
+                return self._allow(peer, Role.COORDINATOR).peek(request, peer.role)
             case wire.Locate():
                 return life.locate(request.suspect) if life else wire.Redirect(None)
             case wire.Inspect():
-                return self._status()
+                return self._status() if request.peer is None else self.relay.inspect(request.peer)
             case wire.PassOn():
                 return (
                     self.relay.pass_on(life, wire.Passed(request.call, peer.role))
@@ -197,7 +232,7 @@ class _Replica:
                 return self.handle(request.call, Peer(request.role))
             case wire.Passed():
                 raise Refused(f"a {peer.role} may not speak for another role")
-            case wire.Attest():
+            case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
             case wire.Borrow():
@@ -212,6 +247,8 @@ class _Replica:
             header = request.header
             if header.standing is Standing.RECOVERED and header.identity == life.machine.disk.meta.identity:
                 self._views_seen[header.sender] = header.view
+                if isinstance(request, Append):
+                    self._saved_seen = max(self._saved_seen, request.commit)
             life.receive(request)
         return None
 
@@ -248,7 +285,7 @@ def run_replica(
 
     async def main() -> None:
         await server.start(listener or listen_as(addresses[number - 1]))
-        living = asyncio.create_task(replica.live())
+        living, watching = asyncio.create_task(replica.live()), asyncio.create_task(replica.watch_place())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
         with (
@@ -258,6 +295,8 @@ def run_replica(
             contextlib.suppress(asyncio.CancelledError),
         ):
             await living
+        watching.cancel()
+        replica.starts.close()
 
     allow_many_files()
     serve_metrics(metrics, replica.samples)

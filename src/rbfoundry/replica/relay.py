@@ -1,15 +1,15 @@
-"""Passing a call on to the leader, for a client that cannot reach it."""
+"""Passing a call on to another replica, for a client that cannot reach it."""
 
 import asyncio
 from collections.abc import Sequence
 from typing import Any
 
 from rbfoundry.ledger.health import ReplicaStatus
-from rbfoundry.ledger.timing import ATTEMPT_SECONDS, SILENT_SECONDS
+from rbfoundry.ledger.timing import ATTEMPT_SECONDS, INSPECT_SECONDS, SILENT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.transport import Channel, Unreachable
+from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.life import Life
 
 
@@ -36,6 +36,13 @@ class Relay:
             return wire.Redirect(None)
         finally:
             calling.cancel()
+
+    async def inspect(self, index: int, peer: int | None = None) -> ReplicaStatus:
+        """The status of a replica, or that of whatever it finds at a `peer`'s address."""
+        try:
+            return await self._channels[index].call(wire.Inspect(peer), ReplicaStatus, INSPECT_SECONDS)
+        except Unreachable as error:
+            raise Refused(str(error)) from error
 
     def close(self) -> None:
         for channel in self._channels:

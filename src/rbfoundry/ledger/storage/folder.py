@@ -23,6 +23,8 @@ from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
+SEAL_FILE = "seal"
+NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
 _REASON_FILE = "reason.txt"
@@ -39,6 +41,8 @@ class Label(msgspec.Struct, frozen=True):
     meta: Meta = Meta()
     state: int = 0
     """Numbers the folder that holds the application's state. Installing a snapshot raises it."""
+    home: str | None = None
+    """The `fingerprint` of the folder in which this disk was last known to be current, or NOWHERE."""
 
 
 class _Version(msgspec.Struct):
@@ -58,7 +62,8 @@ def floor_record(op: int) -> bytes:
     return with_checksum(b"%020d" % op)
 
 
-def read_floor(folder: Path, label: Label) -> int:
+def read_floor(folder: Path, label: Label) -> int | None:
+    """None if it is not known."""
     try:
         stored = (folder / FLOOR_FILE).read_bytes()
     except FileNotFoundError:
@@ -66,12 +71,24 @@ def read_floor(folder: Path, label: Label) -> int:
     if (content := checked(stored)) is not None and content.isdigit():
         return int(content)
     if label.format <= 3 and not stored.strip(b"\0"):  # Those began it empty, and never synced it.
-        return 0
+        return None
     raise DiskUnusable(f"its {FLOOR_FILE} file fails its checksum")
 
 
 def write_floor(folder: Path, op: int) -> None:
     write_file(folder / FLOOR_FILE, floor_record(op))
+
+
+def fingerprint(folder: Path) -> str:
+    """What no copy of the files keeps, though an image of the whole disk does.
+
+    A new file may get an old one's inode, but not its time of change. A copy that replaces only the files
+    that differ, as rsync does, leaves the seal and gives `floor` another inode.
+    """
+    try:
+        return f"{(folder / SEAL_FILE).stat().st_ctime_ns}-{(folder / FLOOR_FILE).stat().st_ino}"
+    except FileNotFoundError:
+        return ""
 
 
 def read_label(folder: Path) -> Label | None:
@@ -115,7 +132,7 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    return files_named(folder, META_FILE, FLOOR_FILE, LOG_FILES, STATE_FOLDERS)
+    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, LOG_FILES, STATE_FOLDERS)
 
 
 def files_named(folder: Path, *patterns: str) -> list[Path]:
@@ -165,13 +182,19 @@ def new_origin() -> str:
     return os.urandom(8).hex()
 
 
-def origin_of(data: Path) -> str:
-    """That of the ledger which most of the folders under `data` belong to. Empty if none can be read."""
-    origins = []
+def labels_of(data: Path) -> list[Label]:
+    """Those that can be read, of the folders under `data`."""
+    labels: list[Label] = []
     for folder in replica_folders(data):
         with contextlib.suppress(DiskUnusable, InputError, OSError):
-            if (label := read_label(folder)) and label.meta.identity and not label.meta.blank:
-                origins.append(label.meta.identity.origin)
+            labels += filter(None, [read_label(folder)])
+    return labels
+
+
+def origin_of(data: Path) -> str:
+    """That of the ledger which most of the folders under `data` belong to. Empty if none can be read."""
+    metas = (label.meta for label in labels_of(data))
+    origins = [meta.identity.origin for meta in metas if meta.identity and not meta.blank]
     return max(origins, key=origins.count, default="")
 
 

@@ -13,6 +13,7 @@ import bisect
 import errno
 import mmap
 import os
+import re
 import struct
 import zlib
 from array import array
@@ -27,6 +28,7 @@ SEGMENT_BYTES = 8 << 20
 _CHECKSUM = struct.Struct("!I")
 _FIELDS = struct.Struct("!IQQ")  # body bytes, view, op
 _HEADER_BYTES = _CHECKSUM.size + _FIELDS.size
+_LIKE_A_HEADER = re.compile(rb"(?=.{8}\0{4}.{4}\0{3}(?!\0{5}))", re.DOTALL)
 
 
 def _record(position: Position, body: bytes) -> bytes:
@@ -34,7 +36,7 @@ def _record(position: Position, body: bytes) -> bytes:
     return _CHECKSUM.pack(zlib.crc32(body, zlib.crc32(fields))) + fields + body
 
 
-def _records(content: bytes) -> Iterator[tuple[Position, memoryview]]:
+def _records(content: bytes | memoryview) -> Iterator[tuple[Position, memoryview]]:
     """The records up to the first that is damaged or cut short."""
     rest = memoryview(content)
     while len(rest) >= _HEADER_BYTES:
@@ -44,6 +46,17 @@ def _records(content: bytes) -> Iterator[tuple[Position, memoryview]]:
             return
         yield Position(view, op), rest[_HEADER_BYTES:end]
         rest = rest[end:]
+
+
+def _last_sound_op(path: Path) -> int:
+    """Looks past damage too."""
+    content, op, offset = memoryview(path.read_bytes()), 0, 0
+    while found := _LIKE_A_HEADER.search(content, offset):
+        offset = found.start()
+        for position, body in _records(content[offset:]):
+            op, offset = max(op, position.op), offset + _HEADER_BYTES + len(body)
+        offset += 1
+    return op
 
 
 class _Segment:
@@ -121,8 +134,11 @@ class SyncJob:
 
 
 class SegmentLog:
-    def __init__(self, folder: Path, applied: Position, floor: int) -> None:
-        """Open the log that goes with a state at `applied`. Ops up to `floor` were certainly synced."""
+    def __init__(self, folder: Path, applied: Position, floor: int | None) -> None:
+        """Open the log that goes with a state at `applied`. Ops up to `floor` were certainly synced.
+
+        Without a floor, only the log's end may be torn: a bad record before a sound one is damage.
+        """
         self._folder = folder
         self._segments: list[_Segment] = []
         self._generation = 0
@@ -136,7 +152,7 @@ class SegmentLog:
         self.synced = self.last.op
         self.fit(applied)
 
-    def _load(self, applied: Position, floor: int) -> None:
+    def _load(self, applied: Position, floor: int | None) -> None:
         """Find the chain that continues the state. Nothing is changed until it has proved long enough."""
         paths = files_named(self._folder, LOG_FILES)
         chain = self._segments
@@ -151,8 +167,10 @@ class SegmentLog:
         if chain:
             self.base, self.last = chain[0].base, chain[-1].last
         reached = self.last.op if self.view_at(applied.op) == applied.view else applied.op
-        if reached < floor:
-            raise DiskUnusable(f"its log is readable up to entry {reached}, but held {floor} entries")
+        held = max(map(_last_sound_op, paths), default=0) if floor is None else floor
+        if reached < held:
+            raise DiskUnusable(f"its log is readable up to entry {reached}, but held {held} entries")
+        floor = floor or 0
         for path in set(paths) - {segment.path for segment in chain}:
             path.unlink()
         for segment in chain:

@@ -50,7 +50,8 @@ class Volume:
                 raise DiskUnusable(f"its {layout.META_FILE} file is missing")
             layout.write_floor(folder, 0)
             label = layout.Label()
-        self._floor = layout.read_floor(folder, label)
+        floor = layout.read_floor(folder, label)
+        self._floor = floor or 0
         self._relabel(label)  # Its last sync may have failed, and left it in the page cache alone.
 
         self.table = RocksTable(layout.state_folder(folder, label))
@@ -58,13 +59,16 @@ class Volume:
         self._scrub_from = self.table.verify(b"", VERIFIED_AT_OPEN)
         self._scrubbed_copy: RocksTable | None = None
         applied = applied_position(self.table)
-        self.log = SegmentLog(folder, applied, self._floor)
+        self.log = SegmentLog(folder, applied, floor)
         undo.callback(self.log.close)
         if label.format != FORMAT_VERSION:  # From now on an earlier release refuses the folder.
             note_upgrade(self.table, label.format)
             self.table.flush(wait=True)
             layout.write_floor(folder, self._floor)
             self._relabel(replace(label, format=FORMAT_VERSION))
+        self.copied = label.home not in (None, layout.fingerprint(folder))
+        if label.home is None:
+            self.settle()
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
@@ -80,6 +84,13 @@ class Volume:
 
     def save(self, meta: Meta) -> None:
         self._relabel(replace(self._label, meta=meta))
+
+    def settle(self) -> None:
+        """Take this folder for the original from now on."""
+        (seal := self.folder / layout.SEAL_FILE).touch()
+        sync_path(seal)
+        self._relabel(replace(self._label, home=layout.fingerprint(self.folder)))
+        self.copied = False
 
     def note_commit(self, commit: int) -> None:
         """Record how long the log must be, so that a damaged one is not taken for one that a crash cut short.
