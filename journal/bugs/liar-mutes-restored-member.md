@@ -1,6 +1,6 @@
 # One liar's report keeps a member that was put back from being heard
 
-Status: open
+Status: fixed
 
 Rank 2: later lines reach nobody, after a rare trigger. Found by reading the fix of [restored-member-is-mute](restored-member-is-mute.md).
 Shown in simulated time only.
@@ -11,9 +11,9 @@ Shown in simulated time only.
 files. A liar that kept its old keys has heard its report of that stream, and repeats it as its own. The member's next line reaches nobody else
 in 400 seconds. Without the liar's report it arrives.
 
-**Cause.** `Origin._to_be_had` in `machine/origin.py` takes the most that any one peer reports. The next value then names a slot that no correct peer
-can get, and `Order._awaited` holds the lane.
+**Cause.** The origin took the most that any one peer reported. Its next value then named a slot that no correct peer could get, and `Order._awaited` held
+the lane.
 
-**What might fix it.** Name only what more peers report than can lie.
+**Fix.** It names only what more peers report than can lie, and sends the rest again: see [restored-member-is-mute](restored-member-is-mute.md).
 
-**Test.** [test_put_back_beside_a_liar.py](../../tests/controller/test_put_back_beside_a_liar.py), expected to fail.
+**Test.** [test_put_back_beside_a_liar.py](../../tests/controller/test_put_back_beside_a_liar.py).

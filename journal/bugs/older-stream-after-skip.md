@@ -1,6 +1,6 @@
 # After a skip, a new member can get an origin's older line after a newer one
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in about one changing run in 1,500.
 
@@ -8,13 +8,15 @@ Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in
 the rest of that, and then gets a line from an earlier epoch. Both came as `replayed`, with the right versions. In three runs the older one
 came as a `delivery` with `late`, twice at a member that had been paused.
 
-**Cause.** Not established. A skip passes the value that names the streams before it, and the member then orders only those streams that it knows
-its peers to have pruned. The older line seems to come from one that it learns of later.
+On real processes with `--history 1`, members that had been there all along got hundreds of lines out of order.
 
-**What was tried.** Waiting for every known stream of the lane, up to its stable slots, did not cure it.
+**Cause.** A skip passes the value that names the streams before it. The member then waited for an earlier stream only as far as its peers had pruned it, and not
+for the rest that they still held. A restart also made it forget the skip.
 
-**Test.** `test_short_histories_break_no_promise_through_a_change` in [test_simulation.py](../../tests/controller/test_simulation.py). It names a seed, so
-it is not strict: a change to the controller may give that seed another story.
+**Fix.** After a skip, or a start that may follow one, a lane is delivered by the values' times until the member lags in only one of its streams
+(`Order._lagging_beside`). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. A
+line that was sent twice, and whose other slot was skipped, is `replayed` if it comes after a later one.
 
-**Seen since.** On real processes with `--history 1`, members that had been there all along got hundreds of lines out of order, and dozens as a `delivery`
-with `late`, from origins that had lost no disk. It may have another cause.
+**Tried.** Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
+
+**Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` in [test_catching_up.py](../../tests/controller/test_catching_up.py).

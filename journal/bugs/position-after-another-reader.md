@@ -1,14 +1,22 @@
 # A position from a lost disk is accepted once another reader has read the new one
 
-Status: open
+Status: fixed
 
 Rank 2. Found by reading the code, in the testing of controllers.
 
 **How it showed.** A disk is lost, and somebody runs the node without `--after`, as for a health check. The program's old position then counts in the
 new log, and it skips events.
 
-**Cause.** Positions are plain numbers that start again on each disk.
+**Cause.** Positions were the log's own numbers, which start again on each disk.
 
-**Fix.** None yet. A disk that is known to be new or old could start its positions above those of every earlier life.
+**Fix.** Whenever a member cannot rule out that its disk is new or old, the positions that it has not given out jump by a random amount of up to 2^40. That is
+so on an empty folder without `--first-start`, when a peer's mark shows the disk to be old, and when a reader comes without a position, unless all peers confirm a
+clean stop. A position in a gap is refused. One from a lost disk is accepted by chance once in 2^40 / N cases, after N events on the new disk.
 
-**Test.** `tests/controller/test_positions.py::test_a_position_stays_refused_after_another_reader_has_read_the_new_disk`, which is expected to fail.
+**Cost.** Such positions have 13 digits or more. A program that always passes its own still gets consecutive ones, and a member takes that position as proof that its
+disk is current. So a second program, with an older position of its own, can still refill an old disk whose age no mark shows.
+
+**Tried.** The clock was rejected as the source of the jump, since a controller without a battery starts at the same time after each boot.
+
+**Test.** `test_a_position_stays_refused_after_another_reader_has_read_the_new_disk` and the two after it in
+[test_positions.py](../../tests/controller/test_positions.py).

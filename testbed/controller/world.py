@@ -250,8 +250,8 @@ class Node(Party):
             for event in events:
                 self.events.append(machine.bookmark.offer(event))
                 self.event_times.append(self.world.now)
-                self.position = event.position
-                machine.bookmark.handle(event.position)
+                self.position = self.events[-1].position
+                machine.bookmark.handle(self.position)
 
 
 class _Connection:

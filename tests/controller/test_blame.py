@@ -8,7 +8,7 @@ import pytest
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.machine.wire import Again, encode
 from testbed.controller.groups import HEARSAY
-from tests.controller.epochs_rig import BRACHA, ONE
+from tests.controller.epochs_rig import BRACHA, ONE, RING, change
 from tests.controller.test_scenarios import A, C, group, stream, value
 
 
@@ -32,13 +32,17 @@ def test_junk_is_blamed_on_its_sender_only_where_no_correct_member_repeats_it(te
     assert [alarm.startswith("b has sent") for alarm in world["e"].alarms] == [names_the_sender]
 
 
-def test_a_first_start_after_a_lost_disk_is_refused_before_anything_is_delivered_again():
+@pytest.mark.parametrize("peers_restart", [False, True])
+def test_a_first_start_after_a_lost_disk_is_refused_before_anything_is_delivered_again(peers_restart):
     world = group(BRACHA, ONE, names="abcd")
     world["a"].broadcast(b"pulse")
     world.run(2)
     node = world["d"]
     node.crash()
     node.put_disk_back()
+    for peer in world.nodes[:3] if peers_restart else ():
+        peer.crash()
+        peer.start()
     node.start(first_start=True)
     with pytest.raises(RuntimeError, match="not a first start"):
         world.run(5)
@@ -46,3 +50,36 @@ def test_a_first_start_after_a_lost_disk_is_refused_before_anything_is_delivered
     node.start()
     world.run(5)
     assert [isinstance(event, Delivery) for event in node.events] == [True, False]
+
+
+def test_a_false_first_start_in_a_later_epoch_repeats_no_delivery_and_no_position():
+    world = group(BRACHA, ONE, names="abcd")
+    world["a"].broadcast(b"pulse")
+    world.run(2)
+    node = world["d"]
+    node.crash()
+    node.put_disk_back()
+    change(world, BRACHA, ONE, "abcd")
+    node.move()
+    node.start(first_start=True)
+    world.run(5)
+    assert [isinstance(event, Delivery) for event in node.events] == [True, False]
+    assert node.events[0].position != node.events[1].position
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a true first start would look the same")
+def test_a_false_first_start_repeats_nothing_though_every_peer_that_met_the_member_is_down():
+    world = group(RING, "crash:3", names="abcd")
+    world.partition(["cd"])
+    world["c"].crash()
+    world["c"].put_disk_back()
+    world["c"].start()
+    world["a"].broadcast(b"pulse")
+    world.run(5)
+    for name in "abd":
+        world[name].crash()
+    world["d"].put_disk_back()
+    world.partition([])
+    world["d"].start(first_start=True)
+    world.run(5)
+    assert [isinstance(event, Delivery) for event in world["d"].events] != [True, True]

@@ -192,6 +192,33 @@ def test_a_distant_member_does_not_chase_the_oldest_values_of_a_busy_origin():
     assert len(misses(world["d"])) <= 6
 
 
+def test_a_liar_that_asks_for_pruned_values_enlarges_the_history_only_by_what_is_lent():
+    world = World(0, source("bracha"), "byzantine:1", "abcd", Limits(SMALL, payload_bytes=50_000)).start()
+    tamper(world, lambda sender, receiver, section: [] if sender == "d" else [section])
+    repeat(world, 0.1, lambda: World.send(world, "d", "b", encode([Ask(stream("a"), 0, 1)])))
+    sizes = []
+    for number in range(1000):
+        world["a"].broadcast(b"%d" % number)
+        world.run(0.05)
+        sizes.append(sum(each.size for each in world["b"].machine.streams))
+    assert SMALL + 45_000 < max(sizes) < SMALL + 55_000
+    assert min(sizes[-200:]) <= SMALL + 1000
+
+
+@pytest.mark.parametrize("slow", ["to", "from"])
+def test_a_holder_is_not_charged_for_the_time_that_the_members_own_link_takes(slow):
+    world = group("bracha", "byzantine:1", "abcd", a=SMALL, b=SMALL)
+    world["c"].stop()
+    send(world, "d", range(800), 400)
+    world.uplinks = dict.fromkeys("abd", TWO_MBIT)
+    world["c"].start()
+    assert world.until(lambda: world["c"].events, step=0.01)
+    until, end = world.now + 30, slow == "to"
+    world.delay = lambda *link: max(until - world.now, 0.001) if link[end] == "c" else 0.001
+    assert world.until(has(world["c"], 799))
+    assert numbers(world["c"]) == list(range(800))
+
+
 # Values that few hold.
 
 
@@ -281,6 +308,37 @@ def test_a_skip_keeps_an_origins_streams_in_order(restarts):
     assert numbers(world["x"]) == sorted(numbers(world["x"]))
     assert numbers(world["x"])[:400] == list(range(400))
     assert all(isinstance(event, Delivery | Missed) for event in world["x"].events)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream(restarts):
+    world = group("ring", "crash:2", "abxy")
+    world["x"].stop()
+    send(world, "a", range(50))
+    world["a"].stop()
+    world["a"].start()
+    send(world, "a", range(50, 100))
+    world.run(3)
+    old, new = sorted(world["b"].machine.streams.by_origin["a"], key=lambda each: each.latest)
+
+    def delay_the_old(sender, receiver, section):
+        if receiver == "x" and isinstance(section, Report):
+            return [Report([(each, 10 * (each == new.id), taken) for each, _, taken in section.items])]
+        if receiver == "x" and isinstance(section, Witness):
+            return [section] * (section.stream == new.id and section.start >= 10)
+        return [section]
+
+    tamper(world, delay_the_old)
+    world["x"].start()
+    assert world.until(lambda: misses(world["x"]))
+    world.run(1)
+    if restarts:
+        world["x"].stop()
+        world["x"].start()
+    world.run(20)
+    del world.send
+    world.run(5)
+    assert numbers(world["x"]) == [*range(old.taken), *range(60, 100)]
 
 
 def test_a_peer_whose_list_of_streams_was_cut_is_asked_for_it_again(monkeypatch):

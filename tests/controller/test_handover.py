@@ -400,6 +400,5 @@ def test_a_member_that_is_put_back_to_before_a_change_is_heard_again():
     assert all(b"later" in payloads(node) for node in put_back_to_before_a_change().nodes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has handed over with the disk that it lost")
 def test_what_it_has_confirmed_alone_meanwhile_arrives_too():
     assert all(b"alone" in payloads(node) for node in put_back_to_before_a_change().nodes)

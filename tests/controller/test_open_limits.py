@@ -35,14 +35,18 @@ def test_a_liars_version_does_not_outrank_every_later_one():
     assert max(world["b"].events, key=lambda event: event.version).origin == "a"
 
 
-@open_bug("two broadcasts that share no disk and no peer have only the clock to order them")
-def test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back():
+NO_REFERENCE = open_bug("two broadcasts that share no disk and no peer have only clocks to order them")
+
+
+@pytest.mark.parametrize("was_ahead", [0, pytest.param(300, marks=NO_REFERENCE)])
+def test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back(was_ahead):
     world = group(BRACHA, ONE, names="abcd")
     origin = world["a"]
+    origin.clock_offset = was_ahead
     world.isolate("a")
     origin.broadcast(b"k=old")
     world.run(1)
-    copy, origin.clock_offset = origin.copy_disk(), -300
+    copy, origin.clock_offset = origin.copy_disk(), was_ahead - 300
     origin.crash()
     world.partition([])
     origin.put_disk_back()
@@ -54,6 +58,22 @@ def test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back():
     origin.start()
     world.run(30)
     assert settings_of(world["b"].events) == {("a", b"k"): b"new"}
+
+
+@pytest.mark.parametrize("fault", [ONE, "crash:1"])
+def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(fault):
+    world = group(BRACHA, fault, names="abcd")
+    origin, world["b"].clock_offset = world["a"], 10**6
+    world.isolate("a")
+    origin.crash()
+    origin.start()
+    world.run(1)
+    accepted_at = int(world.now * 1e9)
+    origin.broadcast(b"k=v")
+    world.run(60)
+    world.partition([])
+    world.run(5)
+    assert int(world["c"].events[0].version[:16], 16) == accepted_at
 
 
 @open_bug("the member has lost the id with its disk, and its peers have pruned it")

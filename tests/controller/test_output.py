@@ -240,14 +240,28 @@ async def test_health_is_printed_when_only_the_unconfirmed_count_changes(tmp_pat
         assert not any("confirmed" in warning for warning in last_health()["warnings"])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="standard input is one pipe, read in order")
 async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
     async with Pair(tmp_path) as pair:
         pair.a.links.blocked.add("b")
         options = "--first-start", "--urgent", "ALARM"
         node, data = pair.spawn(*options, stdin=subprocess.PIPE, stdout=subprocess.PIPE), bytearray()
-        node.stdin.write(b"line\n" * 2100 + b"ALARM\n")
+        lines = numbered(2100, "line")
+        node.stdin.write(b"\n".join([*lines, b"ALARM", b"last\n"]))
         node.stdin.flush()
-        await read_until(node.stdout.fileno(), data, lambda: b'"line":2048,' in data)
+        await read_until(node.stdout.fileno(), data, lambda: b'"line":2101,' in data)
+        assert b'"line":2049,' not in data
+        pair.a.links.blocked.clear()
+        await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == 2102)
+        assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines, b"last"]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a node can keep only so much of one pipe")
+async def test_an_urgent_line_passes_any_amount_of_ordinary_ones(tmp_path):
+    (tmp_path / "input").write_bytes((bytes(1 << 20) + b"\n") * 42 + b"ALARM\n")
+    async with Pair(tmp_path) as pair:
+        pair.a.links.blocked.add("b")
+        with open(tmp_path / "input", "rb") as file:
+            node = pair.spawn("--first-start", "--urgent", "ALARM", stdin=file, stdout=subprocess.PIPE)
+        await read_until(node.stdout.fileno(), data := bytearray(), lambda: b'"line":8,' in data)
         async with asyncio.timeout(3):
-            await read_until(node.stdout.fileno(), data, lambda: b'"line":2101,' in data)
+            await read_until(node.stdout.fileno(), data, lambda: b'"line":43,' in data)

@@ -66,14 +66,68 @@ async def test_a_cancelled_reconfigure_still_dials_the_new_member(tmp_path):
         await until(lambda: rig.nodes["d"].health().members["a"] == "up")
 
 
-@pytest.mark.xfail(strict=True, reason="a position does not name the disk that gave it out")
-async def test_a_position_stays_refused_after_another_reader_has_read_the_new_disk(tmp_path):
+@pytest.mark.parametrize("peers_restart", [False, True])
+@pytest.mark.parametrize("after", [None, 0])
+@pytest.mark.parametrize("disk", ["lost", "old"])
+async def test_a_position_stays_refused_after_another_reader_has_read_the_new_disk(
+    tmp_path, disk, after, peers_restart
+):
     async with Rig(tmp_path) as rig:
+        await rig.settle()
+        if disk == "old":
+            await rig.stop("b")
+            rig.copy_disk("b")
+            await rig.start("b")
         await rig.send("a", numbered(5))
+        await until(lambda: len(rig.events["b"]) == 5)
+        await rig.settle()
+        await rig.stop("b")
+        rig.lose_disk("b")
+        for name in "acd" if peers_restart else "":
+            await rig.stop(name)
+            await rig.start(name)
+        await rig.start("b", resume=False, after=after)
+        await until(lambda: len(rig.events["b"]) == 10)
+        for _ in range(2):
+            with pytest.raises(InputError, match="position is 3: expected one that this disk"):
+                await anext(rig.nodes["b"].deliveries(after=3))
+            rest = rig.nodes["b"].deliveries(after=rig.events["b"][7].position)
+            assert [(await anext(rest)).position for _ in range(2)] == [
+                event.position for event in rig.events["b"][8:]
+            ]
+            await rig.stop("b", crash=True)
+            await rig.start("b", read=False)
+
+
+async def test_what_was_fetched_before_a_reader_came_gets_no_position_of_the_lost_disk(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.send("a", numbered(2))
+        await until(lambda: len(rig.events["b"]) == 2)
+        await rig.stop("b")
+        rig.copy_disk("b")
+        await rig.start("b")
+        await rig.send("a", numbered(3, "more"))
         await until(lambda: len(rig.events["b"]) == 5)
         await rig.stop("b")
         rig.lose_disk("b")
+        rig.new_epoch("bracha", "abcd")  # so no mark shows that the disk is old
+        for name in "acd":
+            await rig.nodes[name].reconfigure(*rig.files(name))
+        await rig.start("b", read=False)
+        await until(lambda: rig.machine("b").log.durable == 5)
+        await rig.stop("b")
         await rig.start("b", resume=False)
-        await until(lambda: len(rig.events["b"]) == 10)
+        await until(lambda: rig.events["b"][5:] and rig.events["b"][-1].payload == b"more 2")
         with pytest.raises(InputError):
             await anext(rig.nodes["b"].deliveries(after=3))
+        assert (await anext(rig.nodes["b"].deliveries(after=2))).payload == b"more 0"
+
+
+async def test_positions_go_on_without_a_gap_for_a_program_that_passes_its_own(tmp_path):
+    async with Rig(tmp_path) as rig:
+        for count, crash in enumerate([False, True, False], 1):
+            await rig.send("a", [b"line"])
+            await until(lambda: len(rig.events["b"]) == count)  # noqa: B023
+            await rig.stop("b", crash=crash)
+            await rig.start("b")
+        assert [event.position for event in rig.events["b"]] == [1, 2, 3]

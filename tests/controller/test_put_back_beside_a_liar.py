@@ -6,10 +6,8 @@ from rbfoundry.controller.machine.wire import Report, StreamName, read_frame
 from tests.controller.epochs_rig import BRACHA, RING, TWO, begin, change, turn
 from tests.controller.test_scenarios import SEVEN, payloads
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one peer's report is believed")
 
-
-@pytest.mark.parametrize("lies", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("lies", [False, True])
 def test_it_is_heard_again_though_a_liar_claims_to_hold_its_old_line(lies):
     world = begin(RING, "crash:6", SEVEN)
     node, copy = world["d"], world["d"].copy_disk()
@@ -37,4 +35,4 @@ def test_it_is_heard_again_though_a_liar_claims_to_hold_its_old_line(lies):
     world.run(1)
     node.broadcast(b"later")
     world.run(400)
-    assert all(b"later" in payloads(each) for each in world.nodes)
+    assert all(payloads(each) == [b"alone", b"later"] for each in world.nodes)

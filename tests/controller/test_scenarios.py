@@ -330,7 +330,7 @@ def test_a_returning_member_catches_up_from_peers_that_have_pruned_different_amo
     world["d"].crash()
     world.partition([])
     world["b"].broadcast(b"needs all three")
-    assert world.until(lambda: payloads(world["c"])[-1:] == [b"needs all three"])
+    assert world.until(lambda: all(payloads(world[name])[-1:] == [b"needs all three"] for name in "bc"))
     (missed,) = (event.count for event in world["c"].events if isinstance(event, Missed))
     assert payloads(world["c"]) == payloads(world["b"])[missed:]
     assert missed <= world["b"].machine.streams.by_id[stream("b")].floor

@@ -103,7 +103,6 @@ def test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order():
     assert payloads(world["a"]) == sorted(payloads(world["a"]))
 
 
-@pytest.mark.xfail(strict=True, reason="a member that pruning keeps overtaking skips further than it must")
 def test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep():
     world = begin(RING, "crash:1", "abc", history_bytes=20_000)
     world["c"].stop()

@@ -332,9 +332,9 @@ class Controller:
             for event in events:
                 if not self._running:
                     break
-                yield bookmark.offer(event)
+                yield (offered := bookmark.offer(event))
                 if confirm:
-                    bookmark.handle(event.position)
+                    bookmark.handle(offered.position)
             if position < self.machine.log.durable:
                 await asyncio.sleep(0)  # a long history must not keep the member from its peers
         if self._failure is not None:

@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event, Missed
 from rbfoundry.controller.group import Group, Keys
@@ -33,6 +33,7 @@ _MAX_LINE_BYTES = 2 * MAX_PAYLOAD
 _READ_BYTES = 64 << 10
 # A slow reader holds back the log, which is on disk. Input waits only for the replies to earlier input.
 _UNWRITTEN_EVENT_BYTES, _UNWRITTEN_REPLY_BYTES = 256 << 10, 1 << 20
+_AHEAD_BYTES, _LINE_OVERHEAD = 32 << 20, 128  # of ordinary lines that an urgent one can pass
 _UNWRITTEN_ALARM_BYTES = 64 << 10  # later ones are only in `health`
 _HEALTH_SECONDS, _TAKEN_SECONDS = 0.25, 0.1
 _DRAIN_SECONDS = 2.0
@@ -47,6 +48,8 @@ class Daemon:
         self._output, self._errors = Output(1, self._on_output_lost), Output(2)
         self._output_error: OSError | None = None
         self._line_number = 0
+        self._ahead: deque[tuple[int, bytes]] = deque()  # the ordinary lines that wait for room, by number
+        self._ahead_bytes, self._has_ahead, self._may_read = 0, asyncio.Event(), asyncio.Event()
         self._untaken: deque[tuple[int, int]] = deque()  # each event's end in the output, and its position
         self._handled = self._before_last_read = 0  # positions
         self._replies: deque[tuple[int, int]] = deque()  # each unwritten one's end in the output, and size
@@ -71,7 +74,7 @@ class Daemon:
         async with controller:
             self._output.blank_torn_event()
             jobs: list[Coroutine[Any, Any, object]] = [self._deliver(), self._watch(), self._reconfigure()]
-            tasks = [asyncio.create_task(job) for job in (*jobs, self._stop.wait())]
+            tasks = [asyncio.create_task(job) for job in (*jobs, self._submit_ahead(), self._stop.wait())]
             following = asyncio.create_task(self._follow_reader())
             threading.Thread(target=self._read_input, daemon=True).start()
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -134,7 +137,8 @@ class Daemon:
     async def _note_taken(self) -> None:
         taken = await self._output.taken()
         if self._untaken and self._untaken[0][0] <= taken:
-            self._before_last_read = self._handled or self._controller.machine.bookmark.handled
+            bookmark = self._controller.machine.bookmark
+            self._before_last_read = self._handled or bookmark.position(bookmark.handled)
             while self._untaken and self._untaken[0][0] <= taken:
                 self._handled = self._untaken.popleft()[1]
             self._controller.handled(self._handled)
@@ -156,19 +160,43 @@ class Daemon:
                 asyncio.run_coroutine_threadsafe(self._broadcast([rest]), self._loop).result()
 
     async def _broadcast(self, lines: list[bytes]) -> None:
+        """Reads on past a full window, if an urgent line may be behind it."""
         for line in lines:
-            if self._reply_bytes > _UNWRITTEN_REPLY_BYTES:
-                await self._output.wait_until_written(self._replies[len(self._replies) // 2][0])
-                self._forget_written_replies()
+            await self._wait_for_reader()
             self._line_number += 1
             try:
-                payload = self._payload(line.removesuffix(b"\r"))
-                urgent = self._urgent is not None and payload.startswith(self._urgent)
-                saved = await self._controller.submit(payload, urgent=urgent)
+                check_payload(payload := self._payload(line.removesuffix(b"\r")))
             except InputError as error:
                 self._reply({"event": "refused", "line": self._line_number, "error": str(error)})
-            else:
-                saved.add_done_callback(self._acceptance(self._line_number))
+                continue
+            urgent = self._urgent is not None and payload.startswith(self._urgent)
+            if urgent or self._urgent is None or (not self._ahead and self._controller.machine.has_room()):
+                await self._submit(self._line_number, payload, urgent)
+                continue
+            self._ahead.append((self._line_number, payload))
+            self._ahead_bytes += len(payload) + _LINE_OVERHEAD
+            self._has_ahead.set()
+            while self._ahead_bytes > _AHEAD_BYTES:
+                self._may_read.clear()
+                await self._may_read.wait()
+
+    async def _submit_ahead(self) -> None:
+        while await self._has_ahead.wait():
+            while self._ahead:
+                await self._wait_for_reader()
+                await self._submit(*self._ahead[0], urgent=False)
+                self._ahead_bytes -= len(self._ahead.popleft()[1]) + _LINE_OVERHEAD
+                self._may_read.set()
+            self._has_ahead.clear()
+
+    async def _submit(self, line: int, payload: bytes, urgent: bool) -> None:
+        saved = await self._controller.submit(payload, urgent=urgent)
+        saved.add_done_callback(self._acceptance(line))
+
+    async def _wait_for_reader(self) -> None:
+        if self._reply_bytes > _UNWRITTEN_REPLY_BYTES:
+            await self._output.wait_until_written(self._replies[len(self._replies) // 2][0])
+            self._forget_written_replies()
 
     def _payload(self, line: bytes) -> bytes:
         if len(line) >= _MAX_LINE_BYTES - 1:

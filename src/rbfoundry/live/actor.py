@@ -93,7 +93,7 @@ class Actor(Controller):
         self._log.truncate(data.rfind(b"\n") + 1)
         positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
         after = max(positions, default=0) if disk in (None, "current") else None
-        self._read_up_to = machine.bookmark.handled if after is None else after
+        self._read_up_to = machine.bookmark.handled if after is None else machine.bookmark.entry(after)
         self._lines.append(orders.Started(disk or "current"))
         tasks.create_task(self._log_deliveries(after))
         tasks.create_task(self._send_broadcasts())
@@ -101,7 +101,7 @@ class Actor(Controller):
     async def _log_deliveries(self, after: int | None) -> None:
         async for event in self.deliveries(after):
             self._lines.append(_line_of(event))
-            self._read_up_to = event.position
+            self._read_up_to = self.machine.bookmark.entry(event.position)
             self._stir()
 
     async def _send_broadcasts(self) -> None:

@@ -42,12 +42,13 @@ async def main():
     rig.note("before the lines:", a.shown(), b.shown())
     wanted = [f"later {number}" for number in range(5)]
     a.say(*wanted)
+    wanted += [] if rig.CONTROL else ["with old files"]
 
     def lacking():
         return {x.name: count for x in nodes if (count := sum(not x.has(each) for each in wanted))}
 
     if await rig.until(lambda: not lacking(), 25):
-        return False, "every member has every later line"
+        return False, "every member has every line"
     lacked, confirmed = lacking(), len(a.confirmed.intersection(a.accepted[-5:]))
     rig.note("after them:", a.shown(), b.shown())
     third = rig.Epoch(NAMES, *AFTER, after=second)

@@ -15,6 +15,7 @@ A member that joins a group is blind to the epochs before its own, so that old c
 
 import hmac
 import struct
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -62,10 +63,14 @@ class Doubt:
         write_note(store, "starts", [*starts[-_REMEMBERED_LIVES:], (life, log.position)])
         self._closing = read_note(store, "closing", _Closing, _Closing())
         write_note(store, "closing", _Closing())
+        # A false first start cannot be shown up if the lost disk ran only earlier epochs.
+        config = self._epoch.config
+        self.may_have_run = first_start and any(config.name in each.names for each in config.group.earlier)
         self.closed_cleanly = False  # as every peer has confirmed
         self.positioned = False  # the program has given its position
         self._era = read_note(store, "era", int, 0)  # above that of every lost disk that it knows of
-        self._recovered = self._blinded = self._disk_is_old = False
+        self._recovered = self.blinded = self._disk_is_old = False
+        self.on_blind: Callable[[], None] = lambda: None
         self._lacking: dict[bytes, dict[Stream, int]] = {}  # by flow: what the peers had, and this disk not
         self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
         self._trust = read_note(store, "trust", Trust, Trust([], self._epoch.number if first_start else None))
@@ -165,7 +170,7 @@ class Doubt:
             self.lose_position()
 
     def close(self) -> None:
-        settled = self._settled or self._blinded or self.positioned
+        settled = self._settled or self.blinded or self.positioned
         write_note(self._store, "closing", _Closing(self._life, settled, sorted(self.greeted)))
 
     @property
@@ -173,9 +178,10 @@ class Doubt:
         return self._first_start or (self.closed_cleanly and self._closing.settled)
 
     def _blind(self) -> None:
-        if not self._blinded:
-            self._blinded, self._trust, self._trusted = True, Trust([self._life], None), set(self.greeted)
+        if not self.blinded:
+            self.blinded, self._trust, self._trusted = True, Trust([self._life], None), set(self.greeted)
             self._log.give_up_unsure()
+            self.on_blind()
             if self.closed_cleanly:  # this disk lacks nothing from that life on
                 self._trust.lives.append(self._closing.life)
                 self._trusted.update(self._closing.greeted)

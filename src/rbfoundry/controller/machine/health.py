@@ -141,7 +141,7 @@ class Watch:
         lacking = (
             each
             for each, (delivered, stable) in earlier
-            if peer.taken(each.id) < delivered
+            if peer.taken(each.id) < self._origin.stranded.owed(each, delivered)
             and (peer.taken(each.id) < stable or self._is_unshared(each, delivered))
         )
         return not all(map(self._streams.is_doubted, lacking))

@@ -112,6 +112,7 @@ class Log:
         self._accepting = read_note(
             store, "accepting", tuple[bytes, int], (b"", 0)
         )  # the same, of the latest
+        self._lent, self._repaying = 0, False  # bytes beyond the limit; whether they have been used up
         self._prunable = True  # false once nothing was found, until more has come
         self._unread: dict[int, Delivery] = {}  # by position: some entries that need not be read back
         self._changed: dict[bytes, None] = {}  # flows
@@ -146,11 +147,11 @@ class Log:
             kind, again = Kind.REPLAYED, _AGAIN  # with its higher version, which others may have got first
         elif value_id <= highest.pruned:
             kind = Kind.REPLAYED
-        if highest.skipped and value.repeat:
+        late = (value.time, value_id) < highest.version
+        if highest.skipped and (value.repeat or late):  # a skip may have passed another slot that held it
             kind = Kind.REPLAYED
         elif highest.skipped:
             highest.pruned, highest.skipped = max(highest.pruned, value_id), False
-        late = (value.time, value_id) < highest.version
         if not late:
             highest.version = value.time, value_id
         self._changed[flow] = None
@@ -259,7 +260,12 @@ class Log:
 
     @property
     def too_large(self) -> bool:
-        return self._prunable and self._sizes.total() > self._keep_bytes
+        room = 0 if self._repaying else self._lent
+        return self._prunable and self._sizes.total() > self._keep_bytes + room
+
+    def lend(self, size: int) -> None:
+        """Room beyond the limit. Once it is full, all of it is freed, so that the floors rest again."""
+        self._lent = size
 
     def tick(self, now: float) -> None:
         if now > self._last_look[0] + _READ_SECONDS:
@@ -267,7 +273,8 @@ class Log:
 
     def prune(self) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
-        if not self.too_large:
+        self._repaying = self.too_large
+        if not self._repaying:
             return []
         share, largest = self._keep_bytes // len(+self._sizes), self._sizes.most_common()
         for (origin, size), (_, next_size) in zip(largest, [*largest[1:], ("", 0)], strict=True):
@@ -276,8 +283,9 @@ class Log:
                 _PRUNE_BYTES, size // 8
             )
             if size > share and (streams := self._prune_origin(origin, max(excess, 1))):
+                self._repaying = self.too_large
                 return streams
-        self._prunable = self._offered < self.position
+        self._prunable, self._repaying = self._offered < self.position, False
         return []
 
     def _prune_origin(self, origin: str, excess: int) -> list[Stream]:

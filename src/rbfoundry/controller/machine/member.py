@@ -38,6 +38,7 @@ from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
+from rbfoundry.controller.machine.loans import Loans
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
@@ -95,16 +96,18 @@ class Machine:
         self.streams = streams = Streams(store, epochs)
         self.log = log = Log(store, streams, limits.history_bytes)
         self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
-        self.bookmark = Bookmark(store, commits, doubt, log.position)
+        self.bookmark = Bookmark(store, commits, doubt, log, self.life)
         self.payloads = payloads = Payloads(limits, store, world, peers, streams)
         self.order = order = Order(store, commits, world, epochs, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
         self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
         self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
-        self.recovery = Recovery(limits.timing, epochs, streams, self.voting, doubt, first_start, now)
+        self.recovery = Recovery(
+            limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
+        )
         self.sealing = Sealing(limits, epochs, streams, world)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
-        self._pace = Pace(epochs, streams, now)
+        self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._seal_due = False  # something has been said that may let an epoch be sealed
@@ -166,7 +169,6 @@ class Machine:
         peer = self.peers.get(name)
         if peer is None or peer.outbox is None:
             return
-        peer.heard_at = self._world.monotonic()
         try:
             for section in wire.read_frame(frame):
                 self.on_section(peer, section)
@@ -184,7 +186,8 @@ class Machine:
             case wire.Report():
                 self.catch_up.on_report(peer, section)
             case wire.Status():
-                peer.status, peer.mark = section, section.mark
+                self.recovery.on_mark(peer, section.mark)
+                peer.status = section
                 self.handover.on_status(peer, section, self.log.position)
                 self._seal_due = True
             case wire.Ping():
@@ -199,6 +202,7 @@ class Machine:
                 self.voting.on_again(peer, section)
             case wire.Ask():
                 self.catch_up.on_ask(peer, section)
+                self._loans.on_ask(peer, section)
             case wire.Witness():
                 self.catch_up.on_witness(peer, section)
             case wire.Vouch():
@@ -342,7 +346,9 @@ class Machine:
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
+        self.order.tick()
         self.log.tick(now)
+        self.log.lend(self.limits.payload_bytes if self._loans.are_open() else 0)
         for stream in self.log.prune():
             self._unreported.setdefault(stream, 0)
         self.order.forget_own(self.origin.is_pending)

@@ -5,11 +5,12 @@ it. That is so of a value that the protocol has decided in an open epoch. Any ot
 *stable*: n - f members report it, so more correct ones hold it than there can be liars, which is what
 catching up needs. A stable instance owes nothing more to anyone, and is closed.
 
-A value says which streams come before it, but a skip passes over such values. So while the peers have pruned
-what a member lacks in some stream, it delivers that flow's streams in the order of their values' times.
+A value says which streams come before it, but a skip passes over such values. So once the peers have pruned
+what a member lacks in some stream, it delivers that flow's streams in the order of their values' times, until
+it lags in only one.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
@@ -49,7 +50,9 @@ class Order:
             each: None for each in streams if each.own and each.epoch is None
         }  # may hold own values
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
-        self._overtaken: dict[bytes, dict[Stream, None]] = {}  # by flow: streams that may lack pruned values
+        # The flows that are delivered by time, and since when. A restart may have come right after a skip.
+        self._by_time = {each.flow: world.monotonic() for each in streams if 0 < each.floor == each.delivered}
+        self._held_back: dict[Stream, None] = {}  # by that rule
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         if instance.decided is None:
@@ -96,11 +99,16 @@ class Order:
     def note_overtaken(self, stream: Stream) -> None:
         """A correct peer has pruned values that this member has not delivered, so they are stable."""
         stream.stable = max(stream.stable, stream.overtaken)
-        self._overtaken.setdefault(stream.flow, {})[stream] = None
+        self._by_time[stream.flow] = self._world.monotonic()
+
+    def tick(self) -> None:
+        held_back, self._held_back = self._held_back, {}
+        for stream in held_back:
+            self.advance(stream)
 
     def skip(self, stream: Stream, floor: int) -> None:
         """Report the values below `floor` as missed. They are stable, and all that was taken is delivered."""
-        stream.stable = max(stream.stable, floor)
+        stream.stable, self._by_time[stream.flow] = max(stream.stable, floor), self._world.monotonic()
         self._close(stream, stream.delivered)
         self._log.miss(stream, stream.taken, floor)
         for slot in [slot for slot in stream.instances if slot < floor]:
@@ -169,14 +177,15 @@ class Order:
             self.parcels[stream] = None
             return stream.delivered
         is_open = stream.epoch is not None and stream.epoch.delivers_at_once
+        others = self._lagging_beside(stream) if stream.flow in self._by_time else ()
         for slot in range(stream.delivered, stream.taken):
             instance = stream.instances[slot]
             if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
                 return slot
             value = _decided(instance).value
             earlier = self._awaited(stream, slot, value) if value.after else None
-            if earlier is None and stream.flow in self._overtaken:
-                earlier = self._older(stream, value)
+            if earlier is None and others and (earlier := self._older(stream, value, others)):
+                self._held_back[stream] = None
             if earlier is not None:
                 self._followers.setdefault(earlier, {})[stream] = None
                 return slot
@@ -201,21 +210,38 @@ class Order:
                 return earlier
         return None
 
-    def _older(self, stream: Stream, value: Value) -> bytes | None:
-        """An overtaken stream of the flow whose next value may be older, and does not wait for another."""
-        others = self._overtaken[stream.flow]
-        for other in list(others):
-            if other.delivered >= other.overtaken:
-                del others[other]
-            elif other is not stream:
-                if other.delivered == other.taken:
+    def _lagging_beside(self, stream: Stream) -> list[Stream]:
+        """What a value names was stable, but may seem so only once it is fetched. The rest may never come."""
+        now, since = self._world.monotonic(), self._by_time[stream.flow]
+        patience, others = self._epochs.newest.config.limits.timing.overdue, []
+        for other in self._streams.by_origin[stream.name.origin]:
+            lags = other.delivered < max(other.witnessed, other.taken)
+            if (lags and other.flow == stream.flow and other is not stream) and (
+                now < max(since, other.moved_at) + patience or self._is_sure_to_come(other)
+            ):
+                others.append(other)
+        if not others and stream.overtaken <= stream.delivered < stream.taken:
+            del self._by_time[stream.flow]
+        return others
+
+    def _is_sure_to_come(self, stream: Stream) -> bool:
+        """Its next value, or a skip past it. Where n <= 2f, all who had a stable value can be gone."""
+        epoch, slot = self._epochs.open[0], stream.delivered
+        holders = sum(peer.taken(stream.id) > slot for peer in epoch.present())
+        lasts = epoch.quorum > epoch.roster.f or holders > epoch.liars or slot < stream.taken
+        return slot < stream.overtaken or (slot < stream.stable and lasts)
+
+    def _older(self, stream: Stream, value: Value, others: Iterable[Stream]) -> bytes | None:
+        """One of those whose next value may be older, and does not wait for another."""
+        for other in others:
+            if other.delivered == other.taken:
+                if other.name.epoch <= stream.name.epoch:
                     return other.id
-                first = _decided(other.instances[other.delivered]).value
-                older = (first.time, other.id) < (value.time, stream.id)
-                if older and self._awaited(other, other.delivered, first) is None:
-                    return other.id
-        if not others:
-            del self._overtaken[stream.flow]
+                continue
+            first = _decided(other.instances[other.delivered]).value
+            older = (first.time, other.id) < (value.time, stream.id)
+            if older and self._awaited(other, other.delivered, first) is None:
+                return other.id
         return None
 
     def _deliver(self, stream: Stream, stop: int) -> None:

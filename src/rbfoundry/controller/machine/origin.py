@@ -24,6 +24,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.receipts import own_value
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
+from rbfoundry.controller.machine.stranded import Stranded
 from rbfoundry.controller.machine.streams import Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
@@ -67,6 +68,7 @@ class _Lane:
     epoch: Epoch | None = None  # in which it entered that stream
     unplaced: deque[bytes] = field(default_factory=deque)  # ids that have no slot in that stream
     next_slot: int = 0
+    last_repeat: bytes = b""  # the highest id that this life has taken from `stranded`
     greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
     greet: bool = True  # some may be missing there
     follow: bool = True  # the next value must say what comes before it
@@ -89,6 +91,7 @@ class Origin:
     ) -> None:
         self.ready = False  # the member has caught up with its own earlier broadcasts
         self.stuck = False  # a lane has used up its streams in this epoch
+        self.stranded = Stranded(limits.timing, store, epochs, streams)
         self._limits, self._store, self._commits, self._world = limits, store, commits, world
         self._epochs, self._streams, self._payloads, self._voting = epochs, streams, payloads, voting
         self._name, self._life = epochs.newest.config.name, life
@@ -188,6 +191,10 @@ class Origin:
         return value_id
 
     def tick(self, now: float) -> None:
+        for lane in self._programs if self.ready else ():
+            self.stranded.tick(lane.flow, now)
+            if self.stranded.has_more(lane.flow) and all(each > lane.last_repeat for each in lane.pending):
+                self._repeat_stranded(lane, now)
         for lane in self._lanes:
             stream = lane.stream
             if stream is None or stream.epoch is None or not stream.epoch.config.liars:
@@ -200,6 +207,15 @@ class Origin:
             elif now > lane.waiting_since + self._limits.timing.stall:
                 lane.waiting_since = now
                 self._on_stall(lane, stream, lowest)
+
+    def _repeat_stranded(self, lane: _Lane, now: float) -> None:
+        for value, payload in self.stranded.take(lane.flow, self._limits.window, self._limits.window_bytes):
+            lane.last_repeat = max(lane.last_repeat, value_id := value.id(lane.flow))
+            if value_id not in lane.pending:
+                pending = _Pending(Value.of(value.tag, value.time, payload), payload, now, True, False)
+                self._save(lane, pending)
+                self._add(lane, pending)
+        lane.pending, lane.unplaced = dict(sorted(lane.pending.items())), deque(sorted(lane.unplaced))
 
     def _on_stall(self, lane: _Lane, stream: Stream, lowest: Instance) -> None:
         if lowest.disputed:
@@ -279,6 +295,10 @@ class Origin:
         if (pending := lane.pending.get(lane.unplaced[0])) is None:
             lane.unplaced.popleft()
             return True
+        if lane.follow and self.stranded.waits(lane.flow):
+            return False
+        if lane.unplaced[0] > lane.last_repeat and self.stranded.has_more(lane.flow):
+            return False
         slot = max(lane.next_slot, stream.taken, stream.witnessed if stream.running_epoch.config.liars else 0)
         while (instance := stream.instances.get(slot)) and (instance.broadcast or instance.decided):
             slot += 1
@@ -315,13 +335,25 @@ class Origin:
             self._rise_above(max([stream.latest, *sent, *vouched]))
         behind = self._earlier_time > max(self._saved_time, self._world.time_ns())
         also_old = behind and not any(stream.floor for stream in own)
-        for lane in self._lanes:
-            for pending in lane.pending.values():
-                if pending.provisional:
-                    pending.provisional = False
-                    if also_old or not pending.sent:
-                        self._raise(lane, pending)
-                    self._save(lane, pending)
+        provisional = [
+            (lane, each) for lane in self._lanes for each in lane.pending.values() if each.provisional
+        ]
+        for lane, pending in provisional:
+            if pending.sent and also_old:
+                self._raise(lane, pending)
+        self._rise_above(self._clock_at_start())  # a lost disk may hold what no peer has heard of
+        for lane, pending in provisional:
+            pending.provisional = False
+            if not pending.sent:
+                self._raise(lane, pending)
+            self._save(lane, pending)
+
+    def _clock_at_start(self) -> int:
+        """When this life began, by the clocks of most peers. Neither liars nor a few wrong ones raise it."""
+        epoch = self._epochs.newest
+        clocks = sorted(peer.clock_at_start for peer in epoch.peers if peer.past is not None)
+        rank = max(len(clocks) // 2, epoch.config.liars)
+        return clocks[-1 - rank] if rank < len(clocks) else 0
 
     def _raise(self, lane: _Lane, pending: _Pending) -> None:
         time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
@@ -347,15 +379,5 @@ class Origin:
         earlier = [each for each in own if each.flow == lane.flow and each is not lane.stream and each.stable]
         earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]  # which may be made up
         earlier.sort(key=lambda stream: stream.latest)
-        return tuple((stream.id, self._to_be_had(stream)) for stream in earlier[-MAX_AFTER:])
-
-    def _to_be_had(self, stream: Stream) -> int:
-        """A member that has handed over with a lost disk cannot carry what an older one holds alone."""
-        epoch, count = self._epochs.open[0], min(stream.base, stream.stable)
-        if (
-            stream.epoch is None
-            and epoch.ignores_parcels(self._name)
-            and 1 + len(epoch.present()) >= epoch.quorum
-        ):
-            return min(count, max((peer.taken(stream.id) for peer in epoch.members()), default=count))
-        return count
+        counts = ((each.id, self.stranded.owed(each, min(each.base, each.stable))) for each in earlier)
+        return tuple((stream, count) for stream, count in counts if count)[-MAX_AFTER:]

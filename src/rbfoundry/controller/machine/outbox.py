@@ -10,6 +10,7 @@ It can hide a queue by pretending that its path is long. But where that queue ho
 their pings show it, so a distant peer's window also follows the median of all.
 """
 
+import math
 from collections import deque
 from collections.abc import Hashable, Iterator
 from statistics import median_low
@@ -38,6 +39,7 @@ class Outbox:
     def __init__(self, world: Surroundings, peers: int) -> None:
         self.pieces: list[Raw] = []  # what leaves with the next flush
         self.served = 0.0  # seconds of work on jobs, since the caller last reset it
+        self.heard_until = -math.inf  # the peer has read all that was said before this time
         self._world = world
         self.window = self._smallest_window = _SHARED_WINDOW // max(peers, 2)
         # Counts of paced bytes: read <= pinged <= sent.
@@ -88,11 +90,16 @@ class Outbox:
         """Whoever asks for a job that there is no room for asks again later."""
         return len(self._jobs) < _JOBS
 
+    def sound(self) -> None:
+        """Make `heard_until` rise."""
+        if not self._pings:
+            self._ping()
+
     def on_pong(self, token: bytes) -> None:
         if not self._pings or self._pings[0][0] != token:
             return
         _, count, pinged_at = self._pings.popleft()
-        read, self._read = count - self._read, count
+        read, self._read, self.heard_until = count - self._read, count, pinged_at
         round_trip = self._world.monotonic() - pinged_at
         self._path_seconds = min(self._path_seconds, round_trip)
         self._queue_seconds = round_trip - self._path_seconds

@@ -1,7 +1,5 @@
 """What a member knows of each other member. It outlasts connections, so a liar gains nothing by more."""
 
-import math
-
 from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.wire import Past, Section, Status
 
@@ -11,7 +9,6 @@ class Peer:
         self.name = name
         self.epoch = 0  # of the newest keys that it has shown; it speaks only for epochs up to this one
         self.outbox: Outbox | None = None  # while it is connected
-        self.heard_at = -math.inf  # when its last frame came
         self.refused = False  # the last connection in its name had the wrong epoch or key
         self.convicted = False  # it has sent what no correct member can
 
@@ -26,6 +23,7 @@ class Peer:
 
         # What it has said about this member's earlier lives. It is asked until it has answered.
         self.past: Past | None = None
+        self.clock_at_start = 0  # what its clock showed when this life began, or less
         self.answered = 0  # the epoch of the keys under which it last did
         self.sent: dict[bytes, int] = {}
         self.handed_over = 0, 0  # in which epoch, and after how many parcels

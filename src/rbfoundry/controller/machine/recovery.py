@@ -11,24 +11,31 @@ from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.outbox import Job, Outbox
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Store, Surroundings, read_note, write_note
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import Hello, Past, Recall, Sent, pages
+from rbfoundry.controller.machine.wire import LAST_TIME, Hello, Past, Recall, Sent, pages
 
 
 class Recovery:
     def __init__(
         self,
         timing: Timing,
+        store: Store,
+        world: Surroundings,
         epochs: Epochs,
         streams: Streams,
         voting: Voting,
         doubt: Doubt,
         first_start: bool,
-        now: float,
     ) -> None:
         self._timing, self._epochs, self._streams = timing, epochs, streams
-        self._voting, self._doubt, self._first_start, self._started_at = voting, doubt, first_start, now
+        self._voting, self._doubt, self._first_start = voting, doubt, first_start
+        self._store, self._world, self._started_at = store, world, world.monotonic()
+        self._born_at = self._started_at
+        self._marks = read_note(store, "marks", dict[str, bytes], {})  # by peer: the first of a connection
+        for peer in (peer for epoch in epochs.open for peer in epoch.peers):
+            peer.mark = self._marks.get(peer.name, b"")
         self._quiet: dict[Stream, None] = {}  # the streams that have a `quiet_below`
         # A member that joins a group may vote at once, but has the history to fetch.
         self._joining = first_start and epochs.newest.number > 1
@@ -54,6 +61,7 @@ class Recovery:
         peer.listed = True
         if self.wants_answer(peer):
             peer.answered = peer.epoch
+            peer.clock_at_start = past.clock - int((self._world.monotonic() - self._born_at) * 1e9)
             if peer.past is None:
                 peer.past = Past(past.life, past.mark, past.complete and len(peer.sent) < UNKNOWN_STREAMS)
 
@@ -126,6 +134,13 @@ class Recovery:
             if self._first_start or stream.id in self._doubt.greeted
         }
 
+    def on_mark(self, peer: Peer, mark: bytes) -> None:
+        """Any mark of a life shows up a disk that has never had it, so one is kept across restarts."""
+        peer.mark = mark
+        if peer.status is None and mark and mark != self._marks.get(peer.name):
+            self._marks[peer.name] = mark
+            write_note(self._store, "marks", self._marks)
+
     def on_hello(self, peer: Peer, outbox: Outbox, hello: Hello) -> None:
         if hello.life != peer.life:
             peer.earlier, peer.life = (peer.life, peer.mark, peer.sent_when_lost), hello.life
@@ -139,4 +154,4 @@ class Recovery:
             yield from map(Sent, pages(sent.items(), lambda item: len(item[0]) + 8))
             for stream in self._streams:
                 yield from self._voting.recall(peer, stream)
-        yield Past(life, mark, self._first_start)
+        yield Past(life, mark, self._first_start, min(max(self._world.time_ns(), 0), LAST_TIME))

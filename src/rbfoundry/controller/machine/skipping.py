@@ -2,12 +2,13 @@
 
 It waits for every peer that may still hold the next value. A liar can claim to and never serve it, and a peer
 that is away may not come back, so each peer has only so much time, and earns more by what arrives. That time
-runs only while this member hears its group, so its own silence costs nothing. Without liars a connected
-peer's word is true, and it is waited for without end.
+runs only while the group answers this member's pings, so its own silence or slowness costs nothing. Without
+liars a connected peer's word is true, and it is waited for without end.
 
-A skip is one jump, to where a peer that still has time holds values again.
+A skip is one jump, to where a peer that still has time holds values again. `loans` keeps those in place.
 """
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
@@ -16,7 +17,6 @@ from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.payloads import USUAL_BYTES_A_SECOND, Payloads
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.streams import Stream
-from rbfoundry.controller.machine.wire import Ping
 
 _STOPS = 3  # how often a peer that may lie can cut the skips in one gap short
 _SLOW_LINK = 8  # by this factor less must arrive while a correct peer is among the holders
@@ -29,7 +29,7 @@ class _Gap:
     since: float
     growth: int = 0  # by how many slots its end has outrun the member
     stops: Counter[Peer] = field(default_factory=Counter)
-    landings: int = 0  # skips in a row that ended where a correct peer's values began
+    charged_until: float = math.inf  # it is set once the member could ask, and would skip
 
 
 class Skipping:
@@ -66,6 +66,8 @@ class Skipping:
         timing = self._timing
         seconds, self._ticked_at = min(now - self._ticked_at, timing.ask_again), now
         waiting = [stream for stream in self._gaps if self.is_waiting(stream)]
+        for gap in (gap for stream, gap in self._gaps.items() if not self.is_waiting(stream)):
+            gap.charged_until = math.inf
         if not waiting:
             left = ((peer, spent - _RECOVERY * seconds) for peer, spent in self._spent.items())
             self._spent = defaultdict(float, {peer: spent for peer, spent in left if spent > 0})
@@ -73,36 +75,39 @@ class Skipping:
         if now > self._pinged_at + timing.ask_again / 2:
             self._pinged_at = now
             for peer in self._peers(min(waiting, key=lambda stream: stream.name.epoch)):
-                peer.say(Ping(b""))
-        charged = {
-            peer
-            for stream in waiting
-            if self._hears_group(stream, now)
-            for peer in self._holders(stream)
-            if self._may_fail(peer, stream) and self._has_time(peer, stream)
-        }
-        for peer in charged:  # one that has not said what it holds gets less
+                if peer.outbox is not None:
+                    peer.outbox.sound()
+        charged: dict[Peer, float] = {}
+        for stream in waiting:
+            gap, heard = self._gaps[stream], self._heard_until(stream, now)
+            if heard > gap.charged_until:
+                seconds, gap.charged_until = min(heard - gap.charged_until, timing.ask_again), heard
+                for peer in self._holders(stream):
+                    if self._may_fail(peer, stream) and self._has_time(peer, stream):
+                        charged[peer] = max(charged.get(peer, 0.0), seconds)
+        for peer, seconds in charged.items():  # one that has not said what it holds gets less
             self._spent[peer] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
 
     def target(self, stream: Stream, now: float) -> int | None:
         """The slot to skip to now, if any."""
-        if not self.is_waiting(stream) or any(self._has_time(peer, stream) for peer in self._holders(stream)):
+        if not self.is_waiting(stream):
             return None
         gap, floor, stopper = self._gaps[stream], stream.overtaken, None
+        gap.charged_until = min(gap.charged_until, now)
+        if any(self._has_time(peer, stream) for peer in self._holders(stream)):
+            return None
         unpruned = (peer.outbox and peer.floor(stream.id) <= stream.taken for peer in self._peers(stream))
         if now < gap.since + self._timing.lag and any(unpruned):
             return None  # its report of the value may be on its way
-        liars = self._liars(stream)
         for peer in self._peers(stream):
-            trusted = self._has_time(peer, stream) and not (liars and gap.stops[peer] >= _STOPS)
+            may_crawl = gap.stops[peer] >= _STOPS and self._may_lie(peer, stream)
+            trusted = self._has_time(peer, stream) and not may_crawl
             if trusted and stream.taken < peer.floor(stream.id) < min(floor, peer.taken(stream.id)):
                 floor, stopper = peer.floor(stream.id), peer
         if stopper is not None:
             gap.stops[stopper] += 1
-        # Under load the oldest values are gone before they can be fetched, so each further skip aims higher.
-        lead = 2 * 4 ** min(gap.landings - 1, 16) if gap.landings > 1 else 0
-        gap.landings, gap.growth = gap.landings + 1 if stopper is None or not liars else 0, 0
-        return floor + min(lead, max(stream.stable - floor, 0) // 2)
+        gap.growth = 0
+        return floor
 
     def _holders(self, stream: Stream) -> list[Peer]:
         """The peers that may hold the next value, by their last word."""
@@ -115,7 +120,11 @@ class Skipping:
         ]
 
     def _may_fail(self, peer: Peer, stream: Stream) -> bool:
-        return peer.outbox is None or self._liars(stream) > 0
+        return peer.outbox is None or self._may_lie(peer, stream)
+
+    def _may_lie(self, peer: Peer, stream: Stream) -> bool:
+        judges = self._epochs.judges(stream.name.epoch)
+        return self._liars(stream) > 0 and all(jury.liars or peer not in jury.members() for jury in judges)
 
     def _has_time(self, peer: Peer, stream: Stream) -> bool:
         spent = self._spent.get(peer, 0.0) - self._timing.overdue
@@ -130,13 +139,14 @@ class Skipping:
     def _seconds_for(self, stream: Stream, size: int) -> float:
         return size and size / USUAL_BYTES_A_SECOND * (_SLOW_LINK if self._has_correct_holder(stream) else 1)
 
-    def _hears_group(self, stream: Stream, now: float) -> bool:
-        since = now - self._timing.ask_again
-        return any(
-            1 + sum(peer.outbox is not None and peer.heard_at > since for peer in jury.members())
-            >= jury.quorum
-            for jury in self._epochs.judges(stream.name.epoch)
-        )
+    def _heard_until(self, stream: Stream, now: float) -> float:
+        """n - f members have read, and answered, what this one said before that time."""
+        heard = -math.inf
+        for jury in self._epochs.judges(stream.name.epoch):
+            times = sorted([now, *(peer.outbox.heard_until for peer in jury.members() if peer.outbox)])
+            if len(times) >= jury.quorum:
+                heard = max(heard, times[-jury.quorum])
+        return heard
 
     def _peers(self, stream: Stream) -> list[Peer]:
         judges = self._epochs.judges(stream.name.epoch)

@@ -1,0 +1,114 @@
+"""This member's own broadcasts that a sealed epoch has confirmed, and that no correct peer is known to have.
+
+Where one member was a quorum, it confirms alone. `handover` spreads that, unless the member has handed over
+with a disk that it has lost since, or the epoch had no signers. So a lane first waits for its peers to get
+them, and else sends them again as it would unconfirmed ones. That needs no old key, so a liar gains nothing.
+"""
+
+import heapq
+from collections.abc import Iterator
+from functools import partial
+
+from msgspec import Struct
+
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.payloads import read_payload
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Store, read_note, write_note
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.wire import Value, read_value
+
+
+class _Repeat(Struct, array_like=True):
+    """The slots from `first` to `stop` are sent again, and those below `next` have been."""
+
+    first: int
+    next: int
+    stop: int
+
+
+class Stranded:
+    def __init__(self, timing: Timing, store: Store, epochs: Epochs, streams: Streams) -> None:
+        self._timing, self._store, self._epochs, self._streams = timing, store, epochs, streams
+        self._repeats = read_note(store, "stranded", dict[bytes, _Repeat], {})  # by stream
+        self._shared: dict[Stream, int] = {}  # the most that some correct peer has been seen to have
+        self._waits: dict[bytes, tuple[int, float]] = {}  # by flow: how many its peers lack, and since when
+
+    def owed(self, stream: Stream, count: int) -> int:
+        """How many of the stream's first `count` slots every member can get."""
+        return min(count, repeat.first) if (repeat := self._repeats.get(stream.id)) else count
+
+    def waits(self, flow: bytes) -> bool:
+        """Whether a value of the flow could name slots that no peer will ever get."""
+        return bool(self._unshared(flow))
+
+    def has_more(self, flow: bytes) -> bool:
+        return bool(self._repeats) and any(self._rests(flow))
+
+    def tick(self, flow: bytes, now: float) -> None:
+        epoch = self._epochs.open[0]
+        if not (streams := self._unshared(flow)) or 1 + len(epoch.present()) < epoch.quorum:
+            self._waits.pop(flow, None)
+            return
+        lacking = sum(_confirmed(stream) - self._shared[stream] for stream in streams)
+        if lacking != self._waits.get(flow, (0, now))[0]:
+            self._waits[flow] = lacking, now
+        waited = now - self._waits[flow][1]
+        if epoch.ignores_parcels(epoch.config.name) or not all(map(self._is_signed, streams)):
+            gives_up = waited > self._timing.stall
+        else:  # too few peers to be believed may ignore its parcels. But only those can lead past a gap
+            is_whole = all(stream.floor <= self._shared[stream] for stream in streams)
+            gives_up = is_whole and waited > self._timing.overdue
+        if gives_up:
+            for stream in streams:
+                self._repeats[stream.id] = _Repeat(first := self._shared[stream], first, _confirmed(stream))
+            write_note(self._store, "stranded", self._repeats)
+
+    def take(self, flow: bytes, count: int, size: int) -> list[tuple[Value, bytes]]:
+        """The oldest values that are to be sent again, with their payloads. Save them in the same commit."""
+        taken: list[tuple[Value, bytes]] = []
+        rests = (self._values(stream, slots) for stream, slots in self._rests(flow))
+        for value, stream, slot in heapq.merge(*rests, key=lambda each: each[0].tag):
+            taken.append((value, payload := read_payload(self._store, stream.id, slot, value)))
+            self._repeats[stream.id].next, size = slot + 1, size - len(payload)
+            if len(taken) >= count or size <= 0:
+                break
+        write_note(self._store, "stranded", self._repeats)
+        return taken
+
+    def _rests(self, flow: bytes) -> Iterator[tuple[Stream, range]]:
+        for stream_id, repeat in self._repeats.items():
+            stream = self._streams.by_id[stream_id]
+            if stream.flow == flow and (slots := range(max(repeat.next, stream.floor), repeat.stop)):
+                yield stream, slots
+
+    def _values(self, stream: Stream, slots: range) -> Iterator[tuple[Value, Stream, int]]:
+        return ((read_value(self._streams.value(stream, slot)), stream, slot) for slot in slots)
+
+    def _unshared(self, flow: bytes) -> list[Stream]:
+        """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
+        epoch, seals, streams = self._epochs.open[0], self._epochs.seals, []
+        closed = epoch.vouched(lambda peer: peer.status.level_before if peer.status and peer.listed else 0)
+        for stream in self._streams.by_origin.get(epoch.config.name, ()):
+            number = stream.name.epoch
+            if (
+                stream.flow == flow
+                and number < seals.open_from
+                and self._shared.get(stream, 0) < _confirmed(stream)
+                and ((epoch.liars and seals.recount) or (number < closed and not self._is_signed(stream)))
+                and not (stream.id in self._repeats or self._streams.ends_in_a_skip(stream))
+            ):
+                shared = epoch.vouched(partial(Peer.taken, stream=stream.id))
+                self._shared[stream] = max(self._shared.get(stream, 0), shared)
+                if self._shared[stream] < _confirmed(stream):
+                    streams.append(stream)
+        return streams
+
+    def _is_signed(self, stream: Stream) -> bool:
+        roster = self._epochs.rosters.get(stream.name.epoch)
+        return bool(roster and roster.signers)
+
+
+def _confirmed(stream: Stream) -> int:
+    return min(stream.base, stream.stable)

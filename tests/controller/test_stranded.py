@@ -1,0 +1,88 @@
+"""A member is put back to an epoch in which it is a quorum, confirms lines there, and gets new files."""
+
+import pytest
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.machine.wire import Hello
+from testbed.controller.world import World
+from tests.controller.epochs_rig import BRACHA, ONE, RING, change
+from tests.controller.test_catching_up import numbers, tamper
+from tests.controller.test_scenarios import payloads
+
+GROUPS = pytest.mark.parametrize("upgraded", [False, True])
+
+
+def put_back(upgraded, count, **limits):
+    """Either the new epoch has liars, or the old one had no signers."""
+    names, fault = ("ab", "crash:1") if upgraded else ("abcd", "crash:3")
+    world = World(0, RING, fault, names, Limits(**limits), signs=not upgraded).start()
+    world.run(1)
+    node, copy, world.signs = world["a"], world["a"].copy_disk(), True
+    change(world, *((RING, fault) if upgraded else (BRACHA, ONE)), names)
+    node.crash()
+    node.put_disk_back(copy)
+    node.epoch = 1
+    node.start()
+    world.run(5)
+    for number in range(count):
+        key = node.broadcast((b"%d" % number).ljust(1000 * (number % 2)))
+        assert world.until(lambda: key in node.confirmed)  # noqa: B023
+    return world, node
+
+
+def assert_all_have(world, count):
+    assert all(numbers(each) == list(range(count)) for each in world.nodes)
+    assert all(isinstance(event, Delivery) and not event.late for event in world["b"].events)
+    health = world["a"].machine.health()
+    assert (health.unconfirmed, set(health.members.values()), health.warnings) == (0, {"up"}, [])
+
+
+@GROUPS
+@pytest.mark.parametrize("pause", [0, 0.05, 0.1, 0.2, 0.4, 2, 20])
+def test_its_lines_arrive_in_order_whenever_it_sends_the_next(upgraded, pause):
+    world, node = put_back(upgraded, 10, window=4)
+    node.move()
+    world.run(pause)
+    node.broadcast(b"10")
+    world.run(30)
+    assert_all_have(world, 11)
+
+
+@GROUPS
+def test_it_goes_on_with_them_after_any_crash(upgraded):
+    world, node = put_back(upgraded, 30, window=4)
+    node.move()
+    assert world.until(lambda: payloads(world["b"]), step=0.001)
+    for count in range(1, 30, 5):
+        assert world.until(lambda: len(payloads(world["b"])) >= count, step=0.001)  # noqa: B023
+        node.crash()
+        node.start()
+    assert world.until(lambda: node.broadcast(b"30"))
+    world.run(30)
+    assert numbers(world["b"]) == list(range(31))
+
+
+def test_its_lines_arrive_though_too_few_peers_say_that_it_has_handed_over():
+    world, node = put_back(False, 3)
+
+    def hide(sender, receiver, section):
+        is_hidden = isinstance(section, Hello) and sender != "b"
+        return [Hello(section.life, section.recall, section.mark) if is_hidden else section]
+
+    tamper(world, hide)
+    node.move()
+    world.run(2)
+    node.broadcast(b"3")
+    world.run(30)
+    assert all(numbers(each) == [0, 1, 2, 3] for each in world.nodes)
+
+
+def test_a_later_change_delivers_none_of_them_again():
+    world, node = put_back(False, 3)
+    node.move()
+    world.run(30)
+    change(world, BRACHA, ONE, "abcd", seconds=30)
+    node.broadcast(b"3")
+    world.run(5)
+    assert_all_have(world, 4)
