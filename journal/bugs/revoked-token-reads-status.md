@@ -1,6 +1,6 @@
 # A coordinator that is behind serves `status` and `whoami` to a revoked token
 
-Status: open without a quorum
+Status: fixed, unless no replica in reach has applied the revocation
 
 Rank 2. Found by a review of the documents against the promises.
 
@@ -8,12 +8,16 @@ Rank 2. Found by a review of the documents against the promises.
 
 **Cause.** Both must work without a quorum, so neither waited for the ledger.
 
-**Fix.** Both now give the ledger up to a second from the call's start, and test the token again before they reply. That closes the hole whenever a
-quorum answers in that time. Otherwise it stays open: a coordinator that reaches no replica is in the same state whether or not the token was revoked,
-so it must serve both or neither, and `status` is needed most then. It tells the cluster's health and the token's own name, and no request or
-protocol.
+**Fix.** Both now give the ledger up to a second from the call's start, and test the token again before they reply. Without a quorum, the coordinator then
+reads the revocations from each replica's own state (`Peek`). One that knows is enough, since a revocation is never undone. Before that, a coordinator that
+started without a quorum served every token that had ever been revoked, or that came from before a restore.
 
-**Test.** `tests/web/test_guards.py::test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami`.
-`test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token` is expected to fail.
+**What remains.** A coordinator that reaches no replica which has applied the revocation is in the same state whether or not the token was revoked. So it must
+serve both or neither, and `status` is needed most then. A replica that was killed has applied only what it had flushed, until there is a leader again. The calls
+tell the cluster's health and the token's own name, and no request or protocol.
 
-**Cost.** Without a quorum both calls take at least a second.
+**Tests.** In [test_guards.py](../../tests/web/test_guards.py): `test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami` and
+`test_without_a_quorum_one_replica_that_knows_better_is_enough`. `test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token` is expected to
+fail. [revoked_without_quorum.py](scripts/operator/revoked_without_quorum.py) shows the fix on real processes.
+
+**Cost.** Without a quorum both calls take a second, and half a second more if a replica is silent.

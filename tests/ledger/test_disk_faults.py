@@ -1,6 +1,7 @@
 """Real replicas whose disks fail a sync, rot or fill up, and what the operator is told."""
 
 import asyncio
+import errno
 import os
 import shutil
 from functools import partial
@@ -176,6 +177,47 @@ async def test_as_disks_fill_verdicts_stop_first_and_queries_never(rig, client):
     assert not any(call.done() for call in waiting)
     set_free(file, 1 << 39)
     assert await asyncio.gather(*waiting) == [1, 1, 1]
+
+
+def full_but_for_what_it_holds(folder: Path, flag: Path) -> None:
+    """While the flag exists, the disk has only the room that this process has given up since."""
+    write, usage = os.pwrite, shutil.disk_usage
+
+    def held() -> int:
+        opened = [Path("/proc/self/fd") / name for name in os.listdir("/proc/self/fd")]
+        nameless = (
+            f for f in opened if f.exists() and f.stat().st_nlink == 0 and folder in f.readlink().parents
+        )
+        return sum(file.stat().st_size for file in nameless)
+
+    most = [0]
+
+    def free() -> int:
+        most[0] = max(most[0], now := held())
+        return most[0] - now
+
+    def measure(path):
+        room = free()
+        return SimpleNamespace(free=room, total=1 << 40) if flag.exists() else usage(path)
+
+    def write_if_room(*arguments):
+        if flag.exists() and not free():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return write(*arguments)
+
+    shutil.disk_usage, os.pwrite = measure, write_if_room
+
+
+@trial
+async def test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte(rig, client):
+    for number, folder in zip(ALL, rig.folders, strict=True):
+        rig.start(number, prepare=partial(full_but_for_what_it_holds, folder, rig.data / "full"))
+    saved = await fill(client, "saved", 5)
+    assert await client.settle(PATIENCE)
+    await asyncio.sleep(1)  # Each measures its disk.
+    (rig.data / "full").touch()
+    rig.kill((await until(client, lambda health: health.leader)).leader)
+    assert await read(client, saved) == saved
 
 
 @trial

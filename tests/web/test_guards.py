@@ -34,7 +34,7 @@ BODY = b'{"n": 7, "faults": ["crash:1"], "budget": 12}'
 def rig(tmp_path, monkeypatch):
     """`rig.ledger` answers commands and queries. The coordinator is up to date while `read_at` is."""
     ensure_credentials(folder := tmp_path / "credentials")
-    catalog = Mock(submit=AsyncMock(), query=AsyncMock())
+    catalog = Mock(submit=AsyncMock(), query=AsyncMock(), peek=AsyncMock(return_value=[]))
     catalog.ledger.health = AsyncMock(return_value=Mock(lost=False))
     monkeypatch.setattr(services, "CatalogClient", lambda *_: catalog)
 
@@ -112,7 +112,21 @@ def test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami(rig, m
         rig.client.whoami()
 
 
-@pytest.mark.xfail(strict=True, reason="without a quorum, a revocation that was never read cannot be known")
+@pytest.mark.parametrize("since", ["revoked", "restored"])
+def test_without_a_quorum_one_replica_that_knows_better_is_enough(rig, since):
+    rig.coordinator.read_at = -math.inf
+    state = Mock(revoked=[], restored_as="")
+    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="", cursor=c.Cursor(0)), state]
+    assert rig.client.whoami().name == "ada"
+    if since == "revoked":
+        state.revoked = [token_id(rig.token)]
+    else:
+        state.restored_as = "another"
+    with pytest.raises(api.Unauthorized, match=since):
+        rig.client.whoami()
+
+
+@pytest.mark.xfail(strict=True, reason="a revocation that no replica in reach has applied cannot be known")
 def test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token(rig):
     rig.coordinator.read_at = -math.inf  # The ledger has the revocation, and is out of reach.
     with pytest.raises((api.Unauthorized, api.Unavailable)):

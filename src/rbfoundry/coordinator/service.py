@@ -33,6 +33,8 @@ from rbfoundry.system import timeouts
 
 R = TypeVar("R")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
+PEEK_SECONDS = 0.5
+
 _log = logging.getLogger(__name__)
 
 
@@ -45,9 +47,16 @@ class Service:
         self._intake = Intake(self._call)
         self._cancels = Cancels(self._catalog.submit)
         self._tokens = Tokens(coordinator.layout.credentials)
+        self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
+        """What single replicas have said while there was no quorum."""
 
     def authenticate(self, token: str) -> api.Engineer:
-        return self._tokens.holder(token, self._coordinator.revoked, self._coordinator.restored_as)
+        coordinator = self._coordinator
+        if coordinator.read_at == -math.inf:
+            self._tokens.holder(token, restored_as=self._peeked_origin)
+        if self._peeked_revoked:
+            self._tokens.holder(token, self._peeked_revoked)
+        return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as)
 
     async def catch_up(self) -> None:
         """Wait until `authenticate` knows of every revocation."""
@@ -58,8 +67,16 @@ class Service:
             )
 
     async def try_to_catch_up(self, began: float) -> None:
-        """For a call that needs no quorum. One that there is must still be heard."""
-        await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic())
+        """For a call that needs no quorum. One that there is must still be heard.
+
+        Otherwise any replica will do, since a revocation is never undone.
+        """
+        if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
+            return
+        states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
+        self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
+        if origins := [state.restored_as for state in states if state.cursor.version]:
+            self._peeked_origin = max(origins, key=origins.count)
 
     async def _has_read(self, moment: float, seconds: float | None) -> bool:
         """Whether it learns in that time of every revocation that had returned at that moment."""

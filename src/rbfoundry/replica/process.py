@@ -29,14 +29,14 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.machine import Machine, Readmitted
 from rbfoundry.ledger.messages import Append, Standing
-from rbfoundry.ledger.space import LAST_RESERVE_BYTES
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
-from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
+from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life
 from rbfoundry.replica.relay import Relay
@@ -65,6 +65,7 @@ class _Replica:
         self.intake = Intake(application)
         self.relay = Relay(addresses, credentials)
         self.starts = Starts(folder)
+        self._ballast = Ballast(folder)
         self._surroundings = addresses, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
@@ -106,6 +107,7 @@ class _Replica:
                 self._superseded = None
             except OSError as error:
                 self._report(f"{self._folder}: {error.strerror or error}")
+                self._ballast.drop()
                 await asyncio.sleep(RETRY_SECONDS)
                 while self._nearly_full():
                     await asyncio.sleep(RETRY_SECONDS)
@@ -118,7 +120,10 @@ class _Replica:
             life = self._life = Life(self._number - 1, volume, *self._surroundings, self._stopped)
             self._stopped = None
             try:
-                raise await asyncio.shield(life.failure)
+                while not life.failure.done():
+                    self._ballast.take()
+                    await asyncio.wait([life.failure], timeout=RETRY_SECONDS)
+                raise life.failure.result()
             except OSError:
                 self._stopped = life.machine
                 raise
@@ -155,7 +160,7 @@ class _Replica:
 
     def _nearly_full(self) -> bool:
         with contextlib.suppress(OSError):
-            return shutil.disk_usage(self._folder).free < LAST_RESERVE_BYTES
+            return shutil.disk_usage(self._folder).free < COPY_BYTES
         return False
 
     def _report(self, problem: str) -> None:
