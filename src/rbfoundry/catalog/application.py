@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from typing import assert_never, cast
 
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, runs, views, withdrawals
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query
+from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query, with_answer
 from rbfoundry.catalog.earlier import Earlier, Supervise
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
@@ -214,12 +215,13 @@ def _report(tables: Tables, command: c.Report) -> int:
         leases.expire(tables, stamp)
     for scope, record in command.cells.items():
         cells.save(tables, scope, record)
-    served = Requests(tables, Fronts.remembered(tables))
+    served = Requests(tables, proven := Fronts.remembered(tables))
     for request_id in command.decided:
         served.decide(request_id)
     withdrawals.review(tables)
     if tables.format >= 5:
-        runs.review(tables)
+        answered = partial(with_answer, tables, proven)
+        runs.review(tables, answered if command.all_answers else lambda record: record)
         go_on(tables)
     return tables.next_version
 

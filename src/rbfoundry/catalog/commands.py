@@ -140,13 +140,15 @@ class TakeLead(Command[Leader], frozen=True):
 class Report(Command[int], frozen=True):
     """The active coordinator's news: silent workers, its searches' progress, and requests that can close.
 
-    Returns the version of the catalog that holds it.
+    Returns the version of the catalog that holds it. In the first logs of format 5, no report has
+    `all_answers`, and those that format 3 cancelled were then left out of the review of live runs.
     """
 
     epoch: int
     expired: tuple[Stamp, ...] = ()
     cells: dict[str, CellRecord] = {}
     decided: tuple[str, ...] = ()
+    all_answers: bool = False
 
 
 class Submit(Command[api.Request], frozen=True):

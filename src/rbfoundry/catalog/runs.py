@@ -4,6 +4,7 @@ An answer's winner is the first of its texts that stands, so it changes with a d
 restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
 """
 
+from collections.abc import Callable
 from itertools import islice
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import SaveLive
 from rbfoundry.catalog.jobs import dequeue, enqueue
-from rbfoundry.catalog.records import LiveJob, Models
+from rbfoundry.catalog.records import LiveJob, Models, RequestRecord
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
@@ -67,8 +68,8 @@ def save_live(tables: Tables, command: SaveLive) -> None:
             dequeue(tables, job.id)
 
 
-def review(tables: Tables) -> None:
-    """Order the runs that the next page of answers lacks.
+def review(tables: Tables, answered: Callable[[RequestRecord], RequestRecord]) -> None:
+    """Order the runs that the next page of answers lacks. `answered` gives those that were never stored.
 
     While proofs are being redone, winners keep changing, so the review starts again once they are all done.
     """
@@ -80,6 +81,7 @@ def review(tables: Tables) -> None:
         return
     page = list(islice(tables.requests.values(start=meta.next_winner), REVIEW_PAGE + 1))
     meta.next_winner = page.pop().id if len(page) > REVIEW_PAGE else None
-    for texts, models in dict.fromkeys((one.texts, one.question.models()) for one in page if one.texts):
+    answers = ((one.texts, one.question.models()) for one in map(answered, page) if one.texts)
+    for texts, models in dict.fromkeys(answers):
         if winner := next(filter(None, (fronts.found(tables, text, models) for text in texts)), None):
             order_live_runs(tables, winner, models)
