@@ -9,7 +9,8 @@ as bad input. No file gets a wrong key.
 
 **Cause.** The search for the least labelling tries tied roles in the file's order. The sooner it meets a low certificate, the more branches it can cut.
 
-**No fix was built.** A higher bound only moves the edge. Trying the lowest certificate first would narrow it, but must refine every tied role, which adds work for the
-symmetric files that are common, and ties would still go by the file's order. A count that no spelling affects needs the canonical form that it is meant to bound.
+**What was tried.** We refined every tied role and tried the lowest certificate first. Over five spellings of that file, the work went from between 0.5 and 14.1 million steps to between
+4.9 and 5.0, which is over the bound of 4 million for all of them. For cycles of 3, 3, 3, 4, 4, 4, 5 and 5 it still ranged from 6.8 to 9.4 million, since ties go by the file's order.
+A higher bound only moves the edge. A count that no spelling affects needs the canonical form that it is meant to bound.
 
 **Test.** `test_every_spelling_gets_a_key_if_one_does` in [test_key_bound.py](../../tests/language/test_key_bound.py) is expected to fail.

@@ -5,6 +5,7 @@ import contextlib
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.catalog.records import Stamp
 from rbfoundry.coordinator import process
@@ -32,3 +33,14 @@ def test_only_a_later_epoch_of_its_own_ledger_deposes_it(monkeypatch, teller, sa
         return coordinator.scheduler
 
     assert (asyncio.run(run()) is None) == same_ledger
+
+
+async def test_a_worker_that_hears_no_answers_is_answered_at_once_and_counts_as_silent(monkeypatch):
+    for name in ("Credentials", "CatalogClient"):
+        monkeypatch.setattr(process, name, lambda *_: None)
+    world = World(1)
+    coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
+    coordinator.scheduler, poll = world.scheduler, replace(world.poll("w0"), deaf=True)
+    coordinator._informed.set()
+    assert await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER)) == m.Polled(poll.seen)
+    assert world.scheduler.seats["w0"].heard == world.now

@@ -63,16 +63,20 @@ def test_a_deposed_coordinator_is_slow_to_come_back_for_a_while():
     assert seconds_to_lead(deposed(), timing.WARY) < timing.WARY_TAKEOVER
 
 
-@pytest.mark.parametrize("active_has_workers", [False, True])
-def test_a_leader_that_no_worker_can_reach_is_replaced(active_has_workers):
+@pytest.mark.parametrize(
+    ("polling", "working", "replaced"),
+    [("a", "", True), ("ab", "c", True), ("a", "c", False), ("abc", "ab", False), ("", "", False)],
+)
+def test_a_leader_that_most_workers_cannot_reach_is_replaced(polling, working, replaced):
     standby = Succession(2, 0)
 
     def pulsing(now):
-        standby.polled(now)
-        standby.observed(active_has_workers, now)
+        for worker in polling:
+            standby.polled(worker, now)
+        standby.observed(set(working), now)
         return Leader(1, 1, round(now * 10))
 
-    expected = None if active_has_workers else pytest.approx(timing.STRANDED, abs=0.5)
+    expected = pytest.approx(timing.STRANDED, abs=0.5) if replaced else None
     assert seconds_to_lead(standby, 0, pulsing) == expected
 
 

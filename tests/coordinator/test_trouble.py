@@ -227,6 +227,14 @@ def test_one_engineers_long_checks_hold_up_no_other_check_audit_or_promised_run(
     assert {name: orders.jobs[0] for name, orders in world.orders.items()} == long
 
 
+def test_only_workers_that_can_work_keep_the_standby_from_leading():
+    world = World(3)
+    world.stalled, world.ledgers = {"w0"}, {"w1": "another"}
+    world.run(timing.SILENT + 1)
+    overview = world.scheduler.overview(world.now)
+    assert (len(overview.workers), overview.fit) == (3, {"w2"})
+
+
 def test_a_loose_limit_on_steps_reaches_the_workers_as_none():
     world = asked(max_steps=1_000_000)
     assert world.orders["w0"].search.advice.targets == ((200, None),)

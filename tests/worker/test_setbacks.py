@@ -181,6 +181,15 @@ def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():
     assert worker._orders == Orders()
 
 
+async def test_a_worker_says_that_it_is_deaf_until_a_poll_is_answered():
+    worker = shift(Catalog(), SimpleNamespace(call=AsyncMock(return_value=Polled(0))))
+    assert not worker._heartbeat().deaf
+    worker._answered_at -= timing.SILENT + 1
+    assert worker._heartbeat().deaf
+    await worker._poll()
+    assert not worker._heartbeat().deaf
+
+
 def test_a_worker_that_cannot_start_a_thread_says_so(monkeypatch):
     monkeypatch.setattr("threading.Thread.start", Mock(side_effect=RuntimeError("can't start new thread")))
 

@@ -57,7 +57,7 @@ class Coordinator:
         self.revoked: frozenset[str] = frozenset()
         self.read_at, self._read = -math.inf, asyncio.Event()
         self.withdrawn: list[str] = []
-        self.restored_as = ""
+        self.restored_as = self._ledger = ""
         self.scheduler: Scheduler | None = None
         self._succession = Succession(number, time.monotonic())
         others = [address for other, address in enumerate(layout.coordinators, 1) if other != number]
@@ -139,6 +139,7 @@ class Coordinator:
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
         self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
+        self._ledger = changes.ledger
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):
             self._step_down(self.leader.epoch)
         if self.scheduler is not None:
@@ -188,9 +189,8 @@ class Coordinator:
             if self.scheduler is None and self.leader.number:
                 overview = await self.ask(self.leader.number)
                 self._overview = overview or m.Overview(warnings=("the active coordinator does not answer",))
-            self._succession.observed(
-                bool(self.scheduler or (overview and overview.workers)), time.monotonic()
-            )
+            working = overview.fit if overview else frozenset()
+            self._succession.observed(None if self.scheduler else working, time.monotonic())
 
     async def ask(self, number: int) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
@@ -246,7 +246,8 @@ class Coordinator:
         await self._informed.wait()
         if isinstance(message, m.Poll):
             self._hear_of(message.lead)
-            self._succession.polled(time.monotonic())
+            if self._is_fit(message):
+                self._succession.polled(message.stamp.worker, time.monotonic())
         scheduler = self._active()
         match message:
             case m.Poll():
@@ -258,12 +259,18 @@ class Coordinator:
                 self._publish(message, len(scheduler.seats))
         return None
 
+    def _is_fit(self, poll: m.Poll) -> bool:
+        is_barred = any(build in self.withdrawn for build in poll.builds)
+        return poll.lead.ledger == self._ledger and not (poll.stalled or is_barred)
+
     def _active(self) -> Scheduler:
         if self.scheduler is None:
             raise Refused(f"coordinator {self.number} is a standby")
         return self.scheduler
 
     async def _poll(self, scheduler: Scheduler, poll: m.Poll, peer: Peer) -> m.Polled:
+        if poll.deaf:  # Until it hears this, it would hear no orders either, so it counts as silent.
+            return m.Polled(poll.seen)
         seat, replan = scheduler.heard(poll, time.monotonic())
         if seat is None:
             return m.Polled(poll.seen, fenced=True)

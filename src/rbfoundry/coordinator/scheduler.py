@@ -228,7 +228,7 @@ class Scheduler:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
         cells, decided = self.searches.news(now)
-        return Report(self.epoch, tuple(self._expired), cells, tuple(decided))
+        return Report(self.epoch, tuple(self._expired), cells, tuple(decided), all_answers=True)
 
     def overview(self, now: float) -> Overview:
         present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
@@ -258,6 +258,7 @@ class Scheduler:
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
             delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
+            fit=frozenset(seat.stamp.worker for seat in self._usable() if not seat.trouble),
         )
 
     def _worker_warnings(self, now: float) -> Iterator[str]:

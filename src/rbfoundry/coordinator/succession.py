@@ -5,6 +5,7 @@ active coordinator has written meanwhile.
 """
 
 import math
+from collections.abc import Set
 
 from rbfoundry.catalog.records import Leader
 from rbfoundry.net import timing
@@ -14,9 +15,10 @@ class Succession:
     def __init__(self, number: int, now: float) -> None:
         self.leader = Leader()
         self._number, self._quiet_since = number, now
-        self._deposed_at = self._misled_at = self._polled_at = self._greeted_at = -math.inf
+        self._deposed_at = self._misled_at = self._greeted_at = -math.inf
         self._stranded_since = self._missed_at = math.inf
         self._has_led = False
+        self._polled_at: dict[str, float] = {}
 
     def won(self, seen: Leader, leader: Leader) -> bool:
         """Whether `leader` came of this one's bid to replace `seen`. Another process may have its number."""
@@ -43,11 +45,16 @@ class Succession:
         """Call this `timing.MISSED` after the last greeting, or as soon after as this process runs."""
         self._missed_at = now
 
-    def polled(self, now: float) -> None:
-        self._polled_at = now
+    def polled(self, worker: str, now: float) -> None:
+        """By a worker that is able to work."""
+        self._polled_at[worker] = now
 
-    def observed(self, active_has_workers: bool, now: float) -> None:
-        if active_has_workers or now - self._polled_at > timing.STRANDED / 2:
+    def observed(self, working: Set[str] | None, now: float) -> None:
+        """Those that are `working` for the active coordinator, or None if that is this one."""
+        self._polled_at = {
+            name: at for name, at in self._polled_at.items() if now - at <= timing.STRANDED / 2
+        }
+        if working is None or len(self._polled_at.keys() - working) <= len(working):
             self._stranded_since = math.inf
         else:
             self._stranded_since = min(self._stranded_since, now)

@@ -116,7 +116,7 @@ class Poll(Message, frozen=True):
     `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
-    that it holds, and its bytes.
+    that it holds, and its bytes. A worker that is `deaf` has long had no answer, and asks only for one.
     """
 
     stamp: Stamp
@@ -130,6 +130,7 @@ class Poll(Message, frozen=True):
     shard: tuple[str, int] = ("", 0)
     stalled: str = ""
     lead: Lead = Lead()
+    deaf: bool = False
 
 
 class Policy(Struct, array_like=True, frozen=True):
@@ -179,7 +180,7 @@ class Overview(Struct, array_like=True, frozen=True):
 
     `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
     `delays` says why a job, or the requests of a cell, are held up.
-    It is `barred` if there are workers, and every one runs a withdrawn build.
+    It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
     """
 
     searching: dict[str, int] = {}
@@ -192,6 +193,7 @@ class Overview(Struct, array_like=True, frozen=True):
     barred: bool = False
     warnings: tuple[str, ...] = ()
     delays: dict[str, str] = {}
+    fit: frozenset[str] = frozenset()
 
 
 class GetOverview(Message, frozen=True):

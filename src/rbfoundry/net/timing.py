@@ -15,7 +15,7 @@ MISLED = 10.0
 WARY_TAKEOVER, WARY = 2.0, 30.0
 """One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
 STRANDED = 10.0
-"""How long workers may find only the standby, and none the active coordinator, before the standby leads."""
+"""How long more workers may find only the standby than work for the active coordinator, before it leads."""
 STALL = 1.0
 """A longer gap between two steps means that this process stood still, which is no fault of the workers."""
 

@@ -132,7 +132,7 @@ class _Shift:
         """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
         self._searches: dict[str, CellSearch] = {}
         self._jobs: dict[str, _Job] = {}
-        self._failed_at = -math.inf
+        self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
 
     async def run(self) -> None:
@@ -164,10 +164,10 @@ class _Shift:
             interrupt.cancel()
             answered = not call.cancel()
         if answered:
-            polled = call.result()
+            polled, self._answered_at = call.result(), time.monotonic()
             if polled.fenced:
                 raise LeaseOver
-            if polled.epoch < self._lead.epoch:
+            if polled.epoch < self._lead.epoch or poll.deaf:
                 return
             self._lead = replace(self._lead, epoch=polled.epoch)
             self.policy = polled.policy or self.policy
@@ -192,6 +192,7 @@ class _Shift:
             shard=self._host.shard,
             stalled=self._trouble(),
             lead=self._lead,
+            deaf=time.monotonic() - self._answered_at > timing.SILENT,
         )
 
     def _trouble(self) -> str:
