@@ -10,16 +10,20 @@ import shutil
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import DiskUnusable, Entry
+from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
 from rbfoundry.system.durable import sync_tree
 
+_APPLY_BYTES = 1 << 20
 
-def verify(folder: Path, last_entry: bytes | None = None) -> int:
+
+def verify(folder: Path, last_entry: bytes | None = None, application: Application | None = None) -> int:
     """Test every checksum in a folder that nothing is using, and perhaps add an entry to its log.
 
-    Returns the last op before that. Raises DiskUnusable.
+    Returns the last op before that. Raises DiskUnusable, also if `application` rejects that entry.
     """
     with contextlib.closing(Volume(folder)) as volume:
         while volume.scrub(VERIFIED_AT_OPEN):
@@ -30,6 +34,13 @@ def verify(folder: Path, last_entry: bytes | None = None) -> int:
             (job := volume.log.begin_sync()).run()
             volume.log.end_sync(job)
             volume.note_commit(volume.log.last.op)
+        if application is not None:
+            state, outcomes = State(volume.table, application), [Outcome()]
+            while state.applied.op < volume.log.last.op:
+                entries = volume.log.read(state.applied.op + 1, volume.log.last.op, _APPLY_BYTES)
+                outcomes, _ = state.apply(*entries)
+            if (why := outcomes[-1].rejection) is not None:
+                raise DiskUnusable(f"its content cannot be marked as restored: {why}")
         return last.op
 
 
@@ -43,10 +54,17 @@ def _copy_content(source: Path, copy: Path) -> None:
         shutil.copyfile(source, copy)
 
 
-def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = None) -> int:
+def restore(
+    source: Path,
+    data: Path,
+    last_entry: bytes,
+    origin: str | None = None,
+    application: Application | None = None,
+) -> int:
     """Make `data`/replica-1 to 5 from `source`, which is left as it is. Returns how many entries it had.
 
-    `last_entry` is added to the log, so the new ledger applies it before it answers anything.
+    `last_entry` is added to the log, so the new ledger applies it before it answers anything. Nobody waits
+    for its outcome there, so `application` tries it here.
     """
     if not (source / layout.META_FILE).is_file():
         raise InputError(f"{source}: expected a backup or a replica's folder, with a {layout.META_FILE} file")
@@ -63,7 +81,7 @@ def restore(source: Path, data: Path, last_entry: bytes, origin: str | None = No
             raise DiskUnusable("it is a replacement that never caught up")
         for path in layout.own_files(source):
             _copy_content(path, folder / path.name)
-        entries = verify(folder, last_entry)
+        entries = verify(folder, last_entry, application)
         sync_tree(folder)
         return label
 
