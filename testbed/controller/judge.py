@@ -73,8 +73,6 @@ class Program:
         self.lost = 0  # how many of `events` came from disks that are gone, and that no health can know of
         self.before_gap = set()  # ids that are on its disk for its program alone, since it missed later ones
         self.cut_off_at = {}  # by removed member: when this disk was known to have sealed its last epoch
-        self.skipped_at = {}  # by origin: when it has skipped
-        self.outrun = set()  # the spurned ids of a third skip in a row
         self.refetched = set()  # ids that it has missed, and that a later disk may get after all
         self.replayed_late = set()  # ids that it has missed, and then got as `replayed`
         self.sent_before = set()  # the ids that it submitted on those disks
@@ -273,7 +271,7 @@ class Judge:
             certain = program.unbroken and not (doubtful or program.has_missed(event.origin))
             if certain and not fresh:
                 raise Violation("no needless replay", what)
-        if not fresh and event.id in program.missable | program.outrun:
+        if not fresh and event.id in program.missable:
             program.replayed_late.add(event.id)
         program.events.append(event)
         program.first.setdefault(event.id, (event, when))
@@ -290,17 +288,12 @@ class Judge:
         peers = [peer for peer in self.correct if self.reaches(node, peer, 0.5)]
         if liars:  # then a slow peer cannot be told from one that lies
             peers = [peer for peer in peers if self.world.uplinks.get(peer.name, QUICK) >= QUICK]
-        skips = program.skipped_at.setdefault(found[1], [])
-        hurried = len(skips) > 1 and skips[-2] > self.world.now - self.world.limits.timing.overdue
-        skips.append(self.world.now)
         held = {peer.name: stored(peer, lacking - self.program(peer).before_gap) for peer in peers}
         programs = [self.program(peer) for peer in peers]
         known = Counter(key for each in programs for key in {event.id for event in each.on_this_disk})
         for key in lacking:
             if (holders := [name for name in held if key in held[name]]) and known[key] > liars:
                 program.spurned[key] = holders
-                if hurried:
-                    program.outrun.add(key)
             else:
                 program.missable.add(key)
 
@@ -314,8 +307,6 @@ class Judge:
         """`missed` counts a broadcast once for each slot. Each restart and epoch may give it one more."""
         for node, origin in itertools.product(self.correct, self.honest):
             program = self.program(node)
-            if program.outrun - program.missable - program.first.keys():
-                self.open_bugs.add("skip-aims-too-high")
             lacking = len(origin.submitted.keys() - program.first.keys())
             most = lacking + len(origin.submitted.keys() - origin.sent_once) * (
                 origin.lives + len(self.groups) - 2
@@ -385,7 +376,7 @@ class Judge:
                 told = origin if allowed[origin] else None
                 if not allowed[told]:
                     return Violation(promise, f"{why}, and {node.name} lacks it")
-                if origin not in self.liars and key not in program.missable | program.outrun:
+                if origin not in self.liars and key not in program.missable:
                     if holders := program.spurned.get(key):
                         return Violation("no needless miss", f"{why}, and {node.name} left it with {holders}")
                     return Violation(promise, f"{why}, and {node.name} lacks it, whatever it has missed")

@@ -32,13 +32,12 @@ def test_every_promise_holds_through_any_change(first):
     assert all(counts[kind] for kind in ("changes of model", "changes at once", "slept epochs", "turned"))
 
 
-@pytest.mark.xfail(raises=Violation, strict=False, reason="a change to the controller may change the story")
 @pytest.mark.parametrize(
     ("seed", "kind"),
     [
         pytest.param(50010, ChangingRun, id="older line after newer"),
-        pytest.param(61158, Run, id="undiagnosed: needless miss of five"),
-        pytest.param(61633, Run, id="undiagnosed: needless miss of six"),
+        pytest.param(61158, Run, id="own uplink is clogged"),
+        pytest.param(61633, Run, id="not yet recovered"),
     ],
 )
 def test_short_histories_break_no_promise_through_a_change(seed, kind):
