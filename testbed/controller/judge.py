@@ -91,7 +91,6 @@ class Judge:
     def __init__(self, world, liars):
         self.world, self.liars, world.on_alarm = world, set(liars), self._on_alarm
         self.gone = set()  # crashed for good, or removed
-        self.tardy = set()  # their programs may have read events long after they were delivered
         self.open_bugs = (
             set()
         )  # counted, not raised: each has its file in journal/bugs, and a test that fails
@@ -255,7 +254,7 @@ class Judge:
         if fresh and event.id in program.first:
             raise Violation("no duplicate", what)
         stale_at = program.cut_off_at.get(event.origin, when) + self.world.limits.timing.stale + 1
-        if fresh and when > stale_at and node.name not in self.tardy:
+        if fresh and node.made_at[event.position] > stale_at:
             raise Violation("old keys are void", f"{what} long after its removal")
         if event.origin not in self.liars:
             origin = self.world.parties.get(event.origin)

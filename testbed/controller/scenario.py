@@ -205,7 +205,6 @@ class Run:
         for node in self.running(1):
             self.note(f"{node.name}'s program stops reading")
             node.reading = False
-            self.judge.tardy.add(node.name)
 
     def copy_disk(self):
         self.note("copy the disks")

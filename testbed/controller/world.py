@@ -73,6 +73,7 @@ class Node(Party):
         self.submitted, self.accepted, self.confirmed = {}, {}, {}
         self.sent_in, self.sent_once = {}, set()  # by id: life and epoch; the ids confirmed in the same
         self.events, self.event_times, self.alarms = [], [], []
+        self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
         self.started_at = self.paused_until = 0.0
@@ -90,6 +91,8 @@ class Node(Party):
         self.machine = self.machine_class(config, self.disk, surroundings, first_start=first_start)
         self.up, self._flush_due, self._tick_at, self.lives = True, False, float("inf"), self.lives + 1
         self.started_at, self.paused_until = world.now, 0.0
+        del self._entry_times[self.machine.log.position :]
+        self._date_entries(0.0)  # those of a disk that was put back
         self.sent_once = {
             key for key in self.sent_once if not self.machine.origin.is_pending(bytes.fromhex(key))
         }
@@ -209,6 +212,7 @@ class Node(Party):
     def _carry_out(self, effects, sync_at_once=False):
         world = self.world
         self._note(effects)
+        self._date_entries(world.now)
         for peer, frames in effects.frames.items() if self.up else ():
             for frame in frames:
                 world.send(self.name, peer, frame)
@@ -222,6 +226,9 @@ class Node(Party):
         elif effects.sync:
             self._syncing = True
             world.at(world.now + world.sync_seconds(self.name), self._synced, self.machine)
+
+    def _date_entries(self, when):
+        self._entry_times += [when] * (self.machine.log.position - len(self._entry_times))
 
     def _note(self, effects):
         self.alarms += effects.alarms
@@ -251,6 +258,7 @@ class Node(Party):
                 self.events.append(machine.bookmark.offer(event))
                 self.event_times.append(self.world.now)
                 self.position = self.events[-1].position
+                self.made_at[self.position] = self._entry_times[event.position - 1]
                 machine.bookmark.handle(self.position)
 
 
