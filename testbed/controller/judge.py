@@ -32,16 +32,17 @@ def in_flight(node):
     return node.submitted.keys() - node.confirmed.keys()
 
 
-def stored(node, keys):
+def stored(node, keys, counts=lambda stream, slot: True):
     """Those of the ids whose broadcasts are in the history on the member's disk.
 
     A parcel may outlast the broadcast that it brought, and counts only if the program reads that from it.
     """
-    values = ((key[len(VALUE) :], row) for key, row in node.disk.rows.items() if key.startswith(VALUE))
+    disk = node.disk.rows.items()
+    values = ((*read_slot_key(key[len(VALUE) :]), row) for key, row in disk if key.startswith(VALUE))
     rows = b"".join(
         row
-        for key, row in values
-        if StreamName.read(read_slot_key(key)[0]).lane != CARRY or VALUE_ROW.unpack_from(row)[1]
+        for stream, slot, row in values
+        if (StreamName.read(stream).lane != CARRY or VALUE_ROW.unpack_from(row)[1]) and counts(stream, slot)
     )
     return {key for key in keys if bytes.fromhex(key)[: TAG.size] in rows}
 
@@ -287,7 +288,15 @@ class Judge:
         peers = [peer for peer in self.correct if self.reaches(node, peer, 0.5)]
         if liars:  # then a slow peer cannot be told from one that lies
             peers = [peer for peer in peers if self.world.uplinks.get(peer.name, QUICK) >= QUICK]
-        held = {peer.name: stored(peer, lacking - self.program(peer).before_gap) for peer in peers}
+
+        def has_witnesses(stream, slot):
+            """A broadcast that was sent twice is in two slots, and a peer vouches only for its own."""
+            copies = (peer.machine.streams.by_id.get(stream) for peer in peers)
+            return sum(each is not None and each.taken > slot for each in copies) > liars
+
+        held = {
+            peer.name: stored(peer, lacking - self.program(peer).before_gap, has_witnesses) for peer in peers
+        }
         programs = [self.program(peer) for peer in peers]
         known = Counter(key for each in programs for key in {event.id for event in each.on_this_disk})
         for key in lacking:
