@@ -99,7 +99,7 @@ kept an older history than the rest, and a sleeper never woke among enough remov
 | Easing | Verdict |
 |---|---|
 | A lost disk stays a fault until that member and each correct one show each other as `up` (eddd5cb) | Upheld: it is the manual's rule. It rested on `up` being true, which nothing judged. That is judged now. |
-| Order by version is not demanded after a lost disk with a wrong clock (4a1270a, a543277) | It hides a real fault, [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md), which has a failing test. The runs that show it are now counted in the output. |
+| Order by version is not demanded after a lost disk with a wrong clock (4a1270a, a543277) | It hides a real fault, [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md), which is fixed as far as it can be. The judge fails a version that is older than its life by the peers' true clocks, and counts the runs that show the rest. |
 | Settings are compared by origin (51db353) | It hides [liars-clock](../bugs/liars-clock.md), which has a failing test. The rest of that change was stricter. |
 | Health need not know what only a lost disk had (07825e6) | Upheld. |
 | A longer wait after `missed`; `late` from an origin that is still faulty (2aa3a77) | The second is the manual's rule. The first covered for a judge that went by counts, and which excused everything after a `missed`. It now goes by ids. |

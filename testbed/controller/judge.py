@@ -17,6 +17,7 @@ from rbfoundry.controller.machine.streams import VALUE_ROW
 from rbfoundry.controller.machine.wire import CARRY, TAG, StreamName
 
 QUICK = 64 << 10  # bytes a second: what the manual asks of a peer that may lie
+LONGEST_TRIP = 60  # seconds that a peer's answer may take, and far less than a wrong clock is off
 
 
 class Violation(AssertionError):
@@ -78,6 +79,7 @@ class Program:
         self.replayed_late = set()  # ids that it has missed, and then got as `replayed`
         self.sent_before = set()  # the ids that it submitted on those disks
         self.clock_offset, self.clock_set_at = 0, -1  # across that start it cannot tell how old a seal is
+        self.starts = {}  # by life, but for the first: when it began
         self.old_news = set()  # ids that were confirmed before the member was added
 
     @property
@@ -92,9 +94,7 @@ class Judge:
     def __init__(self, world, liars):
         self.world, self.liars, world.on_alarm = world, set(liars), self._on_alarm
         self.gone = set()  # crashed for good, or removed
-        self.open_bugs = (
-            set()
-        )  # counted, not raised: each has its file in journal/bugs, and a test that fails
+        self.open_bugs = set()  # counted, not raised: each file in journal/bugs shows that no fix is possible
         self.away = set()  # correct, but nobody waits for them just now
         self.slow_until = {}  # by name: until when a link of its own, or its disk, may have been slow
         self.removed = {}  # since when; their broadcasts may come as `replayed` long after their epoch
@@ -208,6 +208,8 @@ class Judge:
             self.undated.add(key)
 
     def on_start(self, node, revived=frozenset()):
+        if node.lives > 1:
+            self.program(node).starts[node.lives] = self.world.now
         if node.clock_offset:
             self.misdated.add(node.name)
         if node.clock_offset != self.program(node).clock_offset:
@@ -334,6 +336,19 @@ class Judge:
                     raise Violation("honest health", f"{node.name}: {alarm}")
                 if "disk is older" in alarm and node.name not in self.forgetful:
                     raise Violation("honest health", f"{node.name}: {alarm}")
+
+    def check_clocks(self):
+        """A member that starts with its clock set back goes by its peers', if they are true and answer it."""
+        if self.liars or len(self.misdated) != 1 or len(self.groups) > 1:
+            return
+        node, roster = self.world[min(self.misdated)], self.groups[0].roster
+        for event in self.program(node).events if len(roster.names) - roster.f > 1 else ():
+            if event.id in node.sent_once and node.sent_in[event.id][0] in self.program(node).starts:
+                early = (
+                    self.program(node).starts[node.sent_in[event.id][0]] - int(event.version[:16], 16) / 1e9
+                )
+                if early > LONGEST_TRIP:
+                    raise Violation("true versions", f"{_short(event)} is {early:.0f} s older than its life")
 
     def check_streams(self):
         """Among liars, only a lost disk may cost an origin one of its few streams."""

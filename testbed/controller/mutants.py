@@ -21,6 +21,7 @@ from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Kind, Log
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
+from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.recovery import Recovery
 from rbfoundry.controller.machine.sealing import Sealing
@@ -408,6 +409,12 @@ def fresh_history(patch):
     @_wrap(patch, Doubt, "kind")
     def _(original, doubt, *place):
         return Kind.NEW if doubt._first_start else original(doubt, *place)
+
+
+@breaks("true versions", CRASH, steps=("talk", "lose_disk", "wait"))
+def clock_set_back(patch):
+    """An origin that has lost its disk has only its own clock for what no peer has heard of."""
+    patch.setattr(Origin, "_clock_at_start", lambda _: 0)
 
 
 @breaks("no duplicate")

@@ -110,6 +110,7 @@ class Run:
         self.judge.check_counts()
         self.judge.check_blame()
         self.judge.check_streams()
+        self.judge.check_clocks()
         health.check_warnings(self.judge, self.world.now - PATIENCE)
         self.counts.update(f"runs with the open bug {name}" for name in self.judge.open_bugs)
         for program in self.judge.programs.values():
