@@ -16,6 +16,9 @@ Rank 1. Found by the testing of the clients, with [thirty new files](scripts/cli
 | "3 crashes and 2 hacked or forged" was two separate models (found while fixing) | Any "or" settled how kinds combine | One between synonyms does not |
 | Exports of asset systems, databases and forms were refused | "Name", `ASSETNUM`, `u_` prefixes, questions, `t` and "(28 rows)" were not known, and "Support group" was taken for the group | They are read |
 
+A [second script](scripts/clients2/near_the_fixes.py) aimed at the first fix found six misreadings that it had added, such as "Name" taken for the
+controller beside "RTUs on site", and more of each kind. They are fixed too.
+
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.
 

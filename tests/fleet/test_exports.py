@@ -33,6 +33,8 @@ def listed(header, row, groups=("North", "South"), size=7):
         ),
         listed(f"Group,Controller,Valid from,Valid to,{NEEDS}", "{g},C{k},2021-01-01,9999-12-31,crash:3,60"),
         listed(f"Group,Controller,Neighbour group,{NEEDS}", "{g},C{k},South,crash:3,60"),
+        listed(f"Group,Controller,Backup port,{NEEDS}", "{g},C{k},P{i},crash:3,60"),
+        listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "Page 1 of 2\n",
         listed(f"Group,Controller,Partner,{NEEDS}", "{g},C{k},C{i},crash:3,60"),
         listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "Showing 1 to 14 of 14 entries\n",
         listed(f"Group,Controllers,{NEEDS}", '{g},"C01-C04, C11, C21..C22",crash:3,60', size=1),
@@ -51,6 +53,12 @@ def test_a_clear_file_is_read(tmp_path, text):
         ("Crash (up to 3),Forged messages (up to 2)", "yes,no", "crash:3"),
         ("Crash (up to 3),Forged messages (up to 2)", "0,x", "byzantine:2"),
         ("Crash (up to 3),Forged messages (up to 2)", "1,0", None),
+        ("Crash?,Byzantine?", "1,0", None),
+        ("Crash (Y/N),Byzantine (Y/N)", "1,0", None),
+        ("Crash (<=3),Liars", "1,0", None),
+        ("Crash tolerant (1=yes),Liars", "1,0", None),
+        ("Crash (1),Byzantine (2)", "yes,no", None),
+        ("Crash (up to 3),Forgery proof", "yes,yes", None),
         ("Crashes (max 3),Liars", "2,0", "crash:2"),
         ("Failure kind,Survives 2 liars", "1 liar,yes", None),
         ("Failure kind,Survives 2 liars", "1 liar,no", "byzantine:1"),
@@ -84,6 +92,9 @@ def test_a_raised_footnote_mark_is_no_digit(tmp_path, options):
     ("cells", "words"),
     [
         ('"C1-4, C7, C8",', "may be a range"),
+        ('"S1-C1-5, S1-C8",', "may be a range"),
+        ('"T1A-T1E, T2A",', "may be a range"),
+        ('"B1-B3, B3-B5",', "overlap"),
         ("7,Two more RTUs were commissioned in May", "which is not read"),
         ('7,"Radio link, so halve the budget"', "which is not read"),
     ],
@@ -93,11 +104,32 @@ def test_a_size_or_budget_that_the_row_leaves_open(tmp_path, cells, words):
     assert words in read(tmp_path, text).groups[0].problem
 
 
-def test_a_row_whose_validity_has_ended(tmp_path):
-    text = listed(f"Group,Controller,Valid to,{NEEDS}", "{g},C{k},,crash:3,60")
-    text += "South,C99,2020-12-31,crash:3,60\n"
-    assert "Valid to" in sizes(read(tmp_path, text))["South"]
+@pytest.mark.parametrize(
+    ("title", "usual", "ended"),
+    [("Valid to", "", "2020-12-31"), ("EFF_END_DT", "", "2020-12-31"), ("is_current", "1", "0")],
+)
+def test_a_row_whose_validity_has_ended(tmp_path, title, usual, ended):
+    text = listed(f"Group,Controller,{title},{NEEDS}", f"{{g}},C{{k}},{usual},crash:3,60")
+    text += f"South,C99,{ended},crash:3,60\n"
+    assert title in sizes(read(tmp_path, text))["South"]
     assert sizes(read(tmp_path, text, inactive="skip")) == {"North": 7, "South": 7}
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells"), [("Name,RTUs on site", "Site {k},2"), ("Name,Room", "Ann {g},{i}")]
+)
+def test_names_that_may_not_be_controllers(tmp_path, titles, cells):
+    text = listed(f"Group,{titles},{NEEDS}", f"{{g}},{cells},crash:3,60")
+    assert "--column controller=NAME" in sizes(read(tmp_path, text))["North"]
+
+
+@pytest.mark.parametrize(
+    ("other", "is_clear"), [("Gateway IP", True), ("Old IP address", True), ("WAN IP", False)]
+)
+def test_the_address_of_another_thing(tmp_path, other, is_clear):
+    text = listed(f"Group,Controller,{other},Address,{NEEDS}", "{g},C{k},10.9.9.{k},10.1.1.{k},crash:3,60")
+    group = read(tmp_path, text, rosters=True).groups[0]
+    assert [member.address for member in group.roster[:1]] == ["10.1.1.1:7600"] * is_clear
 
 
 def test_a_second_column_of_controllers(tmp_path):
@@ -113,7 +145,16 @@ def test_a_second_column_of_groups(tmp_path):
     assert "may have another controller" in found["South"]
 
 
-@pytest.mark.parametrize("footer", ["Showing 1 to 14 of 18 entries", "1-14 of 1,200", "First 14 rows of 30"])
+@pytest.mark.parametrize(
+    "footer",
+    [
+        "Showing 1 to 14 of 18 entries",
+        "1-14 of 1,200",
+        "First 14 rows of 30",
+        "(15 rows)",
+        "Export truncated",
+    ],
+)
 def test_one_page_of_a_longer_list(tmp_path, footer):
     text = listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + f'"{footer}"\n'
     with pytest.raises(InputError, match="expected the whole list"):

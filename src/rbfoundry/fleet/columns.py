@@ -25,6 +25,7 @@ HEADER_SEARCH_ROWS = 60
 
 _ADVISORY = ("status", "region", "address", "port")  # a search needs none, so a second one does not stop it
 _ROWS_SAMPLED = 40
+_MAY_COUNT = re.compile(rf"\b({cells.UNIT}s|qty|quantity|installed|fitted|total|how many)\b|^(no|number)\b.")
 
 
 @dataclass(frozen=True, eq=False)
@@ -221,14 +222,18 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
 
 
 def _named_rows(layout: Layout) -> dict[str, list[int]]:
-    """Where groups have several rows and nothing else counts them, "Name" holds the controllers."""
+    """Where groups have several rows and nothing else may count them, numbered names are the controllers'."""
     taken = {index for indexes in layout.candidates.values() for index in indexes}
-    titles = enumerate(map(plain_name, layout.header.cells))
-    named = [index for index, title in titles if title in ("name", "title") and index not in taken][:1]
-    if not named:
+    titles = {index: plain_name(one) for index, one in enumerate(layout.header.cells) if index not in taken}
+    named = [index for index, title in titles.items() if title in ("name", "title")][:1]
+    if not named or any(
+        _MAY_COUNT.search(title) and any(re.fullmatch("[2-9]", cell) for cell in layout.sample(index))
+        for index, title in titles.items()
+    ):
         return {}
-    groups, names = (set(layout.sample(column)) for column in (layout.candidates["group"][0], named[0]))
-    return {"controller": named} if len(names) >= 2 * len(groups - {""}) > 0 else {}
+    groups = set(layout.sample(layout.candidates["group"][0])) - {""}
+    names = {name for name in layout.sample(named[0]) if re.search(r"\d", name)}
+    return {"controller": named} if len(names) >= 2 * len(groups) > 0 else {}
 
 
 def _numbers_the_rows(layout: Layout, column: int) -> bool:

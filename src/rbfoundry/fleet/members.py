@@ -32,20 +32,24 @@ def size_cell(cell: str) -> int:
     names = {part.strip() for part in _JOINT.split(fold(cell))[::2]} - {""}
     if len(names) == 1 and len(words := set(fold(cell).split())) > 1 and len(set(map(shape, words))) == 1:
         names = words
-    names = {one for name in names for one in _spelled_out(name, names)}
+    each = [one for name in sorted(names) for one in _spelled_out(name, names)]
+    if len(names := set(each)) < len(each):
+        raise Unreadable("has ranges that overlap; list each, or give a size")
     if len(names) > 1 and all(re.fullmatch(r"[^\W\d][\w-]*\d\w*", name) for name in names):
         return len(names)
     return whole_number(cell)
 
 
 def _spelled_out(name: str, names: set[str]) -> list[str]:
-    """Each name of "C1-C4". "C1-4" may be a name too, unless another starts as it does."""
+    """Each name of "C1-C4". "C1-4" and "T1A-T1E" may be names too."""
     if (ends := _FULL_RANGE.fullmatch(name)) and 0 < int(ends[3]) - int(ends[2]) < MAX_NODES:
         return [f"{ends[1]}{number:0{len(ends[2])}}" for number in range(int(ends[2]), int(ends[3]) + 1)]
-    short = re.fullmatch(r"(\D+(\d{1,6})-)(\d{1,6})", name)
-    is_short = short and int(short[2]) < int(short[3]) and sum(one.startswith(short[1]) for one in names) < 2
-    if ends or is_short:
-        raise Unreadable(f'has "{name}", which may be a range; list each, or give a size')
+    left, _, right = name.rpartition("-")
+    if len(names) > 1 and "9" in shape(left) and "9" in shape(right):
+        is_longer = any(other.count("-") < name.count("-") for other in names)
+        is_alike = right.isdigit() or re.sub(r"\d.*", "", left) == re.sub(r"\d.*", "", right)
+        if ends or is_longer or (is_alike and sum(one.startswith(f"{left}-") for one in names) < 2):
+            raise Unreadable(f'has "{name}", which may be a range; list each, or give a size')
     return [name]
 
 

@@ -11,7 +11,7 @@ from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import Both, Kind, Unreadable
 from rbfoundry.fleet.entries import FAULT_ROLES, Entry, Unsettled
 from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.titles import own_count, plain_name, says_uniform
+from rbfoundry.fleet.titles import may_be_ticked, own_count, plain_name, says_uniform
 from rbfoundry.fleet.workbook import UNCALCULATED
 
 T = TypeVar("T")
@@ -119,13 +119,15 @@ def _counter(name: str | None, entries: list[Entry], role: str) -> Callable[[str
 
     def read(cell: str) -> int:
         layout = next(entry.layout for entry in entries if entry[role] == cell)
-        if (ticked := own_count(title := layout.chosen[role])) and cells.reads(cells.yes_or_no, cell):
-            if fold(cell) != "1" or ticked == 1:
-                return ticked * cells.yes_or_no(cell)
-            if not any(re.fullmatch("[2-9]", one) for one in layout.sample(layout.candidates[role][0])):
+        ticked = own_count(title := layout.chosen[role])
+        if fold(cell) == "1":
+            has_counts = any(re.fullmatch("[2-9]", one) for one in layout.sample(layout.candidates[role][0]))
+            if ticked != 1 and may_be_ticked(title) and not has_counts and "how many" not in fold(title):
                 raise Unreadable(
-                    f'may be a tick under "{title[:40]}"; write "yes", or take the number out of the title'
+                    f'may be a tick under "{title[:40]}"; write the number of failures in words, as "one"'
                 )
+        elif ticked and cells.reads(cells.yes_or_no, cell):
+            return ticked * cells.yes_or_no(cell)
         if not cells.reads(cells.fault_count, cell) and cells.reads(cells.failure_kind, cell):
             kind = cells.failure_kind(cell)
             (its, count), *others = kind.counts

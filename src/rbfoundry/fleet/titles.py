@@ -22,6 +22,11 @@ _ANOTHER_GROUP = (  # of people, or not the row's own
     r"(support|assignment|assigned|approval|approver|owner|user|admin|security|resource|work"
     r"|neighbou?r(ing)?|adjacent|previous|former) "
 )
+_IP = r"ip( ?v[46])?( addr(ess)?)?"
+_ANOTHER_HOST = (
+    r"old|previous|prev|former|gateway|gw|switch|router|modem|firewall|bmc|ilo|ipmi|ups|dns|ntp|server|master"
+    r"|peer|neighbou?r|subnet|broadcast"
+)
 _FAULT = r"(?:failure|fault|faulty|failed|threat)"
 _KIND = rf"{_FAULT}s? (kind|type|model|mode|class|category|assumption|scenario)s?"
 _CRASH = r"crash|crashes|crashed|crashers|fail stop"
@@ -98,8 +103,8 @@ _NAMES = {
     ),
     "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
     "address": (
-        r"(\w+ )?ip( ?v[46])?( addr(ess)?)?|endpoint|host port",
-        r"(network )?addr(ess)?|host( ?name)?",
+        rf"(({UNIT}|ctrl|host|management|mgmt|primary|static|lan|network) )?{_IP}|endpoint|host port",
+        rf"(?!({_ANOTHER_HOST}) )\w+ {_IP}|(network )?addr(ess)?|host( ?name)?",
     ),
     "port": (r"(tcp |listen(ing)? )?port( number)?",),
 }
@@ -143,8 +148,8 @@ _PAST = re.compile(
 )
 _TELLING = {
     "uniform": r"uniform\w*",
-    "liars": rf"{_LIAR}|bft|liar|compromises?|forged|spoofed|tampered|attackers?|traitors?|adversar\w+"
-    r"|dishonest|untrusted|corrupt(ed)?|intruders?|insiders?|subverted|misbehaving|equivocat\w+",
+    "liars": rf"{_LIAR}|bft|liar|compromises?|forged|forgery|spoofed|tampered|attackers?|traitors?"
+    r"|adversar\w+|dishonest|untrusted|corrupt(ed)?|intruders?|insiders?|subverted|misbehaving|equivocat\w+",
     "crashes": _CRASH,
 }
 # For each role, the words that suggest it by themselves, and those that do beside a word such as "max".
@@ -167,7 +172,10 @@ _UNKNOWN_KIND = (
     rf"\w{{4,}}[^e]ed( {UNIT}s)?$"
 )
 _FOR_SURE = rf"{_LIAR}|bft|liar|uniform\w*"
-_KNOWN = rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{_VERSION}|{CRASH_WORDS}|{LIAR_WORDS}|need(ed|s)?|tolerance|is"
+_KNOWN = (
+    rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{_VERSION}|{CRASH_WORDS}|{LIAR_WORDS}|need(ed|s)?|tolerance|is"
+    "|proof|resistant|resilient"
+)
 
 
 @lru_cache(maxsize=4096)
@@ -235,11 +243,16 @@ def says_uniform(title: str) -> bool:
 def own_count(title: str) -> int | None:
     """The number of failures in a title such as "Crash (up to 3)", under which a cell may be a tick."""
     text = all_words(title)
-    after = rf"\b(?:up to|at most|max|maximum|{_TOLERATE}|f|n)(?= (\w+))"
+    after = rf"\b(?:up to|at most|max|maximum|{_TOLERATE}|f|n)(?= (\w+)\b(?! yes))"
     before = rf"\b(\w+)(?= (?:{CRASH_WORDS}|{LIAR_WORDS}|{_FAULT}s|{UNIT}s)\b)"
-    words = [*re.findall(after, text), *re.findall(before, text), _parts(title)[1]]
+    words = [*re.findall(after, text), *re.findall(before, text)]
     counts = (whole_number(word) for word in words if reads(whole_number, word))
     return next((count for count in counts if 0 < count < MAX_NODES), None)
+
+
+def may_be_ticked(title: str) -> bool:
+    """Whether a 1 under the title may mean "yes"."""
+    return bool(own_count(title) or re.search(r"\?$|\b(y/n|yes|flag)\b|\b[2-9]\)", fold(title)))
 
 
 def is_limit(title: str) -> bool:

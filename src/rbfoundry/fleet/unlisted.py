@@ -3,37 +3,51 @@
 import re
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import Entry, Listing, shape
 from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import all_words, is_past
 
+_SECOND = (
+    r"back ?up|stand ?by|secondary|second|2nd|redundant|reserve|partner|mate|twin|pair(ed)?"
+    r"|additional|other|2|b"
+)
 _PARTNER = re.compile(
-    r"\b(back ?up|stand ?by|secondary|second|2nd|redundant|reserve|partner|mate|twin|pair(ed)?|additional"
-    r"|other)\b| [2b]$"
+    rf"^(?=.*\b({_SECOND})\b)(({_SECOND}|{UNIT}|main|hot|cold|with|id|name|tag|serial)( |$))+$"
 )
 _MEMBERSHIP = re.compile(r"\b(groups?|grp|member|also|shared)\b")
-_PART_OF_A_LIST = re.compile(
-    r"\W*(?:(?:showing|displaying|first|top)(?: \w+)?? (?:\d+ ?(?:to|-|\u2013) ?)?"
-    r"|(?:rows |records |results )?\d+ ?(?:to|-|\u2013) ?)"
-    r"([\d,]{1,9})(?: \w+)? (?:out )?of ([\d,]{1,9})( \w+)?\W*"
+_ROWS = r"(?:rows?|records?|results?|entries|items)"
+_PAGE = re.compile(
+    rf"\W*(?:showing|displaying|first|top|{_ROWS}|(?=.*(?:\d ?(?:to|-|\u2013) ?\d|{_ROWS})))(?: {_ROWS})? ?"
+    r"(?:\d+ ?(?:to|-|\u2013) ?)?(\d{1,9})(?: \w+)? (?:out )?of (\d{1,9})(?: \w+)?\W*"
+)
+_ROW_COUNT = re.compile(
+    rf"\W*(?:(\d{{1,9}}) {_ROWS}(?: selected| affected| in set.*)?|{_ROWS}: (\d{{1,9}}))\W*"
+)
+_CUT_SHORT = re.compile(
+    r"(export\w*|data|results?|output|report)\b(?!.*\bnot?\b).*\b(truncated|exceeded|stopped)\b"
 )
 
 
 def require_whole(layout: Layout) -> None:
-    """Refuses one page of a longer list, by a line such as "Showing 1 to 25 of 80 entries"."""
-    lines = [row for row in layout.sheet.rows if row.cells.count("") == len(row.cells) - 1]
-    pages = [
-        (int(found[1].replace(",", "") or 0), int(found[2].replace(",", "") or 0), row)
-        for row in lines
-        if (found := _PART_OF_A_LIST.fullmatch(fold(max(row.cells)[:100])))
-    ]
-    if pages and all(last < total for last, total, _ in pages):
-        row = pages[-1][2]
-        raise InputError(
-            f'row {row.number} says "{max(row.cells)[:60]}": expected the whole list. '
-            "Export it again, or delete that row if the groups are whole"
-        )
+    """Refuses a part of a longer list, by a line such as "Showing 1 to 25 of 80 entries"."""
+    rows = [row for row in layout.sheet.rows if any(row.cells)]
+    lines = {
+        row: fold(max(row.cells)[:200]).replace(",", "") for row in rows if sum(map(bool, row.cells)) == 1
+    }
+    pages = {
+        row: int(found[1]) < int(found[2]) for row, text in lines.items() if (found := _PAGE.fullmatch(text))
+    }
+    below = sum(row.number > layout.header.number for row in rows)
+    for row, text in lines.items():
+        count = _ROW_COUNT.fullmatch(text) if "controller" in layout.candidates else None
+        lacks_rows = count and int(count[1] or count[2]) >= below + (row.number < layout.header.number)
+        if lacks_rows or _CUT_SHORT.match(text) or (row in pages and all(pages.values())):
+            raise InputError(
+                f'row {row.number} says "{max(row.cells)[:60]}": expected the whole list. '
+                "Export it again, or delete that row if the groups are whole"
+            )
 
 
 def doubt_unlisted(listings: list[Listing]) -> None:

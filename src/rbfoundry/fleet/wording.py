@@ -17,7 +17,7 @@ PUT_TO_WORK = (
     r"installed|commissioned|deployed|energi[sz]ed|operational|in (?:service|svc|use|operation|production)"
 )
 _START = r"install(?:ation)?|commissioning|deployment|energi[sz]ation|go[ -]?live"
-_HOLDS = r"valid|validity|effective|active|member|membership|in (?:service|use|group)"
+_HOLDS = r"valid|validity|eff|effective|service|active|member|membership|in (?:service|use|group)"
 _FROM = rf"(?:{_HOLDS}) (?:from|start)|start|effective"
 _UNTIL = rf"(?:{_HOLDS}) (?:to|until|till|through|end)|end|ended|until"
 _OF_A_WHOLE = r"decom\w*|retired?|retires|retiring|disposed(?: of)?|scrapped|mothballed|dismantled"
@@ -188,6 +188,8 @@ def event(title: str) -> Literal["gone", "leaving", "working", "start"] | None:
         return "gone"
     if re.fullmatch(rf"{PUT_TO_WORK}|active|enabled|live|fitted|present|included?|in (group|scope)", core):
         return None if re.search(r"\bby\b", all_words(title)) else "working"
+    if re.fullmatch("is current|current (flag|ind|indicator)", all_words(title)):
+        return "working"
     return "start" if re.fullmatch(f"{_START}|{_FROM}", core) else None
 
 
