@@ -4,6 +4,7 @@ Each seed draws its own mixture of faults. Wiped, old and fenced disks never tot
 """
 
 import itertools
+import math
 from collections import Counter
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Meta
@@ -244,6 +245,27 @@ def simulate_slow_syncs(seed: int) -> Counter[str]:
         if world.now > deadline:
             raise Violation(f"the ledger had not recovered after {SLOW_SYNCS} of its slowest syncs")
         world.run(10)
+    return world.counts
+
+
+def simulate_held_cuts(seed: int) -> Counter[str]:
+    """Three replicas hear each other. Any other link may be cut, one way or both, and stays so."""
+    world = World(seed)
+    chance = world.chance
+    world.run(30)
+    for _ in range(3):
+        three, odds = set(chance.sample(EVERYONE, QUORUM)), chance.choice([0.3, 0.6, 0.9])
+        others = [link for link in itertools.permutations(EVERYONE, 2) if not three >= set(link)]
+        world.cut = {link: math.inf for link in others if chance.random() < odds}
+        if chance.random() < 0.5:
+            world.cut |= {(b, a): math.inf for a, b in world.cut}
+        world.run(CALM_TICKS / 2)
+        for _ in range(3):
+            before = len(world.promises.tickets)
+            world.run(CALM_TICKS / 8)
+            if len(world.promises.tickets) == before:
+                raise Violation(f"nothing was saved, though replicas {sorted(three)} hear each other")
+    world.counts["views"] = len(world.promises.leaders)
     return world.counts
 
 

@@ -125,9 +125,10 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
     assert not list(data.rglob("set-aside-*"))
 
 
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 @pytest.mark.parametrize("source", ["replicas", "backup"])
-def test_format_4_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(source, tmp_path):
-    with tarfile.open(DATA / "ledger-format-4.tar.xz") as archive:
+def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(source, version, tmp_path):
+    with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     answers = msgspec.msgpack.decode((tmp_path / "answers.msgpack").read_bytes())[source]
     data = tmp_path / "replicas"
@@ -135,15 +136,22 @@ def test_format_4_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrad
         restore(tmp_path / "backup", data := tmp_path / "restored", b"")
 
     async def main(rig: Rig) -> None:
-        client, chance = rig.client(Role.OPERATOR), random.Random(4)
+        layout = Layout(rig.credentials, tuple(rig.addresses), ())
+        catalog = CatalogClient(layout, Credentials(rig.credentials, Role.OPERATOR))
+        client, chance = catalog.ledger, random.Random(version)
         for round in range(4):
             rig.start(*(number for number in ALL if number not in rig.processes))
             await asyncio.sleep(chance.uniform(0, 0.1))
             rig.kill(*(killed := chance.sample(ALL, chance.randint(1, 5))))
             rig.start(*killed)
             for asked, answer in answers:
-                then = unpacked(answer)
-                assert without_new_fields(unpacked(await client.query(asked, timeout=120)), then) == then
+                if version == 4:
+                    then = unpacked(answer)
+                    assert without_new_fields(unpacked(await client.query(asked, timeout=120)), then) == then
+                elif not isinstance(
+                    query := decode(asked, c.AnyQuery), c.GetChanges
+                ):  # It lists revocations.
+                    await same_as_then(catalog, query, answer)
             await client.submit(encode(c.Revoke(f"token-{round}")), timeout=120)
             rig.kill(*ALL)
         client.close()

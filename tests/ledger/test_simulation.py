@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from rbfoundry.ledger.disk import DiskUnusable
-from testbed.ledger.faults import simulate, simulate_slow_syncs
+from testbed.ledger.faults import simulate, simulate_held_cuts, simulate_slow_syncs
 from testbed.ledger.promises import Violation
 from tests.ledger import plants
 
@@ -24,6 +24,10 @@ def test_seeds_pass_with_followers_that_apply_slowly():
 
 def test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay():
     assert sum(map(simulate_slow_syncs, range(60)), Counter())["slow saves"] > 100
+
+
+def test_three_that_hear_each_other_serve_however_the_other_links_stay_cut():
+    assert sum(map(simulate_held_cuts, range(30)), Counter())["views"] > 40
 
 
 @pytest.mark.parametrize("slow_appliers", [False, True])
