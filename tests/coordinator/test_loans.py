@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.records import CheckJob
 from rbfoundry.coordinator import retries
+from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
 from tests.coordinator.test_trouble import die
@@ -69,6 +70,29 @@ def test_a_long_search_takes_half_back_and_always_the_same_half():
     assert len(kept) == 2
     assert world.hold("ada", 3) == kept
     assert len(world.borrow("ada", firm=True)) == 4
+
+
+def test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other():
+    world = lending(4, "ada", "bob")
+    world.borrow("ada"), world.borrow("bob")
+    world.shards.clear()
+    world.borrow("bob", firm=True), world.borrow("ada", firm=True)
+    assert [len(world.borrow(job, firm=True)) for job in ("ada", "bob")] == [0, 4]
+    world.fail_over()
+    world.run(0)
+    world.scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", True), world.now)
+    assert len(world.borrow("bob", firm=True)) == 4
+    world.shards.clear()
+    assert len(world.hold("ada", timing.LOAN + 1, firm=True)) == 4
+
+
+def test_workers_that_have_left_are_counted_for_a_while():
+    world = lending(4, "ada")
+    world.silent = {"w2", "w3"}
+    world.run(timing.AWAY - 1)
+    assert world.scheduler.hosts == Scheduler(9, 0, world.scheduler.overview(world.now).hosts).hosts == 4
+    world.run(timing.SILENT + 2)
+    assert world.scheduler.hosts == 2
 
 
 def test_the_next_director_and_the_next_coordinator_find_the_same_hosts():

@@ -76,6 +76,7 @@ def test_health_names_restarts_and_counts_open_checks_apart(console, service):
     page = go(console, "health")
     expect(page).to_contain_text("Restarted in the last 10 minutes: replica-2 (1 time).")
     expect(page).to_contain_text("1requests or checks open")
+    expect(page).to_contain_text("0ever proven")
 
 
 def test_the_atlas_agrees_with_a_request_and_links_each_models_proof(console, service):

@@ -13,7 +13,7 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import JobOrder
+from rbfoundry.net.messages import CountHosts, JobOrder
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import jobs, proving
 from rbfoundry.worker.jobs import _for_caller
@@ -78,14 +78,43 @@ def test_a_check_that_is_on_shards_already_is_not_tried_on_one_worker_to_its_end
 )
 def test_a_full_shard_is_the_answer_only_at_full_strength(shards, fenced, expected):
     class Three(Shards):
-        async def call(self, *_):
-            return ["a", "b", "c"]
+        async def call(self, ask, *_):
+            return 3 if isinstance(ask, CountHosts) else ["a", "b", "c"]
 
         async def check(self, *arguments, progress, **_):
             progress(Progress(shards=shards, fenced=fenced))
             return await super().check(*arguments)
 
     assert outcome(Three(Reason.MEMORY_LIMIT), shards=3) == expected
+
+
+class Short(Shards):
+    """The check needs four hosts. Each question gets the next of the cluster's sizes, or of the loan's."""
+
+    def __init__(self, sizes, loans, joining=4):
+        self.sizes, self.loans, self.joining = sizes, loans, joining
+
+    async def call(self, ask, *_):
+        answers = self.sizes if isinstance(ask, CountHosts) else self.loans
+        answer = answers.pop(0) if answers[1:] else answers[0]
+        return answer if answers is self.sizes else ["host"] * answer
+
+    async def check(self, hosts, protocol, model, progress, **_):
+        progress(Progress(shards=(shards := min(len(hosts()), self.joining))))
+        return (
+            check(protocol, model) if shards == 4 else check(protocol, model).doubted(Reason.MEMORY_LIMIT, "")
+        )
+
+
+def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluster_has_shrunk(monkeypatch):
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    assert outcome(Short([4], [2] * 20 + [4]), shards=4) == "verified"
+    assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
+
+
+def test_a_check_that_keeps_filling_fewer_shards_than_it_was_lent_is_handed_back():
+    with pytest.raises(Unable, match="3 of 4"):
+        outcome(Short([4], [4], joining=3), shards=4)
 
 
 @pytest.mark.parametrize(("error", "raised"), [(MemoryError, Unable), (RuntimeError, ChildFailed)])

@@ -2,6 +2,7 @@
 
 A loan belongs to the check and not to its director, so the next director gets the same hosts. Hosts are dealt
 out in turn, engineer by engineer. A check that must give some up keeps those that it has had longest.
+Checks that have filled their shards need all that they can get, so they are served one after the other.
 """
 
 import math
@@ -24,8 +25,14 @@ class Loans:
     def __init__(self, seats: dict[str, Seat]) -> None:
         self._seats = seats
         self._loans: dict[str, _Loan] = {}
-        """By subject, oldest first."""
+        """By subject, oldest first. A loan that becomes firm counts as new."""
+        self._counted_at: dict[int, float] = {}
+        """For each number of workers, when there last were as many."""
         self._searching_since, self._dealt_at = math.inf, -math.inf
+
+    @property
+    def most_workers(self) -> int:
+        return max(self._counted_at, default=0)
 
     def job_on(self, seat: Seat) -> str | None:
         """The job whose shard it hosts for another worker, or "" if that one's director has gone."""
@@ -33,8 +40,10 @@ class Loans:
             return None if loan.ask.worker == seat.stamp.worker else loan.ask.job
         return "" if seat.shard else None
 
-    def review(self, searching: bool, now: float) -> None:
+    def review(self, searching: bool, workers: int, now: float) -> None:
         """End the loans that were not renewed."""
+        counted = self._counted_at | {workers: now}
+        self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
         self._loans = {name: loan for name, loan in self._loans.items() if now - loan.asked_at <= timing.LOAN}
         for seat in self._seats.values():
@@ -48,7 +57,9 @@ class Loans:
         """The addresses of its hosts, which may be none yet."""
         if not ask.most:
             return [seat.address for seat in usable if seat.shard == ask.subject]
-        earlier, self._loans[ask.subject] = self._loans.get(ask.subject), _Loan(ask, engineer, now)
+        if (earlier := self._loans.get(ask.subject)) and ask.firm and not earlier.ask.firm:
+            del self._loans[ask.subject]
+        self._loans[ask.subject] = _Loan(ask, engineer, now)
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
             self._deal_again(usable, now)
         return [seat.address for seat in usable if seat.lent_to == ask.subject]
@@ -57,14 +68,14 @@ class Loans:
         self._dealt_at = now
         half, searched = len(usable) - len(usable) // 2, now - self._searching_since
         # A host that is taken back loses its states, so a short search only shares its processor.
-        may_keep = self._shares(len(usable), half if searched >= timing.RECALL else len(usable))
-        may_take = self._shares(len(usable), half if searched >= 0 else len(usable))
+        may_keep = self._shares(usable, half if searched >= timing.RECALL else len(usable))
+        may_take = self._shares(usable, half if searched >= 0 else len(usable))
         for seat, subject in self._deal(usable, may_keep, may_take):
             if seat.lent_to != subject:
                 seat.lent_to, seat.lent_at = subject, now
 
-    def _shares(self, workers: int, allowed: int) -> Counter[str]:
-        """Each loan gets one host, then firm ones get all they ask, and the rest share what is `allowed`."""
+    def _shares(self, usable: Sequence[Seat], allowed: int) -> Counter[str]:
+        """Plain loans get one host each, firm ones in turn all they ask, and then all share the `allowed`."""
         shares: Counter[str] = Counter()
         totals: Counter[str] = Counter()
 
@@ -78,8 +89,11 @@ class Loans:
                 shares[name] += 1
                 totals[self._loans[name].engineer] += 1
 
-        deal(workers, dict.fromkeys(self._loans, 1))
-        deal(workers, {name: loan.ask.most for name, loan in self._loans.items() if loan.ask.firm})
+        deal(len(usable), {name: 1 for name, loan in self._loans.items() if not loan.ask.firm})
+        begun = {seat.shard for seat in usable}  # A new coordinator hears of them in any order.
+        for name in sorted(self._loans, key=lambda name: name not in begun):
+            if (ask := self._loans[name].ask).firm:
+                deal(len(usable), {name: ask.most})
         deal(allowed, {name: loan.ask.most for name, loan in self._loans.items()})
         return shares
 

@@ -40,6 +40,7 @@ _SENDERS = {
     m.Poll: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
+    m.CountHosts: Role.WORKER,
     m.Publish: Role.LEARNER,
     m.GetOverview: Role.COORDINATOR,
     m.Alive: Role.COORDINATOR,
@@ -66,6 +67,7 @@ class Coordinator:
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
         self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._won: Leader | None = None
+        self._hosts = 0
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning: asyncio.Handle | None = None
@@ -110,7 +112,8 @@ class Coordinator:
         while True:
             if self._won is not None:
                 _log.info("leading", extra={"epoch": self._won.epoch})
-                self.scheduler, cursor, self._won = Scheduler(self._won.epoch, time.monotonic()), None, None
+                self.scheduler = Scheduler(self._won.epoch, time.monotonic(), self._hosts)
+                cursor, self._won = None, None
             asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
             query = GetChanges(cursor, families, leading=self.scheduler is not None)
@@ -189,6 +192,7 @@ class Coordinator:
             if self.scheduler is None and self.leader.number:
                 overview = await self.ask(self.leader.number)
                 self._overview = overview or m.Overview(warnings=("the active coordinator does not answer",))
+            self._hosts = overview.hosts if overview else self._hosts
             working = overview.fit if overview else frozenset()
             self._succession.observed(None if self.scheduler else working, time.monotonic())
 
@@ -255,6 +259,8 @@ class Coordinator:
             case m.BorrowHosts():
                 self._plan_soon()
                 return scheduler.lend(message, time.monotonic())
+            case m.CountHosts():
+                return scheduler.hosts
             case m.Publish():
                 self._publish(message, len(scheduler.seats))
         return None

@@ -51,7 +51,7 @@ _SERIAL_BITS = 32
 
 
 class Scheduler:
-    def __init__(self, epoch: int, now: float) -> None:
+    def __init__(self, epoch: int, now: float, hosts: int = 0) -> None:
         self.epoch = epoch
         self.seats: dict[str, Seat] = {}
         self.searches = Searches()
@@ -60,6 +60,7 @@ class Scheduler:
         """Whether it has heard of all open work. It plans nothing before."""
         self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
         self._loans = Loans(self.seats)
+        self._loans.review(False, hosts, now)
         self._ledger: str | None = None
         self._strays: dict[str, Seat] = {}
         """Workers that use another ledger."""
@@ -176,8 +177,14 @@ class Scheduler:
             self.searches.refused_hosts(job)
         return hosts
 
+    @property
+    def hosts(self) -> int:
+        """The most workers that there have been lately, which a sharded check may hope for."""
+        return self._loans.most_workers
+
     def _review_loans(self, now: float) -> None:
-        self._loans.review(any(cell.needs.searching for cell in self.searches.active.values()), now)
+        searching = any(cell.needs.searching for cell in self.searches.active.values())
+        self._loans.review(searching, len(self._usable()), now)
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
@@ -259,6 +266,7 @@ class Scheduler:
             warnings=tuple(warnings),
             delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
             fit=frozenset(seat.stamp.worker for seat in self._usable() if not seat.trouble),
+            hosts=self.hosts,
         )
 
     def _worker_warnings(self, now: float) -> Iterator[str]:

@@ -168,6 +168,10 @@ class BorrowHosts(Message, frozen=True):
     firm: bool = False
 
 
+class CountHosts(Message, frozen=True):
+    """How many workers the cluster has, with those that have left only lately."""
+
+
 class Publish(Message, frozen=True):
     """The learner's heartbeat, with its weights."""
 
@@ -181,6 +185,7 @@ class Overview(Struct, array_like=True, frozen=True):
     `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
     `delays` says why a job, or the requests of a cell, are held up.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
+    `hosts` is the answer to `CountHosts`, which a standby takes over.
     """
 
     searching: dict[str, int] = {}
@@ -194,6 +199,7 @@ class Overview(Struct, array_like=True, frozen=True):
     warnings: tuple[str, ...] = ()
     delays: dict[str, str] = {}
     fit: frozenset[str] = frozenset()
+    hosts: int = 0
 
 
 class GetOverview(Message, frozen=True):
@@ -214,4 +220,4 @@ class AwaitLead(Message, frozen=True):
     """From a worker to a standby, which answers True as soon as it leads, and False after a while."""
 
 
-ToCoordinator = Hello | Alive | AwaitLead | Poll | BorrowHosts | Publish | GetOverview
+ToCoordinator = Hello | Alive | AwaitLead | Poll | BorrowHosts | CountHosts | Publish | GetOverview

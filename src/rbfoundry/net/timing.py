@@ -38,6 +38,8 @@ RENEW_LOAN, LOAN = 1.0, 2.5
 """How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
 ASK_AGAIN = RENEW_LOAN / 2
 """How often it asks while it has none."""
+AWAY = 600.0
+"""A check that fills its shards waits this long for workers that have left. Then the cluster has shrunk."""
 RECALL = 5.0
 """Once searches have been open for this long, sharded checks give back the hosts beyond half."""
 

@@ -24,9 +24,10 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CoordinatorClient
-from rbfoundry.net.messages import BorrowHosts
+from rbfoundry.net.messages import BorrowHosts, CountHosts
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.recheck import build_id, recheck
+from rbfoundry.shard.director import MAX_SHARDS
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
@@ -42,7 +43,9 @@ RECHECK_SECONDS = 600.0
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
 MOST_FILLS = 4
-"""How often a check may fill a shard while it has fewer hosts than it could."""
+"""After filling a shard this often with fewer hosts than it could have, a check is handed back."""
+FULL_STRENGTH = 0.9
+"""This share of them will do, since a large cluster always lacks a few."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -232,9 +235,12 @@ class Prover:
                 if verdict.reason is Reason.MEMORY_LIMIT:
                     # That says something of the protocol only if it had all the hosts that it can have.
                     fills, loan = fills + 1, structs.replace(loan, firm=True)
-                    hosts[:] = await self._borrow(loan)
-                    if fills == MOST_FILLS or len(hosts) <= min(strengths, default=len(hosts)):
+                    had = min(strengths, default=len(hosts))
+                    if not (more := await self._borrow_more(loan, had, hopeful=fills == 1)):
                         return verdict
+                    if fills == MOST_FILLS:
+                        raise Unable(f"it fills its shards, and only {had} of {len(more)} hosts stay in it")
+                    hosts[:] = more
                     strengths.clear()
                 elif verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
@@ -254,6 +260,24 @@ class Prover:
             await asyncio.sleep(timing.ASK_AGAIN)
         pace.current().progress = {}
         return hosts
+
+    async def _borrow_more(self, loan: BorrowHosts, had: int, hopeful: bool) -> list[str]:
+        """Waits for all the cluster's hosts, or if `hopeful` for more than it `had`. None if it had all."""
+        its_pace = pace.current()
+        while True:
+            with contextlib.suppress(Unreachable):
+                most = min(await self._coordinator.call(CountHosts(), int, 2.0), loan.most, MAX_SHARDS)
+                if had >= FULL_STRENGTH * most > 0:
+                    return []
+                hosts = await self._ask(loan)
+                if len(hosts) >= FULL_STRENGTH * most > 0 or (hopeful and len(hosts) > had):
+                    its_pace.progress = {}
+                    return hosts
+                its_pace.progress = {
+                    "delay": f"it needs {most} workers, and some are away or in other checks"
+                }
+            await asyncio.sleep(timing.ASK_AGAIN)
+            its_pace.advance(timing.ASK_AGAIN)  # It counts, as it does for a check that gets no host at all.
 
     async def _ask(self, loan: BorrowHosts) -> list[str]:
         try:

@@ -70,7 +70,7 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
             f"{counts.refused:,} refused"
         )
         click.echo(
-            f"Protocols  {counts.proven:,} proven, {counts.live_runs:,} live runs, "
+            f"Protocols  {counts.proven:,} ever proven, {counts.live_runs:,} live runs, "
             f"{counts.disputes:,} keys disputed"
         )
     if learner := status.learner:
