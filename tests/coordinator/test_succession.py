@@ -2,9 +2,11 @@
 
 import pytest
 
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.succession import Succession
 from rbfoundry.net import timing
+from tests.catalog.bench import Bench
 
 OTHER = Leader(1, 1, 7)
 
@@ -78,6 +80,16 @@ def test_a_leader_that_most_workers_cannot_reach_is_replaced(polling, working, r
 
     expected = pytest.approx(timing.STRANDED, abs=0.5) if replaced else None
     assert seconds_to_lead(standby, 0, pulsing) == expected
+
+
+@pytest.mark.parametrize("stranded", [True, False])
+def test_only_a_bid_for_stranded_workers_wins_though_the_leader_has_written_since(stranded):
+    bench = Bench()
+    seen = bench.ask(c.GetChanges(None)).leader
+    bench.time_up()
+    assert (bench.do(c.TakeLead(2, seen, stranded)) == Leader(2, seen.epoch + 1)) == stranded
+    if stranded:
+        assert bench.do(c.TakeLead(3, seen, stranded)).number == 2
 
 
 def test_of_two_processes_with_one_number_only_the_newer_takes_the_lead_at_once():

@@ -131,10 +131,14 @@ class SaveAudit(Write, frozen=True):
 
 
 class TakeLead(Command[Leader], frozen=True):
-    """Become the active coordinator, unless the one in `seen` has been heard from or replaced since."""
+    """Become the active coordinator, unless the one in `seen` has been heard from or replaced since.
+
+    For the sake of `stranded` workers, one that is still heard from is replaced too.
+    """
 
     number: int
     seen: Leader
+    stranded: bool = False
 
 
 class Report(Command[int], frozen=True):

@@ -35,7 +35,8 @@ def staleness(tables: Tables, stamp: Stamp) -> Literal["earlier_life", "expired_
 
 
 def take_lead(tables: Tables, command: TakeLead) -> Leader:
-    if tables.meta.leader == command.seen:
+    leader = tables.meta.leader
+    if leader == command.seen or (command.stranded and leader.epoch == command.seen.epoch):
         tables.meta.leader = Leader(command.number, command.seen.epoch + 1)
         tables.touch("cluster")
     return tables.meta.leader

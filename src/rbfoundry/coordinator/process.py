@@ -134,7 +134,8 @@ class Coordinator:
 
     async def _take_lead(self) -> None:
         while await self._due.wait():
-            leader = await self.catalog.submit(TakeLead(self.number, seen := self.leader))
+            seen, stranded = self.leader, self._succession.has_stranded(time.monotonic())
+            leader = await self.catalog.submit(TakeLead(self.number, seen, stranded))
             self._won = leader if self._succession.won(seen, leader) else None
             self._due.clear()
             self._tried.set()

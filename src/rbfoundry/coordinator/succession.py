@@ -1,7 +1,7 @@
 """When a standby coordinator should take the lead. Pure: it is told the time.
 
 A takeover costs little, since workers keep their searches, so it comes early. The ledger refuses it if the
-active coordinator has written meanwhile.
+active coordinator has written meanwhile, unless it is for workers that are cut off from that one.
 """
 
 import math
@@ -79,5 +79,8 @@ class Succession:
         return (
             ((self.leader.number or 1) == self._number and not self._has_led)
             or now - self._quiet_since > (timing.WARY_TAKEOVER if wary else usual)
-            or now - self._stranded_since > timing.STRANDED
+            or self.has_stranded(now)
         )
+
+    def has_stranded(self, now: float) -> bool:
+        return now - self._stranded_since > timing.STRANDED
