@@ -359,3 +359,11 @@ def test_systemd_accepts_every_unit(tmp_path, roll):
     run = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert (len(units), run.returncode) == (5, 0), run.stderr
     assert "rbfoundry" not in run.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the folder is a rollout's only state, so an old copy looks current")
+def test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number(roll, tmp_path):
+    roll(NORTH)
+    roll(NORTH, renew=["North"])
+    shutil.rmtree(tmp_path / "out/north/epoch-2")
+    assert roll(NORTH, renew=["North"])["North"][1] != "epoch-2"

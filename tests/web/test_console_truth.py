@@ -205,3 +205,19 @@ def test_what_is_no_key_is_quoted_as_it_was_typed(console):
     console.get_by_label("Find a key").fill("my key/1")
     console.keyboard.press("Enter")
     expect(console.locator("#news")).to_contain_text('"my key/1" is not a key')
+
+
+def test_a_second_click_before_the_next_page_makes_no_second_request(console, service):
+    console.route("**/console/requests/*", lambda route: None)  # the request's page never comes
+    for _ in range(2):
+        with console.expect_response(lambda response: response.request.method == "PUT"):
+            ask(console)
+        console.wait_for_url("**/#/requests/*")
+    assert len(service.saved) == 1
+
+
+def test_a_request_whose_id_starts_with_a_dot_opens(console, service):
+    save(service, ".hidden", api.Question(7, ("crash:1",), 12, label="Mill Lane"), "open")
+    go(console, "requests/.hidden")
+    expect(console.get_by_role("button", name="Cancel")).to_be_visible()
+    expect(console.get_by_role("heading", name="New request")).to_be_hidden()

@@ -182,3 +182,10 @@ def test_a_client_that_does_not_read_is_dropped(address, service, monkeypatch):
         for _ in range(600):
             time.sleep(0.1)
             sock.sendall(b"\r\n")
+
+
+def test_a_field_that_is_given_twice_is_refused(line, service):
+    body = BODY.replace(b"{", b'{"faults": ["byzantine:2"], ')
+    send(line, head("PUT", "/api/v1/requests/a", f"Content-Length: {len(body)}") + body)
+    assert receive(line) == (400, {"error": "the field 'faults' is given twice: expected it once"})
+    assert not service.saved

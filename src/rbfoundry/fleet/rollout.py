@@ -264,8 +264,13 @@ def _require_continuity(running: list[Path], group: Group) -> None:
                     f"a run that was cut short wrote {running[-1]}, which the controllers need before "
                     "their next change. Copy it out, and then run again"
                 ) from None
+            step = (
+                "If controllers were only renamed, restore the names"
+                if {member.name for member in group.roster} != set(before.names)
+                else f"For that, put the model back and pass --renew {before.name}"
+            )
             raise InputError(
-                f"{error}. If controllers were only renamed, restore the names. "
+                f"{error}. {step}. "
                 f"Or move {epoch.parent} away to start a new group, and empty every controller's data folder"
             ) from None
 

@@ -1,6 +1,8 @@
 """Reads the parts of an HTTP call, and makes its reply."""
 
 import asyncio
+import json
+from collections import Counter
 from collections.abc import Collection
 from functools import lru_cache
 from typing import Annotated, NamedTuple, TypeVar
@@ -105,9 +107,17 @@ async def _read(request: web.Request) -> bytes:
 async def body(request: web.Request, kind: type[T]) -> T:
     data = await _read(request)
     try:
-        return msgspec.json.decode(data.decode("utf-8-sig"), type=kind)
+        value = msgspec.json.decode(text := data.decode("utf-8-sig"), type=kind)
+        json.loads(text, object_pairs_hook=_require_distinct, parse_int=str)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the body is not a valid {kind.__name__}: {error}") from error
+    return value
+
+
+def _require_distinct(fields: list[tuple[str, object]]) -> None:
+    for name, count in Counter(name for name, _ in fields).items():
+        if count > 1:
+            raise InputError(f"the field {name[:80]!r} is given twice: expected it once")
 
 
 def reply(value: object, status: int = 200) -> web.Response:

@@ -89,7 +89,7 @@ async function countAlarms() {
 async function showPage() {
   if (!sessionStorage.token) return;
   const thisVisit = ++visit;
-  const route = /^#\/([a-z]+)(\/[\w@-][\w.@-]*)?(\?.*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
+  const route = /^#\/([a-z]+)(\/(?!\.\.?(?:\?|$))[\w.@-]+)?(\?.*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = route[1].startsWith(link.hash.slice(2)) ? "page" : null;
   }
@@ -258,7 +258,7 @@ function noteLookedUp(path) {
 
 async function create(form, collection, body) {
   if (body.length > MAX_BODY) throw new Error("This text is too long to send.");
-  const earlier = unsure().find((one) => one.body === body);
+  const earlier = [...unsure(), form.saved].find((one) => one?.body === body);
   const id = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
   const path = earlier?.path ?? `${collection}/${id}`;
   forget(path);
@@ -271,6 +271,7 @@ async function create(form, collection, body) {
     throw error;
   }
   forget(path);
+  form.saved = { path, body }; // It can be clicked again until the next page is drawn.
   if (!form.isConnected) return tell(`Your ${noun(path)} is saved.`, `#/${path}`);
   tellUnsure();
   location.hash = `#/${path}`;

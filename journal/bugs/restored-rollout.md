@@ -1,0 +1,16 @@
+# A rollout's folder that is restored from an old backup writes epochs that controllers refuse
+
+Status: open
+
+Rank 2. Found by the testing of the clients ([script](scripts/clients2/restored_rollout.py)).
+
+**How it showed.** The backup lacked epoch 2, so the next run wrote another. Controllers refused it and every later one, with an alarm, and ran on. One that
+was restarted with those files exited. Nothing wrong was delivered.
+
+**Cause.** The folder is a rollout's only state, and `fleet` has no connection to controllers. A folder that was put back is, byte for byte, one that
+never moved on, in which epoch 2 is the right thing to write.
+
+**Fix.** None. A controller cannot accept the other line of epochs either: its broadcasts of the true epoch 2 are signed with keys that the new files do
+not name, so new members could not believe them. The manual has the step that puts the folder right.
+
+**Test.** `tests/fleet/test_rollout.py::test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number`, expected to fail.
