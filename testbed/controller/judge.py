@@ -297,7 +297,9 @@ class Judge:
             return sum(each is not None and each.taken > slot for each in copies) > liars
 
         held = {
-            peer.name: stored(peer, lacking - self.program(peer).before_gap, has_witnesses) for peer in peers
+            peer.name: stored(peer, lacking - self.program(peer).before_gap, has_witnesses)
+            - self._unreported(peer, node)
+            for peer in peers
         }
         programs = [self.program(peer) for peer in peers]
         known = Counter(key for each in programs for key in {event.id for event in each.on_this_disk})
@@ -306,6 +308,12 @@ class Judge:
                 program.spurned[key] = holders
             else:
                 program.missable.add(key)
+
+    def _unreported(self, peer, node):
+        """The ids that a peer has got too lately for its report to have arrived."""
+        since = self.world.sent_until(peer.name, node.name) - 2 * self.world.limits.timing.report
+        first = self.program(peer).first
+        return {key for key, (event, _) in first.items() if peer.made_at[event.position] > since}
 
     def reaches(self, node, peer, seconds):
         """Whether the peer has been connected, awake and quick for that long."""

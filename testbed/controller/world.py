@@ -268,7 +268,7 @@ class _Connection:
     def __init__(self, epoch, since):
         self.epoch, self.since, self.broken = epoch, since, False
         self.arrives = {}  # by sender: when its last frame does
-        self.packets = {}  # by sender: [bytes left, frame] that wait for its slow uplink
+        self.packets = {}  # by sender: [bytes left, frame, since when] that wait for its slow uplink
 
 
 class World:
@@ -448,6 +448,11 @@ class World:
         connection = self._ends.get((name, peer))
         return connection.since if connection and not connection.broken else float("inf")
 
+    def sent_until(self, sender, receiver):
+        """What the sender has said before this time has left its uplink. They must be connected."""
+        packets = self._ends[sender, receiver].packets.get(sender)
+        return packets[0][2] if packets else self.now
+
     def send(self, sender, receiver, frame):
         connection = self._ends.get((sender, receiver))
         if connection is None or connection.broken:
@@ -458,7 +463,7 @@ class World:
             self._launch(sender, receiver, connection, frame)
             return
         packets, turns = connection.packets.setdefault(sender, []), self._turns.get(sender)
-        packets.append([len(frame) + 20, frame])
+        packets.append([len(frame) + 20, frame, self.now])
         if turns is None:
             self._turns[sender] = [(receiver, connection)]
             self._next_packet(sender)
