@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.wire import Report
 from testbed.controller.world import World
@@ -76,7 +74,6 @@ def test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars():
     assert all(b"99" in payloads(node) for node in world.nodes)
 
 
-@pytest.mark.xfail(strict=True, reason="an epoch without signers is closed only when all members compare it")
 def test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade():
     world = World(0, RING, "crash:3", "abcd", signs=False).start()
     world["b"].crash()

@@ -240,7 +240,7 @@ class CatchUp:
         """No skip goes past what the origin has signed, since void keys may seem to be enough peers."""
         roster = self._epochs.rosters.get(stream.name.epoch)
         if roster is None or not roster.signers:
-            return stream.witnessed
+            return stream.witnessed if self._epochs.takes_unsigned(stream.name.epoch) else stream.taken
         return stream.last.slot + 1 if stream.last else 0
 
     def _forget_claims(self, stream: Stream, now: float) -> None:

@@ -4,6 +4,7 @@ An epoch is *open* until it is *sealed*, which `sealing` decides. It then ends a
 nobody votes in it, and its members and thresholds count for nothing. `handover` spreads what it has left.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from functools import cached_property
 from itertools import pairwise
@@ -46,6 +47,7 @@ class Seals(Struct, array_like=True):
     recount: bool = False  # what was stable before a seal may have too few holders now
     level_before: int = 0  # every member has had the same of the unsigned epochs before this one
     recent: list[tuple[int, int]] = []  # `open_from` and the clock at each seal that is not stale yet
+    paused_before: int = 0  # like `level_before`, but for members that have yet to show new keys
 
 
 class Jury:
@@ -86,6 +88,7 @@ class Epoch(Jury):
         self.programs = [Program(config.protocol, rank) for rank in range(config.n)]
         self.landed = 0  # how many parcels have, in this epoch
         self.handed_over: dict[str, int] = {}  # by member: after how many it last had nothing left to carry
+        self.brought: Counter[str] = Counter()  # by carrier: those that landed in this life and answered none
         self._tests: dict[int, list[list[list[tuple[int, int]]]]] = {}
 
     def ignores_parcels(self, origin: str) -> bool:
@@ -158,6 +161,10 @@ class Epochs:
             return name.origin in roster.names and bool(roster.signers or may_be_unsigned)
         began_signed = not name.epoch and 1 in self.rosters and self.rosters[1].signers
         return name.epoch < self.newest.number and may_be_unsigned and not began_signed
+
+    def takes_unsigned(self, number: int) -> bool:
+        """Whether the witnesses' word may add to that epoch, if it has no signers."""
+        return number >= max(self.seals.level_before, self.seals.paused_before)
 
     def is_stale(self, name: StreamName) -> bool:
         """Whether the stream's origin was removed long ago."""

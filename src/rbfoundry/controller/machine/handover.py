@@ -6,8 +6,8 @@ the origin's signature, as a parcel in a lane of its own. Once that is stable, t
 member. It fills the slot that it came from, in its turn, and is delivered as if it had been decided there.
 
 Only a faulty origin signs two values for a slot. A member that finds another in the slot delivers both, and
-carries its own. Under a uniform model, a member that is gone may have delivered what the rest have only voted
-for, so they carry that too.
+*answers* by carrying its own. Under a uniform model, a member that is gone may have delivered what the rest
+have only voted for, so they carry that too.
 
 A liar could carry whatever it can sign with old keys. So each member says when it has nothing left to carry,
 and its parcels are then ignored, until another's has landed, which it may have to answer. Health shows a
@@ -23,6 +23,7 @@ from itertools import islice
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
@@ -325,6 +326,10 @@ class Handover:
         fits = [self._place(parcel) for parcel in reversed(layers)]
         self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
         self._count_landed()
+        outer, carrier = layers[0], lane.name.origin
+        is_answer = (outer.rival or outer.doubled) and StreamName.read(outer.stream).origin != carrier
+        if lane.epoch is not None and not is_answer:
+            lane.epoch.brought[carrier] += 1
         return True
 
     def _count_landed(self) -> None:
@@ -341,11 +346,11 @@ class Handover:
             return stream.delivered > parcel.slot
         if stream.taken == parcel.slot < stream.overtaken:
             return False  # the slot's own value must be fetched, or be reported as missed
-        disputed = bool(parcel.rival) or self._digest(stream, parcel.slot) not in (None, digest(parcel.raw))
-        return disputed or not self._order.awaits(stream, parcel.slot, parcel.value)
+        # Only the parcel's own proof of a dispute counts, since the others may have nothing in the slot.
+        return bool(parcel.rival) or not self._order.awaits(stream, parcel.slot, parcel.value)
 
     def _place(self, parcel: Parcel) -> bool:
-        """Returns False if its slot holds another value."""
+        """Returns False if its slot holds another value, or may have."""
         stream, slot = self._streams.by_id[parcel.stream], parcel.slot
         if stream.taken == slot:
             instance = stream.instance(slot)
@@ -354,12 +359,14 @@ class Handover:
             self._order.advance(stream)
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
-        else:  # skipped, so it has been counted as missed, unless the slot had two
-            fits = not parcel.rival
+        else:  # if it was skipped, it has been counted as missed, unless the slot had two
+            fits = not (parcel.rival or parcel.doubled or summaries.is_folded(self._store, stream, slot))
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             own = self._parcel(stream, slot, self._streams.value(stream, slot))
             self._keep(own._replace(rival=parcel.raw), _DISPUTED)
+        elif not fits and there and stream.name.lane != CARRY and not (parcel.rival or parcel.doubled):
+            self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that have skipped the slot
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits

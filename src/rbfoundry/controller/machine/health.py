@@ -1,5 +1,7 @@
 """Says how many more faults the group can take, and warns when it may be outside the proof."""
 
+from collections import Counter
+
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Log
@@ -61,6 +63,7 @@ class Watch:
         self._unshared = 0  # checks in a row
         self._withheld: dict[tuple[Stream, int], float] = {}  # the slots that wait to be stable, since when
         self._carrying: dict[Peer, float] = {}  # the connected peers that have not handed over, since when
+        self._landed = 0, Counter[str]()  # the newest epoch's `landed` and `brought`, at the last check
         self._outside_since: float | None = None
         self._raised: set[str] = set()
 
@@ -100,8 +103,25 @@ class Watch:
         )
 
     def _may_carry(self, peer: Peer) -> bool:
-        epoch = self._epochs.newest
-        return bool(epoch.liars) and not self._sealing.is_due and not epoch.ignores_parcels(peer.name)
+        """A parcel that has not landed may do so at any time, and would let its carrier go on."""
+        epoch, streams = self._epochs.newest, self._streams.by_origin.get(peer.name, ())
+        if not epoch.liars or self._sealing.is_due:
+            return False
+        lanes = (each for each in streams if each.name.lane == CARRY and each.epoch is epoch)
+        return not epoch.ignores_parcels(peer.name) or any(each.delivered < each.taken for each in lanes)
+
+    def _note_carrying(self, now: float) -> None:
+        """A member that has handed over cannot say so again while another's parcels keep landing."""
+        epoch, (landed, brought) = self._epochs.newest, self._landed
+        self._landed = epoch.landed, epoch.brought.copy()
+        self._carrying = {
+            peer: self._carrying.get(peer, now)
+            for peer in epoch.present()
+            if self._may_carry(peer)
+            if peer.name not in epoch.handed_over
+            or epoch.landed == landed
+            or epoch.brought[peer.name] != brought[peer.name]
+        }
 
     def _is_missed(self, peer: Peer, oldest: int) -> bool:
         """Having lost its disk, it is a fault of the epochs before `oldest` until their values spread."""
@@ -247,9 +267,7 @@ class Watch:
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
         self._note_lacking()
-        self._carrying = {
-            peer: self._carrying.get(peer, now) for peer in epoch.present() if self._may_carry(peer)
-        }
+        self._note_carrying(now)
         wanted = ((stream, stream.taken) for stream in self._lacking)
         self._stalled = {turn: self._stalled.get(turn, now) for turn in wanted if self._is_offered(*turn)}
         turns = ((stream, stream.delivered) for stream in self._streams)

@@ -2,6 +2,7 @@
 
 Knows nothing of peers or of the protocol. An id gets one entry, however many slots hold it. When the history
 is too large, the origin that holds the most of it loses its oldest values, so each is sure of an equal share.
+Parcels are no part of their carrier's share, since a liar can make it carry them.
 """
 
 import heapq
@@ -42,6 +43,7 @@ _MOST_MISSED = 1 << 62  # in one entry; only a liar's own broadcasts add up to m
 _KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of older ones are added up
 _SPARE_IDS = 2048  # of one flow's pruned values: an origin that lags may send its whole window again
 _KEPT_LIVES = 1024
+_PARCELS = 8  # they are sure of this fraction of the history's limit, beyond it
 _AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
 _READ_SECONDS = 0.25  # for which an entry that has not been read is safe from pruning
@@ -85,6 +87,11 @@ class _Row(NamedTuple):
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
+def _account(stream: Stream) -> tuple[str, bool]:
+    """The origin, and whether it is the carrier of parcels."""
+    return stream.name.origin, stream.name.lane == CARRY
+
+
 def seen_key(flow: bytes, value_id: bytes) -> bytes:
     return b"%b%b\0%b" % (tables.SEEN, flow, value_id)
 
@@ -116,9 +123,9 @@ class Log:
         self._prunable = True  # false once nothing was found, until more has come
         self._unread: dict[int, Delivery] = {}  # by position: some entries that need not be read back
         self._changed: dict[bytes, None] = {}  # flows
-        self._sizes: Counter[str] = Counter()  # by origin
+        self._sizes: Counter[tuple[str, bool]] = Counter()  # by `_account`
         for stream in streams:
-            self._sizes[stream.name.origin] += stream.size
+            self._sizes[_account(stream)] += stream.size
 
     def take(self, stream: Stream, slot: int, raw: bytes, has_entry: bool = False) -> None:
         row = VALUE_ROW.pack(self.position, has_entry) + raw
@@ -206,7 +213,7 @@ class Log:
         """Values have passed below the stream's base, and may now be pruned."""
         self._prunable = True
         stream.size += size
-        self._sizes[stream.name.origin] += size
+        self._sizes[_account(stream)] += size
 
     def give_up_unsure(self) -> None:
         self.unsure_replayed, self._unread = self.position, {}
@@ -251,8 +258,8 @@ class Log:
         value = read_value(self._streams.value(stream, entry.slot))
         payload = read_payload(self._store, stream.id, entry.slot, value)
         if stream.name.lane == CARRY:
-            source, _, _, value, payload, _ = unpack(payload, stream.name.epoch)[-1]
-            origin = StreamName.read(source).origin
+            stray = unpack(payload, stream.name.epoch)[-1]
+            origin, value, payload = StreamName.read(stray.stream).origin, stray.value, stray.payload
         value_id, version = shown_id(stream.name, entry.id), f"{value.time:016x}{entry.id.hex()}"
         if entry.kind is Kind.NEW or (entry.kind is Kind.UNSURE and position > self.unsure_replayed):
             return Delivery(position, origin, value_id, payload, entry.late, version)
@@ -261,7 +268,15 @@ class Log:
     @property
     def too_large(self) -> bool:
         room = 0 if self._repaying else self._lent
-        return self._prunable and self._sizes.total() > self._keep_bytes + room
+        return self._prunable and self._sizes.total() > self._keep_bytes + room and self._excess > room
+
+    @property
+    def _parcel_bytes(self) -> int:
+        return sum(size for (_, is_carrier), size in self._sizes.items() if is_carrier)
+
+    @property
+    def _excess(self) -> int:
+        return self._sizes.total() - min(self._parcel_bytes, self._keep_bytes // _PARCELS) - self._keep_bytes
 
     def lend(self, size: int) -> None:
         """Room beyond the limit. Once it is full, all of it is freed, so that the floors rest again."""
@@ -276,21 +291,22 @@ class Log:
         self._repaying = self.too_large
         if not self._repaying:
             return []
-        share, largest = self._keep_bytes // len(+self._sizes), self._sizes.most_common()
-        for (origin, size), (_, next_size) in zip(largest, [*largest[1:], ("", 0)], strict=True):
+        largest, has_spare = self._sizes.most_common(), self._parcel_bytes > self._keep_bytes // _PARCELS
+        share = self._keep_bytes // max(sum(not is_carrier for _, is_carrier in +self._sizes), 1)
+        for (account, size), next_size in zip(largest, [*(size for _, size in largest[1:]), 0], strict=True):
             # Never far below the next origin, which would be past this one's share.
-            excess = min(self._sizes.total() - self._keep_bytes, size - next_size) + min(
-                _PRUNE_BYTES, size // 8
-            )
-            if size > share and (streams := self._prune_origin(origin, max(excess, 1))):
+            excess = min(self._excess, size - next_size) + min(_PRUNE_BYTES, size // 8)
+            is_over = has_spare if account[1] else size > share
+            if is_over and (streams := self._prune_account(account, max(excess, 1))):
                 self._repaying = self.too_large
                 return streams
         self._prunable, self._repaying = self._offered < self.position, False
         return []
 
-    def _prune_origin(self, origin: str, excess: int) -> list[Stream]:
+    def _prune_account(self, account: tuple[str, bool], excess: int) -> list[Stream]:
         """Each lane's newest value stays, so an origin that loses its disk can learn its highest version."""
-        streams = sorted(self._streams.by_origin[origin], key=lambda stream: (stream.latest, stream.id))
+        streams = [each for each in self._streams.by_origin[account[0]] if _account(each) == account]
+        streams.sort(key=lambda stream: (stream.latest, stream.id))
         newest = {stream.flow: stream for stream in streams if stream.base}
         stops = {stream: stream.base - (newest[stream.flow] is stream) for stream in streams if stream.size}
         firsts = [row for stream, stop in stops.items() for row in self._spare(stream, stop, 1)]
@@ -352,7 +368,7 @@ class Log:
             self._store.put(key, None)
         stream.floor = max(stream.floor, slot + 1)
         stream.size -= size
-        self._sizes[stream.name.origin] -= size
+        self._sizes[_account(stream)] -= size
         self._streams.changed[stream] = None
         return size
 

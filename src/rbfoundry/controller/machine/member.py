@@ -50,6 +50,7 @@ from rbfoundry.controller.machine.recovery import Recovery
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.unsigned import Unsigned
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.core.errors import InputError
 
@@ -106,6 +107,7 @@ class Machine:
             limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
         )
         self.sealing = Sealing(limits, epochs, streams, world)
+        self.unsigned = Unsigned(limits.timing, store, epochs, streams, now)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
@@ -148,7 +150,7 @@ class Machine:
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
-        peer.say(self._status())
+        peer.say(self._status(arrivals=True))
         self.payloads.on_connect()
         self._status_due = True
         return True
@@ -190,6 +192,8 @@ class Machine:
                 peer.status = section
                 self.handover.on_status(peer, section, self.log.position)
                 self._seal_due = True
+                if self.unsigned.on_arrivals(section.arrivals):
+                    self._report(self._world.monotonic(), arrivals=True)
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
             case wire.Pong():
@@ -354,6 +358,7 @@ class Machine:
         self.order.forget_own(self.origin.is_pending)
         self._seal_due = True
         self.sealing.tick(now)
+        self.unsigned.tick(now)
         self.handover.tick(now)
         for suspects in list(self.voting.crowding.values())[self._crowding_told :]:
             self._crowding_told += 1
@@ -486,7 +491,7 @@ class Machine:
         self.voting.on_commit()
         self._store.commit()
 
-    def _status(self) -> wire.Status:
+    def _status(self, arrivals: bool) -> wire.Status:
         unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
         recovering, ready, handed_over = self._news
         oldest, mark = self.epochs.open[0].number, self.doubt.mark()
@@ -499,6 +504,8 @@ class Machine:
             ready,
             handed_over,
             self.epochs.seals.level_before,
+            self.epochs.seals.paused_before,
+            self.unsigned.arrivals() if arrivals else [],
         )
 
     @property
@@ -506,8 +513,8 @@ class Machine:
         """What the peers must be told of when it changes."""
         return self.recovering, self.sealing.ready, self.handover.finished
 
-    def _report(self, now: float) -> None:
-        sections = *reports(list(self._unreported)), self._status()
+    def _report(self, now: float, arrivals: bool = False) -> None:
+        sections = *reports(list(self._unreported)), self._status(arrivals)
         pieces = [Raw(wire.encode(section)) for section in sections]
         for peer in self.peers.values():
             if peer.outbox is not None:

@@ -6,7 +6,7 @@ step also follows from the word of more peers than there can be liars. So once o
 all soon do, and a liar can neither end the overlap nor leave half of the group voting without the rest.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from rbfoundry.controller.config import Limits
@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Surroundings
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import Status, epoch_prefix
+from rbfoundry.controller.machine.wire import Status
 
 
 @dataclass
@@ -33,8 +33,8 @@ class Sealing:
         self._limits, self._epochs, self._streams = limits, epochs, streams
         self._waits: dict[Epoch, _Wait] = {}
         self._world, self._started_at = world, world.monotonic()
-        self._compared_at, self._sealed_at = self._started_at, dict[int, float]()  # by `open_from`
-        self._age_seals(self._started_at)
+        self._sealed_at: dict[int, float] = {}  # by `open_from`
+        self.tick(self._started_at)
 
     @property
     def is_due(self) -> bool:
@@ -49,8 +49,8 @@ class Sealing:
     def on_epochs_changed(self) -> None:
         self._waits = {epoch: wait for epoch, wait in self._waits.items() if epoch in self._epochs.open}
 
-    def _age_seals(self, now: float) -> None:
-        """By either clock: only one runs while the member is down, and only the other never goes back.
+    def tick(self, now: float) -> None:
+        """Seals age by either clock: only one runs while the member is down, and only the other never falls.
 
         An earlier life's seal that lies in the future may be of any age.
         """
@@ -66,52 +66,10 @@ class Sealing:
         if seals.stale_before != before:
             self._epochs.save()
 
-    def tick(self, now: float) -> None:
-        seals = self._epochs.seals
-        self._age_seals(now)
-        if (
-            seals.level_before < self._epochs.newest.number
-            and now > self._compared_at + self._limits.timing.stall
-        ):
-            self._compared_at = now
-            if (level := self._level()) > seals.level_before:
-                seals.level_before = level
-                self._epochs.save()
-
-    def _level(self) -> int:
-        """Once every member has had the same of the epochs without signers, only a forgery could add to them.
-
-        A member that comes later need only be level with a correct one that has seen that.
-        """
-        epochs, newest = self._epochs, self._epochs.newest
-        if self.is_due or not newest.roster.signers:
-            return 0
-        signed = {epoch_prefix(number) for number, roster in epochs.rosters.items() if roster.signers}
-        first = epoch_prefix(newest.number)
-
-        def unsigned(counts: Iterable[tuple[bytes, int]]) -> dict[bytes, int]:
-            return {
-                each: count for each, count in counts if count and each < first and each[:4] not in signed
-            }
-
-        own = unsigned((stream.id, stream.taken) for stream in self._streams)
-        # A peer's reports come before its word that it has sealed. After that it gains only what another has.
-        sealed = _claim(lambda status: status.oldest_open)
-        level = [
-            peer
-            for peer in newest.present()
-            if sealed(peer) >= newest.number
-            if peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
-        ]
-        if level == newest.peers:
-            return newest.number
-        said = _claim(lambda status: status.level_before)
-        return newest.vouched(lambda peer: said(peer) if peer in level else 0)
-
     def step(self, now: float) -> bool:
         """Returns whether it has sealed any epoch."""
         epochs, self.busy = self._epochs, False
-        said = _claim(lambda status: status.oldest_open)
+        said = claim(lambda status: status.oldest_open)
         open_from = max(min(jury.vouched(said), jury.roster.epoch + 1) for jury in epochs.judges(0))
         for epoch in epochs.open:
             if epoch.number <= max(open_from, epochs.seals.open_from):
@@ -195,7 +153,7 @@ class Sealing:
             wait.lacking, wait.gained_at = lacking, now
         is_overdue = is_safe and now >= wait.since + self._limits.overlap_seconds  # it can spread afterwards
         # A member that has sealed no longer votes, so the rest must not stay behind for long.
-        said = _claim(lambda status: status.oldest_open)
+        said = claim(lambda status: status.oldest_open)
         hurried = follows or any(said(peer) >= epoch.number for peer in epoch.peers)
         patience = self._limits.timing.stall if hurried else self._limits.overlap_seconds
         waits = is_needed or (lacking > 0 and now < wait.gained_at + patience and not is_overdue)
@@ -203,9 +161,9 @@ class Sealing:
         return not waits
 
 
-def _claim(field: Callable[[Status], int]) -> Callable[[Peer], int]:
+def claim(field: Callable[[Status], int]) -> Callable[[Peer], int]:
     """A peer speaks only for the epochs whose keys it has shown."""
     return lambda peer: min(field(peer.status), peer.epoch) if peer.status else 0
 
 
-_readiness = _claim(lambda status: max(status.ready, status.oldest_open))
+_readiness = claim(lambda status: max(status.ready, status.oldest_open))

@@ -29,6 +29,8 @@ from rbfoundry.controller.machine.wire import (
     read_value,
 )
 
+_DOUBLED = b"+"  # in the place of a rival
+_ARRIVAL = encode("arrival")
 _decode_parcel = msgspec.msgpack.Decoder(tuple[StreamId, Count, RawValue, bytes, RawValue]).decode
 
 
@@ -41,12 +43,12 @@ class Parcel(NamedTuple):
     value: Value
     payload: bytes
     rival: bytes = b""  # another value that the origin has signed for the slot, which voids its order
+    doubled: bool = False  # its carrier says that the slot had another value, and has pruned that
 
     def packed(self) -> bytes:
         """As the payload of a value in a carry lane."""
-        return encode(
-            (self.stream, self.slot, self.raw, self.payload if self.value.size else b"", self.rival)
-        )
+        payload, rival = self.payload if self.value.size else b"", _DOUBLED if self.doubled else self.rival
+        return encode((self.stream, self.slot, self.raw, payload, rival))
 
 
 def unpack(packed: bytes, epoch: int) -> list[Parcel]:
@@ -61,7 +63,8 @@ def unpack(packed: bytes, epoch: int) -> list[Parcel]:
         if name.epoch >= epoch or len(payload) != value.size:
             raise Malformed("a parcel of no earlier epoch, or without its payload")
         packed, epoch = payload or value.body, name.epoch
-        layers.append(Parcel(stream, slot, raw, value, packed, rival))
+        doubled = rival == _DOUBLED
+        layers.append(Parcel(stream, slot, raw, value, packed, b"" if doubled else rival, doubled))
         if name.lane != CARRY:
             return layers
 
@@ -73,11 +76,20 @@ def sign(key: Ed25519PrivateKey, stream: bytes, slot: int, value: Value) -> byte
 
 
 def is_signed(signer: str, stream: bytes, slot: int, raw: bytes) -> bool:
-    signed, signature = raw[:-SIGNATURE_BYTES], raw[-SIGNATURE_BYTES:]
+    return _verifies(signer, raw[-SIGNATURE_BYTES:], encode((stream, slot, raw[:-SIGNATURE_BYTES])))
+
+
+def sign_arrival(key: Ed25519PrivateKey) -> bytes:
+    return key.sign(_ARRIVAL)
+
+
+def is_arrival(signer: str, signature: bytes) -> bool:
+    return _verifies(signer, signature, _ARRIVAL)
+
+
+def _verifies(signer: str, signature: bytes, text: bytes) -> bool:
     try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(signer)).verify(
-            signature, encode((stream, slot, signed))
-        )
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(signer)).verify(signature, text)
     except InvalidSignature:
         return False
     return True
@@ -91,7 +103,9 @@ def is_authentic(epochs: Epochs, name: StreamName, slot: int, raw: bytes, value:
     if roster is not None and roster.signers:
         return is_signed(roster.signers[name.origin], name.id, slot, raw)
     lone_witness_may_lie = newest.liars < newest.config.liars and epochs.find(name.epoch) is None
-    return not lone_witness_may_lie or name.origin == newest.peers[0].name
+    return epochs.takes_unsigned(name.epoch) and (
+        not lone_witness_may_lie or name.origin == newest.peers[0].name
+    )
 
 
 def is_sound(epochs: Epochs, packed: bytes, epoch: int) -> bool:
@@ -100,7 +114,7 @@ def is_sound(epochs: Epochs, packed: bytes, epoch: int) -> bool:
         layers = unpack(packed, epoch)
     except Malformed:
         return False
-    for stream, slot, raw, value, payload, rival in layers:
+    for stream, slot, raw, value, payload, rival, _ in layers:
         name = StreamName.read(stream)
         roster = epochs.rosters.get(name.epoch)
         if (

@@ -89,7 +89,7 @@ class Stranded:
     def _unshared(self, flow: bytes) -> list[Stream]:
         """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
         epoch, seals, streams = self._epochs.open[0], self._epochs.seals, []
-        closed = epoch.vouched(lambda peer: peer.status.level_before if peer.status and peer.listed else 0)
+        closed = epoch.vouched(_closed_before)
         for stream in self._streams.by_origin.get(epoch.config.name, ()):
             number = stream.name.epoch
             if (
@@ -108,6 +108,10 @@ class Stranded:
     def _is_signed(self, stream: Stream) -> bool:
         roster = self._epochs.rosters.get(stream.name.epoch)
         return bool(roster and roster.signers)
+
+
+def _closed_before(peer: Peer) -> int:
+    return max(peer.status.level_before, peer.status.paused_before) if peer.status and peer.listed else 0
 
 
 def _confirmed(stream: Stream) -> int:

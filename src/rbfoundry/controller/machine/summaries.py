@@ -61,6 +61,12 @@ def read(store: Store, stream: Stream, slot: int) -> Summary | None:
     return None if data is None else Summary(stream.id, *_decode_run(data))
 
 
+def is_folded(store: Store, stream: Stream, slot: int) -> bool:
+    """Whether a slot that has no digest was taken, and not skipped. The very oldest are not known."""
+    summary = read(store, stream, slot)
+    return summary.start <= slot < summary.stop if summary else slot < stream.floor - _SPARE_SUMMARIES * BLOCK
+
+
 class Outlines:
     """What the peers have said of the one block that a member is fetching."""
 

@@ -41,6 +41,7 @@ StreamId = Annotated[bytes, Meta(min_length=_STREAM.size + 1, max_length=_STREAM
 RawValue = Annotated[bytes, Meta(max_length=1464)]  # an encoded Value
 Mark = Annotated[bytes, Meta(max_length=32)]
 Receipt = Annotated[bytes, Meta(max_length=9 + 4 * MAX_TYPES)]  # only its maker can read it
+Arrival = tuple[Name, Count, Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)]]  # member, epoch, signature
 Vote = tuple[Count, Annotated[int, Meta(ge=0)], RawValue, Receipt]  # slot, type, value, receipt
 _Page = Meta(max_length=PAGE)
 
@@ -146,6 +147,8 @@ class Status(Struct, array_like=True, tag=3):
         None  # it had nothing to carry into `oldest` once this many parcels had landed
     )
     level_before: Count = 0  # it takes nothing more in the epochs without signers before this one
+    paused_before: Count = 0  # the same, until another of their members arrives
+    arrivals: Annotated[list[Arrival], _Page] = []  # said on each connection, and when there is a new one
 
 
 class Ask(Struct, array_like=True, tag=4):

@@ -1,0 +1,92 @@
+"""Closes the epochs that have no signers, since void keys could add anything to them.
+
+They are closed for good once every member has had the same of them. A member that has not shown new keys yet
+may bring more, so until it does they are only *paused*. It signs its *arrival*, and each member passes that
+on before anything that it has fetched since. So the news reaches whoever is offered such a value, and no
+other member can make it up.
+"""
+
+from collections.abc import Iterable
+
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.sealing import claim
+from rbfoundry.controller.machine.signatures import is_arrival, sign_arrival
+from rbfoundry.controller.machine.store import Store, read_note, write_note
+from rbfoundry.controller.machine.streams import Streams
+from rbfoundry.controller.machine.wire import PAGE, Arrival, epoch_prefix
+
+
+class Unsigned:
+    def __init__(self, timing: Timing, store: Store, epochs: Epochs, streams: Streams, now: float) -> None:
+        self._timing, self._store, self._epochs, self._streams = timing, store, epochs, streams
+        self._arrived = {each[0]: each for each in read_note(store, "arrivals", list[Arrival], [])}
+        self._compared_at = now
+
+    def _veterans(self) -> set[str]:
+        """Only the members of such an epoch can be the first to hold a value of it."""
+        return {name for each in self._epochs.rosters.values() if not each.signers for name in each.names}
+
+    def arrivals(self) -> list[Arrival]:
+        """This member's own under each key that a peer may know, and the others' that it has heard of."""
+        name = self._epochs.newest.config.name
+        keys = [(each.number, each.signing_key) for each in self._epochs.open if name in self._veterans()]
+        own = [(name, number, sign_arrival(key)) for number, key in keys if key is not None]
+        return [*self._arrived.values(), *own][-PAGE:]
+
+    def on_arrivals(self, arrivals: list[Arrival]) -> bool:
+        """Returns whether any was news, which the peers must then be told at once."""
+        epochs, known = self._epochs, len(self._arrived)
+        awaited = self._veterans() - {epochs.newest.config.name} if arrivals else set()
+        for name, number, signature in arrivals:
+            signer = epochs.rosters[number].signers.get(name) if number in epochs.rosters else None
+            if name in awaited and name not in self._arrived and signer:
+                awaited.remove(name)
+                if is_arrival(signer, signature):
+                    self._arrived[name] = name, number, signature
+        if len(self._arrived) > known:
+            write_note(self._store, "arrivals", list(self._arrived.values()))
+            epochs.seals.paused_before = 0
+            epochs.save()
+        return len(self._arrived) > known
+
+    def tick(self, now: float) -> None:
+        epochs, newest, seals = self._epochs, self._epochs.newest, self._epochs.seals
+        if seals.level_before >= newest.number or now <= self._compared_at + self._timing.stall:
+            return
+        self._compared_at = now
+        if seals.open_from < newest.number or not newest.roster.signers:
+            return
+        level, said = self._level_peers(), claim(lambda status: status.level_before)
+        absent = self._veterans() - self._arrived.keys()
+        before = seals.level_before, seals.paused_before
+        if level == newest.peers:
+            seals.level_before = newest.number
+        elif all(peer in level or (peer.name in absent and peer.outbox is None) for peer in newest.peers):
+            seals.paused_before = newest.number
+        # A member that comes later need only be level with a correct one that has closed them.
+        closed = newest.vouched(lambda peer: said(peer) if peer in level else 0)
+        seals.level_before = max(seals.level_before, closed)
+        if (seals.level_before, seals.paused_before) != before:
+            epochs.save()
+
+    def _level_peers(self) -> list[Peer]:
+        epochs, newest = self._epochs, self._epochs.newest
+        signed = {epoch_prefix(number) for number, roster in epochs.rosters.items() if roster.signers}
+        first = epoch_prefix(newest.number)
+
+        def unsigned(counts: Iterable[tuple[bytes, int]]) -> dict[bytes, int]:
+            return {
+                each: count for each, count in counts if count and each < first and each[:4] not in signed
+            }
+
+        own = unsigned((stream.id, stream.taken) for stream in self._streams)
+        # A peer's reports come before its word that it has sealed. After that it gains only what another has.
+        sealed = claim(lambda status: status.oldest_open)
+        return [
+            peer
+            for peer in newest.present()
+            if sealed(peer) >= newest.number
+            if peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
+        ]

@@ -1,0 +1,135 @@
+"""What a liar that has not handed over can do with parcels that hold its own old values."""
+
+import pytest
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine.signatures import Parcel
+from rbfoundry.controller.machine.wire import CARRY, TAG, Status, StreamName, Value, read_value
+from tests.controller.epochs_rig import BRACHA, ONE, TWO, begin, change, come_back, is_sealed, turn
+from tests.controller.rig import value
+from tests.controller.test_scenarios import SEVEN, A, B, C, payloads, stream
+
+
+def lane(liar):
+    return StreamName(2, 0, CARRY, liar.name).id
+
+
+def parcel(world, source, slot, raw, number=0):
+    raw = world.signed(source, slot, raw)
+    packed = Parcel(source, slot, raw, read_value(raw), b"").packed()
+    return Value.of(TAG.pack(1, b"liarlife", number), 1, packed)
+
+
+def missed(node, origins):
+    return sum(each.count for each in node.events if isinstance(each, Missed) and each.origin in origins)
+
+
+def test_a_second_value_for_a_slot_that_one_member_has_taken_lands_at_all_or_none():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    liar = turn(world, "d", 1, 2)
+    world.run(1)
+    never = ((stream("d", 1), 1),)
+    for kind, told in (A, "ab"), (B, "ab"), (C, "a"):
+        liar.vote(told, stream("d"), 0, kind, value(1, b"one", never))
+    world.run(1)
+    assert world["a"].machine.streams.by_id[stream("d")].taken
+    change(world, BRACHA, ONE, "abcd", seconds=0)
+    liar.status = Status(2, False, ["c"], b"", 1, 2)
+    world.drop_connections("d")
+    assert world.until(lambda: is_sealed(world, "ab"), 400)
+    come_back(world["c"])
+    world.run(30)
+    liar.vote("abc", lane(liar), 0, A, parcel(world, stream("d"), 0, value(2, b"other", never)))
+    world.run(30)
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
+
+
+def flood(world, liar, names, count, size):
+    for slot in range(count):
+        liar.vote(names, stream(liar.name), slot, A, value(slot + 1, bytes(size)))
+        world.run(0.005)
+    world.run(5)
+
+
+def test_it_reaches_members_that_have_pruned_even_the_digest_of_the_first():
+    world = begin(BRACHA, ONE, "abcd")
+    for name in "bc":
+        world[name].stop()
+        world[name].limits = Limits(history_bytes=2000)
+        world[name].start()
+    liar = turn(world, "d", 1, 2)
+    world.run(3)
+    flood(world, liar, "abc", 1400, 1)
+    assert not world["b"].machine.streams.digests(world["b"].machine.streams.by_id[stream("d")], 0, 1)
+    change(world, BRACHA, ONE, "abcd")
+    liar.vote("abc", lane(liar), 0, A, parcel(world, stream("d"), 0, value(2000, b"other")))
+    world.run(30)
+    assert [payloads(node).count(b"other") for node in world.nodes] == [1] * 3
+
+
+def test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_any_more():
+    world = begin(BRACHA, TWO, SEVEN, history_bytes=20_000)
+    world["f"].stop()
+    liar = turn(world, "g", 1, 2)
+    world.run(1)
+    flood(world, liar, "abcde", 100, 1)
+    world["f"].start()
+    world.run(30)
+    change(world, BRACHA, TWO, SEVEN)
+    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    world.run(30)
+    assert missed(world["f"], "g")
+    assert [missed(node, "g") + len(payloads(node)) for node in world.nodes] == [101] * 6
+
+
+def test_the_answers_to_it_take_nothing_of_a_correct_origins_history():
+    world = begin(BRACHA, TWO, SEVEN, history_bytes=80_000)
+    world["f"].stop()
+    liar = turn(world, "g", 1, 2)
+    lines = [b"%b%d" % (name.encode(), number) for name in "abcde" for number in range(3)]
+    for line in lines:
+        world[chr(line[0])].broadcast(line)
+    world.run(1)
+    flood(world, liar, "abcde", 60, 500)
+    change(world, BRACHA, TWO, SEVEN)
+    for slot in range(60):
+        other = parcel(world, stream("g"), slot, value(slot + 100, b"other"), slot)
+        liar.vote("abcde", lane(liar), slot, A, other)
+    world.run(30)
+    come_back(world["f"])
+    world.run(60)
+    assert b"other" in payloads(world["a"])
+    assert set(lines) <= set(payloads(world["f"]))
+    assert sum(each.size for each in world["a"].machine.streams) <= 80_000 * 9 / 8
+
+
+def test_a_member_that_keeps_a_parcel_in_reserve_has_not_handed_over():
+    world = begin(BRACHA, ONE, "abcd")
+    liar, finished = turn(world, "d", 1, 2), Status(2, False, [], b"", 2, 2, 0)
+    change(world, BRACHA, ONE, "abcd")
+    liar.say("c", finished)
+    world.run(1)
+    for kind, told in (A, "ab"), (B, "ab"), (C, "a"):
+        liar.vote(told, lane(liar), 0, kind, parcel(world, stream("d"), 0, value(1, b"harmless")))
+    world.run(1)
+    liar.say("ab", finished)
+    world.run(30)
+    assert [node.machine.health().members["d"] for node in world.nodes] == ["behind", "up", "up"]
+
+
+@pytest.mark.parametrize("disputes", [False, True])
+def test_a_trickle_of_parcels_shows_only_its_carrier_as_behind(disputes):
+    world = begin(BRACHA, ONE, "abcd")
+    liar = turn(world, "d", 1, 2)
+    world.run(1)
+    flood(world, liar, "abc", 400 * disputes, 1)
+    change(world, BRACHA, ONE, "abcd")
+    for slot in range(400):
+        liar.vote("abc", lane(liar), slot, A, parcel(world, stream("d"), slot, value(slot + 500, b"x"), slot))
+        if slot > 5:
+            liar.say("abc", Status(2, False, [], b"", 2, 2, slot - 5))
+        world.run(0.05)
+        assert all(node.machine.health().members[name] == "up" for node in world.nodes for name in "abc")
+    assert all(node.machine.health().members["d"] == "behind" for node in world.nodes)
