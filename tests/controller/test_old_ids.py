@@ -55,6 +55,18 @@ async def test_every_member_and_confirmed_name_it_as_accepted_did(tmp_path, last
         assert [[event.id for event in rig.events[name]] for name in rig.names] == [accepted] * 4
 
 
+async def test_confirmed_does_though_only_its_origin_had_it_in_a_group_with_liars(tmp_path):
+    async with unpacked(tmp_path, 2) as rig:
+        confirmed = []
+        await rig.start("a")
+        rig.nodes["a"].on_confirmed = confirmed.append
+        await asyncio.gather(*map(rig.start, "bcd"))
+        await until(lambda: len(rig.payloads("b", "a")) == 4)
+        await rig.settle()
+        first, *_, last = (event.id for event in rig.events["b"] if event.origin == "a")
+        assert confirmed[-1] == last[: len(first)]
+
+
 @pytest.mark.xfail(strict=True, reason="among liars, one member's word cannot give a broadcast a short id")
 async def test_so_does_one_that_only_its_origin_had_in_a_group_with_liars(tmp_path):
     async with unpacked(tmp_path, 2) as rig:

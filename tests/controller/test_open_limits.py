@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.events import Delivery, Missed
-from rbfoundry.controller.machine.wire import LAST_TIME, read_value
+from rbfoundry.controller.machine.wire import LAST_TIME, Hello, read_value
 from testbed.controller.judge import settings_of
-from tests.controller.epochs_rig import BRACHA, ONE, TWO
-from tests.controller.test_scenarios import A, group, stream, value
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, change, come_back
+from tests.controller.test_scenarios import SEVEN, A, group, stream, value
 
 
 def open_bug(reason):
@@ -76,8 +76,16 @@ def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(fau
     assert int(world["c"].events[0].version[:16], 16) == accepted_at
 
 
-@open_bug("the member has lost the id with its disk, and its peers have pruned it")
-def test_a_liars_old_id_is_no_second_delivery_after_a_lost_disk():
+def pulses(node):
+    return [
+        isinstance(event, Delivery)
+        for event in node.events
+        if not isinstance(event, Missed) and event.payload == b"pulse"
+    ]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_liars_old_id_is_no_second_delivery_after_a_lost_disk(restarts):
     world = group(BRACHA, TWO, "g", history_bytes=20_000)
     liar, node, pulse = world["g"], world["f"], replace(read_value(value(1, b"pulse")), tag=b"\xff" * 24)
     for slot in range(200):
@@ -87,7 +95,45 @@ def test_a_liars_old_id_is_no_second_delivery_after_a_lost_disk():
     node.put_disk_back()
     node.start()
     world.run(30)
+    if restarts:
+        node.crash()
+        node.start()
+        world.run(5)
     liar.vote("abcdef", stream("g"), 200, A, replace(pulse, greets=(node.machine.life,)))
     world.run(5)
-    pulses = [event for event in node.events if not isinstance(event, Missed) and event.payload == b"pulse"]
-    assert [isinstance(event, Delivery) for event in pulses] != [True, True]
+    assert pulses(node) == [True, False]
+
+
+def test_a_liar_cannot_make_a_correct_origins_ids_look_old():
+    world = group(BRACHA, TWO, "g", history_bytes=20_000)
+    liar, node = world["g"], world["f"]
+    for _ in range(100):
+        world["a"].broadcast(bytes(500))
+        world.run(0.02)
+    node.crash()
+    node.put_disk_back()
+    liar.on_connect = lambda peer, _: liar.say(peer, Hello(b"", False, highest=[(b"\0a", b"\xff" * 44)]))
+    node.start()
+    world.run(30)
+    assert any(isinstance(event, Missed) for event in node.events)
+    world["a"].broadcast(b"pulse")
+    world.run(5)
+    assert pulses(node) == [True]
+
+
+@open_bug("nothing is left anywhere of the first copy")
+def test_nor_is_one_that_only_the_lost_disk_had():
+    world = group(RING, "crash:3", "g")
+    liar, node, pulse = world["g"], world["f"], read_value(value(1, b"pulse"))
+    world.partition([("f", other) for other in "abcde"])
+    liar.vote("f", stream("g"), 0, A, pulse)
+    world.run(1)
+    node.crash()
+    world.partition([])
+    change(world, BRACHA, TWO, SEVEN, seconds=400)
+    node.put_disk_back()
+    come_back(node)
+    world.run(30)
+    liar.vote("abcdef", stream("g", epoch=2), 0, A, replace(pulse, greets=(node.machine.life,)))
+    world.run(5)
+    assert pulses(node) != [True, True]

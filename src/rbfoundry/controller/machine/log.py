@@ -75,6 +75,8 @@ class Highest(Struct, array_like=True):
     skipped: bool = False  # values whose ids are not known: they are below the next that is no repeat
     misses: list[int] = []  # the positions of the MISSED entries that are older than the history
     spare_ids: int = 0  # how many ids are still known although their values are pruned
+    lost: bytes = b""  # a lost disk may have had any id up to this one
+    doubted: bytes = b""  # the same, at the last skip
 
 
 class _Row(NamedTuple):
@@ -123,6 +125,7 @@ class Log:
         self._prunable = True  # false once nothing was found, until more has come
         self._unread: dict[int, Delivery] = {}  # by position: some entries that need not be read back
         self._changed: dict[bytes, None] = {}  # flows
+        self._gaps: set[bytes] = set()  # the flows in which this life has skipped
         self._sizes: Counter[tuple[str, bool]] = Counter()  # by `_account`
         for stream in streams:
             self._sizes[_account(stream)] += stream.size
@@ -153,6 +156,8 @@ class Log:
                 return
             kind, again = Kind.REPLAYED, _AGAIN  # with its higher version, which others may have got first
         elif value_id <= highest.pruned:
+            kind = Kind.REPLAYED
+        if value_id <= highest.doubted:
             kind = Kind.REPLAYED
         late = (value.time, value_id) < highest.version
         if highest.skipped and (value.repeat or late):  # a skip may have passed another slot that held it
@@ -199,8 +204,16 @@ class Log:
             each.skipped or value_id <= each.pruned for each in marks
         )
 
+    def doubt_ids(self, flow: bytes, value_id: bytes) -> None:
+        highest, self._changed[flow] = self.highest.setdefault(flow, Highest()), None
+        highest.lost = max(highest.lost, value_id)
+        if flow in self._gaps:
+            highest.doubted = highest.lost
+
     def miss(self, stream: Stream, start: int, stop: int) -> None:
-        self.highest.setdefault(stream.flow, Highest()).skipped, self._changed[stream.flow] = True, None
+        highest, self._changed[stream.flow] = self.highest.setdefault(stream.flow, Highest()), None
+        highest.skipped, highest.doubted = True, highest.lost
+        self._gaps.add(stream.flow)
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)
         self.count(stream, cost(stream.name, b"", None))

@@ -40,6 +40,7 @@ from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.loans import Loans
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.old_ids import OldIds
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Outbox
@@ -98,6 +99,7 @@ class Machine:
         self.log = log = Log(store, streams, limits.history_bytes)
         self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
         self.bookmark = Bookmark(store, commits, doubt, log, self.life)
+        self._old_ids, self._converted = OldIds(epochs, log), streams.unconfirmed_converted()
         self.payloads = payloads = Payloads(limits, store, world, peers, streams)
         self.order = order = Order(store, commits, world, epochs, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
@@ -144,9 +146,8 @@ class Machine:
         peer = self.peers[name]
         peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
         peer.reports, peer.pruned, peer.status, peer.listed, peer.owed = {}, {}, None, False, {}
-        peer.say(
-            wire.Hello(self.life, self.recovery.wants_answer(peer), peer.mark, self.handover.last_word(peer))
-        )
+        recall, last_word = self.recovery.wants_answer(peer), self.handover.last_word(peer)
+        peer.say(wire.Hello(self.life, recall, peer.mark, last_word, self._old_ids.highest()))
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
@@ -222,6 +223,7 @@ class Machine:
             case wire.Hello():
                 peer.handed_over = max(peer.handed_over, section.handed_over)
                 self.recovery.on_hello(peer, peer.outbox, section)
+                self._old_ids.on_hello(peer, section)
                 self.origin.on_new_life()
             case wire.Sent():
                 self.recovery.on_sent(peer, section)
@@ -234,6 +236,8 @@ class Machine:
                 self.recovery.on_past(peer, section)
                 if self.doubt.inspect(section.mark):
                     self.alarm(f"this node's disk is older than what it told {peer.name} in an earlier life")
+                if self.doubt.blinded:
+                    self._old_ids.doubt()
 
     def say(self, name: str, section: wire.Section) -> None:
         self.peers[name].say(section)
@@ -452,7 +456,8 @@ class Machine:
                 if stream.name.lane == wire.CARRY:
                     self.handover.on_confirmed(confirmed)
                 else:
-                    self._effects.confirmed.append(wire.shown_id(stream.name, confirmed))
+                    accepted_in = self._converted.pop(confirmed, stream.name)
+                    self._effects.confirmed.append(wire.shown_id(accepted_in, confirmed))
             self.origin.propose()
             if not (order.moved or order.closed or order.advanced or order.decided or order.parcels):
                 break
@@ -470,6 +475,8 @@ class Machine:
             return
         self.doubt.on_recovered()
         self.bookmark.on_recovered()
+        if self.doubt.blinded:
+            self._old_ids.doubt()
         self.catch_up.reported |= dict.fromkeys(self.streams)
         self.catch_up.weigh_reports(now)
         self.recovery.begin_catching_up(now)

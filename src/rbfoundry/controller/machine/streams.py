@@ -278,6 +278,12 @@ class Streams:
     def keep_last(self, last: Last) -> None:
         self._store.put(tables.LAST + last.stream, encode(last))
 
+    def unconfirmed_converted(self) -> dict[bytes, StreamName]:
+        """By id: this member's broadcasts of version 0.3.0 that may have to be sent again."""
+        converted = (stream for stream in self if stream.own and not stream.name.epoch)
+        taken = ((stream, each.decided) for stream in converted for each in stream.instances.values())
+        return {each.value.id(stream.flow): stream.name for stream, each in taken if each}
+
     def ends_in_a_skip(self, stream: Stream) -> bool:
         return 0 < stream.floor == stream.taken and not self.digests(stream, stream.taken - 1, stream.taken)
 

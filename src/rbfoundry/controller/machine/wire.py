@@ -38,6 +38,8 @@ Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
 Life = Annotated[bytes, Meta(max_length=LIFE_BYTES)]
 Name = Annotated[str, Meta(max_length=MAX_NAME)]
 StreamId = Annotated[bytes, Meta(min_length=_STREAM.size + 1, max_length=_STREAM.size + MAX_NAME)]
+Flow = Annotated[bytes, Meta(max_length=1 + MAX_NAME)]
+Id = Annotated[bytes, Meta(max_length=TAG.size + 32)]
 RawValue = Annotated[bytes, Meta(max_length=1464)]  # an encoded Value
 Mark = Annotated[bytes, Meta(max_length=32)]
 Receipt = Annotated[bytes, Meta(max_length=9 + 4 * MAX_TYPES)]  # only its maker can read it
@@ -201,6 +203,9 @@ class Hello(Struct, array_like=True, tag=10):
     recall: bool
     mark: Mark = b""  # the receiver's latest, which shows up a false first start
     handed_over: tuple[Count, Count] = (0, 0)  # the receiver's last word on that: epoch and parcels
+    highest: Annotated[
+        list[tuple[Flow, Id]], _Page
+    ] = []  # the highest id of each flow, in a group with liars
 
 
 class Sent(Struct, array_like=True, tag=11):
