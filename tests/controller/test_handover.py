@@ -223,13 +223,32 @@ def test_a_parcel_that_has_landed_lets_nobody_carry_for_long():
 @pytest.mark.xfail(
     strict=True, reason="it looks like a correct member that brings what only it has delivered"
 )
-def test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key():
-    world = begin(BRACHA, ONE, "abcd")
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (RING, "crash:1")], ids=["liars", "crashes"])
+def test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key(text, fault):
+    world = begin(text, fault, "abcd")
     liar = turn(world, "d", 1, 2)
     change(world, BRACHA, ONE, "abcd")
     carry(world, liar, "abc", stream("a"), world.signed(stream("a"), 0, value(1, b"OPEN")))
     world.run(30)
     assert not any(node.events for node in world.nodes)
+
+
+def test_a_correct_member_brings_the_same_though_its_origin_shows_no_sign_of_it():
+    world = begin(RING, "crash:1", "abcd")
+    liar = turn(world, "a", 1, 2)
+    world.partition(["db", "dc"])
+    liar.status = Status(2, False, ["d"], b"", 2, 2, 0)
+    world.run(1)
+    liar.vote("d", stream("a"), 0, A, value(1, b"OPEN"))
+    world.run(1)
+    world["d"].stop()
+    world.partition([])
+    change(world, BRACHA, ONE, "abcd", seconds=400)
+    assert is_sealed(world, "bc")
+    assert [payloads(node) for node in world.nodes] == [[], [], [b"OPEN"]]
+    come_back(world["d"])
+    world.run(30)
+    assert [payloads(node) for node in world.nodes] == [[b"OPEN"]] * 3
 
 
 class Unsigned(World):

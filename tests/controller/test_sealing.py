@@ -207,3 +207,18 @@ def test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holde
     world.uplinks = {}
     world.run(60)
     assert [payloads(node) for node in world.nodes] == [sent] * 5
+
+
+def test_what_its_only_holder_has_pruned_of_a_removed_member_holds_up_no_seal_for_ever():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=20_000)
+    world["c"].stop()
+    for number in range(100):
+        world["a"].broadcast(b"%d" % number)
+        world.run(0.02)
+    world["a"].crash()
+    turn(world, "d", 2)
+    change(world, BRACHA, ONE, "bcde", seconds=0)
+    come_back(world["c"])
+    world.run(world.limits.overlap_seconds + 60)
+    assert is_sealed(world, "bc")
+    assert [payloads(world[name])[-1:] for name in "bce"] == [[b"99"]] * 3

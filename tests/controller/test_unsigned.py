@@ -1,10 +1,11 @@
-"""A member is down at the first change after release 0.4.0, so the epoch without signers cannot be closed."""
+"""The epoch without signers is closed after release 0.4.0, also if a member is down at the first change."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.signatures import sign_arrival
-from rbfoundry.controller.machine.wire import Report, Status
+from rbfoundry.controller.machine.wire import Report, Status, read_value
 from testbed.controller.world import World
 from tests.controller.epochs_rig import BRACHA, ONE, RING, change, come_back, turn, warnings
 from tests.controller.test_scenarios import payloads, stream, value
@@ -114,6 +115,19 @@ def test_a_member_that_is_put_back_to_before_the_upgrade_is_still_heard():
     node.broadcast(b"later")
     world.run(30)
     assert [payloads(world[name]) for name in "acd"] == [[b"alone", b"later"]] * 3
+
+
+def test_a_value_that_waits_for_the_epoch_is_delivered_once_that_is_closed():
+    world = World(0, BRACHA, ONE, "abcd", signs=False).start()
+    world.signs = True
+    liar = turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd")
+    liar.vote("abc", stream("d", epoch=2), 0, 0, replace(read_value(value(1, b"x")), after=((stream("d"), 1),)))
+    world.run(5)
+    assert not any(node.events for node in world.nodes)
+    liar.say("abc", Status(2, False, [], b"", 2, 2))
+    world.run(10)
+    assert [payloads(node) for node in world.nodes] == [[b"x"]] * 3
 
 
 @pytest.mark.xfail(

@@ -205,10 +205,9 @@ class Log:
         )
 
     def doubt_ids(self, flow: bytes, value_id: bytes) -> None:
-        highest, self._changed[flow] = self.highest.setdefault(flow, Highest()), None
-        highest.lost = max(highest.lost, value_id)
-        if flow in self._gaps:
-            highest.doubted = highest.lost
+        if value_id > (highest := self.highest.setdefault(flow, Highest())).lost:
+            highest.lost, self._changed[flow] = value_id, None
+            highest.doubted = value_id if flow in self._gaps else highest.doubted
 
     def miss(self, stream: Stream, start: int, stop: int) -> None:
         highest, self._changed[stream.flow] = self.highest.setdefault(stream.flow, Highest()), None

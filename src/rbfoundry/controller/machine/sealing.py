@@ -137,7 +137,7 @@ class Sealing:
             earlier = (stream for stream in self._streams if stream.name.epoch < epoch.number)
             wait.owed = {each: max(min(each.stable, each.taken), each.witnessed) for each in earlier}
         peers = list(dict.fromkeys(peer for each in self._epochs.open for peer in each.peers if peer.outbox))
-        lacking, is_needed = 0, False
+        lacking, is_needed, is_late = 0, False, now >= wait.since + self._limits.overlap_seconds
         is_safe = self._epochs.keeps_holders(self._epochs.open[0].number, epoch.number)
         for stream, count in list(wait.owed.items()):
             held = epoch.held(stream.id, stream.saved)
@@ -146,12 +146,10 @@ class Sealing:
             else:
                 offered = max([stream.taken, *(peer.taken(stream.id) for peer in peers)])
                 lacking += max(min(count, offered) - held, 0)
-                roster = self._epochs.rosters.get(stream.name.epoch)
-                cannot_carry = stream.floor if roster and roster.signers else min(stream.stable, stream.taken)
-                is_needed |= not is_safe and held < min(count, cannot_carry)
+                is_needed |= not is_safe and held < min(count, self._cannot_carry(stream, epoch, is_late))
         if lacking < wait.lacking or not wait.lacking:
             wait.lacking, wait.gained_at = lacking, now
-        is_overdue = is_safe and now >= wait.since + self._limits.overlap_seconds  # it can spread afterwards
+        is_overdue = is_safe and is_late  # it can spread afterwards
         # A member that has sealed no longer votes, so the rest must not stay behind for long.
         said = claim(lambda status: status.oldest_open)
         hurried = follows or any(said(peer) >= epoch.number for peer in epoch.peers)
@@ -159,6 +157,13 @@ class Sealing:
         waits = is_needed or (lacking > 0 and now < wait.gained_at + patience and not is_overdue)
         self.busy |= waits
         return not waits
+
+    def _cannot_carry(self, stream: Stream, epoch: Epoch, is_late: bool) -> int:
+        """How many slots the others could neither get nor skip after the seal. Skipping is the last resort."""
+        roster = self._epochs.rosters.get(stream.name.epoch)
+        if not (roster and roster.signers):
+            return min(stream.stable, stream.taken)
+        return 0 if is_late and (stream.own or stream.name.origin not in epoch.roster.names) else stream.floor
 
 
 def claim(field: Callable[[Status], int]) -> Callable[[Peer], int]:

@@ -51,13 +51,14 @@ class Unsigned:
             epochs.save()
         return len(self._arrived) > known
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float) -> bool:
+        """Returns whether it has closed or paused an epoch."""
         epochs, newest, seals = self._epochs, self._epochs.newest, self._epochs.seals
         if seals.level_before >= newest.number or now <= self._compared_at + self._timing.stall:
-            return
+            return False
         self._compared_at = now
         if seals.open_from < newest.number or not newest.roster.signers:
-            return
+            return False
         level, said = self._level_peers(), claim(lambda status: status.level_before)
         absent = self._veterans() - self._arrived.keys()
         before = seals.level_before, seals.paused_before
@@ -68,8 +69,9 @@ class Unsigned:
         # A member that comes later need only be level with a correct one that has closed them.
         closed = newest.vouched(lambda peer: said(peer) if peer in level else 0)
         seals.level_before = max(seals.level_before, closed)
-        if (seals.level_before, seals.paused_before) != before:
+        if changed := (seals.level_before, seals.paused_before) != before:
             epochs.save()
+        return changed
 
     def _level_peers(self) -> list[Peer]:
         epochs, newest = self._epochs, self._epochs.newest
