@@ -122,7 +122,9 @@ def test_a_value_that_waits_for_the_epoch_is_delivered_once_that_is_closed():
     world.signs = True
     liar = turn(world, "d", 1, 2)
     change(world, BRACHA, ONE, "abcd")
-    liar.vote("abc", stream("d", epoch=2), 0, 0, replace(read_value(value(1, b"x")), after=((stream("d"), 1),)))
+    liar.vote(
+        "abc", stream("d", epoch=2), 0, 0, replace(read_value(value(1, b"x")), after=((stream("d"), 1),))
+    )
     world.run(5)
     assert not any(node.events for node in world.nodes)
     liar.say("abc", Status(2, False, [], b"", 2, 2))

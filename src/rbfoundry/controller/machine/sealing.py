@@ -159,7 +159,7 @@ class Sealing:
         return not waits
 
     def _cannot_carry(self, stream: Stream, epoch: Epoch, is_late: bool) -> int:
-        """How many slots the others could neither get nor skip after the seal. Skipping is the last resort."""
+        """How many slots the others could neither get nor skip after the seal. A skip is the last resort."""
         roster = self._epochs.rosters.get(stream.name.epoch)
         if not (roster and roster.signers):
             return min(stream.stable, stream.taken)
