@@ -11,7 +11,7 @@ manual's epoch with new keys. a and b get the files. a's links stall for four se
 delivers another line of a, although all are confirmed. It shows every member as `up`, with no warning, and a shows it as `behind`. A restart of all
 and another epoch change nothing. Without the stall, or with a signed first epoch, every line arrives.
 
-**Cause.** `Sealing._has_all_unsigned` in `machine/sealing.py` closes the unsigned epochs when every peer is connected with the new keys and its last
+**Cause.** The comparison, now in `machine/unsigned.py`, closes the unsigned epochs when every peer is connected with the new keys and its last
 report equals this member's. It does not ask whether the peer had sealed when it reported. a still fills slots in epoch 1, and b then refuses them in
 `Epochs.may_exist`. a's later values name those slots in `after`, so they wait for ever in `Order._awaited`.
 

@@ -11,6 +11,7 @@ is still spreading holds the seal up too.
 **Cause.** Such values cannot be carried, and after the seal too few members could vouch for them.
 
 **Fix.** A change that keeps its holders no longer waits past the five minutes for a history that is still spreading, since that spreads as well after the seal.
+Nor does a holder wait for ever for pruned values of its own or of a removed member, which it is [believed about](gap-before-handover.md).
 
 **Why the rest has no fix.** Let r be a member that is being removed, and whose only keys are the old ones. A confirmed, unsigned value is with r and
 with one correct member d that stays. The third holder lies, and denies it. r is switched off for six minutes.
@@ -19,7 +20,7 @@ with one correct member d that stays. The third holder lies, and denies it. r is
 - In the other d is the liar and has made the value up. The third member is correct, and r never had it.
 
 Without r the others hear the same in both, for ever. So they must either hear r under its old keys after the five minutes, or split the first run, or
-deliver a forgery in the second. For a pruned value the same holds of `missed`. With more liars, the two holders that the old model believes
+deliver a forgery in the second. For a third member's pruned value the same holds of `missed`. With more liars, the two holders that the old model believes
 are no more than the new one lets lie, so the new model cannot hold before the others have fetched the value. Waiting is the only choice that gives no wrong
 answer inside the old model, and health says what it waits for.
 
@@ -27,6 +28,6 @@ answer inside the old model, and health says what it waits for.
 [uncarried-history.md](uncarried-history.md). Voiding the old keys for votes and keeping them for witnesses would shorten what a removed member can do. It
 needs a second seal, and was not built.
 
-**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` and the next, in [test_sealing.py](../../tests/controller/test_sealing.py).
 `test_the_old_keys_are_void_in_five_minutes_though_a_holder_of_the_history_is_down` in [test_handover.py](../../tests/controller/test_handover.py) is
 expected to fail.

@@ -1,6 +1,6 @@
 # If a member was dead at the upgrade, a removed liar can forge in the unsigned epoch
 
-Status: open
+Status: fixed, unless the dead member is itself among the removed liars
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -11,8 +11,21 @@ every member. That is fixed: it closes the epoch once it is level with more memb
 
 **Cause.** An epoch without signers is closed only once all members have compared it, and until then witnesses are all that there is.
 
-**What might fix it.** Close it once all the members that answer have agreed for long enough. A sleeper could then be left with values that nobody takes.
-It was not tried.
+**Fix.** The epoch is *paused* once all members have had the same of it, but for old members that have never shown new keys (`machine/unsigned.py`).
+Nothing more is then taken or skipped in it. Such a member signs its arrival, and every member passes that on before anything that it fetches. An arrival ends the
+pause until the next comparison. So what a sleeper brings still reaches all, even those that never meet it, and no other member can reopen the epoch.
+A closed epoch could also be made to skip slots that nobody had filled (changing seed 206907). That has ended too.
 
-**Test.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+**Why the rest has no fix.** b is down at the upgrade, under `crash:3`. Later d starts, and hears only b, under b's new keys, with a value of the dead a.
+
+- In one run nothing has changed since. b is correct and has delivered the value, and the others are dead, so d must deliver it.
+- In the other the group has removed b while d slept, and b has made the value up.
+
+d hears the same in both. The same holds of any member, until d has compared the epoch once: for about six seconds after the seal, or for as long as
+an old member that has shown new keys is down. So the manual's step stays: run the first new epoch with every member up, or remove the one that is not.
+
+**What was tried.** Closing without the absent members needs no signature, and splits the set when one of them returns with a value that only it has delivered.
+
+**Tests.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in [test_sleepers.py](../../tests/controller/test_sleepers.py),
+and [test_unsigned.py](../../tests/controller/test_unsigned.py), whose last is the second run and is expected to fail.
 The member that joins later is in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py).

@@ -11,13 +11,15 @@ others. No `confirmed` event named an id that `accepted` had given.
 
 **Fix.** Conversion leaves such broadcasts in open slots of converted streams, and the origin waits for them to become stable there.
 `confirmed` gives and takes the short id. In a group with liars they can spread that way only if f + 1 members have them. Any other is still
-sent again, and gets a long id that begins with the short one. That part is open.
+sent again, and is delivered with a long id that begins with the short one. That part is open. Its `confirmed` event has the short id all the same.
 
-**Cost.** After such an upgrade, new broadcasts wait until the old ones have spread, and with liars for ten seconds at most. The second test
-is expected to fail.
+**Cost.** After such an upgrade, new broadcasts wait until the old ones have spread, and with liars for ten seconds at most.
 
-**Tried.** A mark in the value could make any id short. But a short id holds no hash, so a liar could then give two payloads one id, in
-every group and for ever. It was not built.
+**Why the rest has no fix.** After the upgrade an origin says that it accepted payload X under short id T, and that no peer has it. One member, p, is down.
 
-**Tests.** In [test_old_ids.py](../../tests/controller/test_old_ids.py): `test_every_member_and_confirmed_name_it_as_accepted_did`,
-`test_so_does_one_that_only_its_origin_had_in_a_group_with_liars`.
+- In one run that is true. The others would have to deliver X as T.
+- In the other the origin lies, and under 0.3.0 it made p alone deliver Y as T. Delivering X as T gives one id two payloads.
+
+The others hear the same in both, and cannot wait for p. A short id holds no hash, so only a longer one keeps the two apart.
+
+**Tests.** In [test_old_ids.py](../../tests/controller/test_old_ids.py). The last is expected to fail.

@@ -35,6 +35,9 @@ A lying origin may have signed two values for the slot. Both are then delivered 
 
 **Each member says when it has nothing left to carry**, and is then ignored as a carrier. Otherwise any later liar could use any old key.
 
+**Whether a parcel lands depends only on the parcel and on what is delivered**, since anything else differs between members. Parcels are in no origin's
+share of the history, and one member's word opens only so many streams.
+
 **A sleeper's own past is checked too.** It skips no further than a value that the origin has signed, and after a seal that it was not ready for, it carries
 what it took since a correct member last said that the epoch was open. Counts alone would show neither fault.
 
