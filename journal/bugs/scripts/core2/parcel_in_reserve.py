@@ -59,6 +59,8 @@ async def main():
     def finished():
         return all(node.health["faults_left"] == 1 and not node.health["warnings"] for node in nodes)
 
+    if not rig.CONTROL and nodes[0].health["members"]["x"] == "behind":
+        return False, "a shows the liar as behind, so the change is not finished"
     await rig.must(
         lambda: finished() and not any(node.events for node in nodes), 1, "the change has not ended"
     )
