@@ -6,6 +6,8 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.wire import CARRY, TAG, Status, StreamName, Value, read_value
+from testbed.controller.changes import ChangingRun
+from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import BRACHA, ONE, TWO, begin, change, come_back, is_sealed, turn
 from tests.controller.rig import value
 from tests.controller.test_scenarios import SEVEN, A, B, C, payloads, stream
@@ -133,3 +135,8 @@ def test_a_trickle_of_parcels_shows_only_its_carrier_as_behind(disputes):
         world.run(0.05)
         assert all(node.machine.health().members[name] == "up" for node in world.nodes for name in "abc")
     assert all(node.machine.health().members["d"] == "behind" for node in world.nodes)
+
+
+def test_a_member_whose_own_parcels_have_too_few_holders_carries_them_on():
+    left_out = frozenset({0, 1, 3, 5, 6, 7, 9, 10, 11, *range(13, 22)})
+    assert simulate(300831, left_out, ChangingRun)["epochs"]

@@ -97,7 +97,8 @@ def test_a_member_with_a_new_disk_and_a_new_member_still_get_the_history():
     assert [payloads(world[name]) for name in "de"] == [[b"old"] * 2, [b"old"]]
 
 
-def test_a_member_that_is_put_back_to_before_the_upgrade_is_still_heard():
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_member_that_is_put_back_to_before_the_upgrade_is_still_heard(is_alone):
     world = World(0, RING, "crash:3", "abcd", signs=False).start()
     world.run(3)
     node, copy = world["d"], world["d"].copy_disk()
@@ -110,26 +111,39 @@ def test_a_member_that_is_put_back_to_before_the_upgrade_is_still_heard():
     node.start()
     node.broadcast(b"alone")
     world.run(5)
+    if is_alone:
+        world.isolate("d")
     node.move()
-    world.run(2)
+    world.run(5)
     node.broadcast(b"later")
+    world.run(5)
+    world.partition([])
     world.run(30)
-    assert [payloads(world[name]) for name in "acd"] == [[b"alone", b"later"]] * 3
+    assert [sorted(payloads(world[name])) for name in "acd"] == [[b"alone", b"later"]] * 3
+
+
+def wait_for_the_first_epoch(text, fault, level_with):
+    """The liar d sends a value that names a slot which nobody has, and then lets some close that epoch."""
+    world = World(0, text, fault, "abcd", signs=False).start()
+    world.signs = True
+    liar = turn(world, "d", 1, 2, 3)
+    change(world, text, fault, "abcd")
+    change(world, BRACHA, ONE, "abcd")
+    waiting = replace(read_value(value(1, b"x")), after=((stream("d"), 1),))
+    liar.vote("abc", stream("d", epoch=3), 0, 0, waiting)
+    world.run(5)
+    assert not any(node.events for node in world.nodes)
+    liar.say(level_with, Status(3, False, [], b"", 3, 3))
+    world.run(10)
+    return [payloads(node) for node in world.nodes]
 
 
 def test_a_value_that_waits_for_the_epoch_is_delivered_once_that_is_closed():
-    world = World(0, BRACHA, ONE, "abcd", signs=False).start()
-    world.signs = True
-    liar = turn(world, "d", 1, 2)
-    change(world, BRACHA, ONE, "abcd")
-    liar.vote(
-        "abc", stream("d", epoch=2), 0, 0, replace(read_value(value(1, b"x")), after=((stream("d"), 1),))
-    )
-    world.run(5)
-    assert not any(node.events for node in world.nodes)
-    liar.say("abc", Status(2, False, [], b"", 2, 2))
-    world.run(10)
-    assert [payloads(node) for node in world.nodes] == [[b"x"]] * 3
+    assert wait_for_the_first_epoch(RING, "crash:1", "abc") == [[b"x"]] * 3
+
+
+def test_a_liar_that_lets_one_member_close_an_epoch_with_liars_splits_nothing():
+    assert wait_for_the_first_epoch(BRACHA, ONE, "a") == [[]] * 3
 
 
 @pytest.mark.xfail(

@@ -118,7 +118,7 @@ class CatchUp:
                 self._open_if_vouched(name)
 
     def _open_if_vouched(self, name: StreamName) -> None:
-        if self._epochs.may_exist(name) and self._vouched(name.epoch, partial(Peer.taken, stream=name.id)):
+        if self._epochs.may_gain(name) and self._vouched(name.epoch, partial(Peer.taken, stream=name.id)):
             self.reported[stream := self._streams.open(name.id)] = None
             self._note_pruned(stream)
 
@@ -240,7 +240,7 @@ class CatchUp:
         """No skip goes past what the origin has signed, since void keys may seem to be enough peers."""
         roster = self._epochs.rosters.get(stream.name.epoch)
         if roster is None or not roster.signers:
-            return stream.witnessed if self._epochs.takes_unsigned(stream.name.epoch) else stream.taken
+            return stream.taken if self._epochs.is_closed(stream.name.epoch) else stream.witnessed
         return stream.last.slot + 1 if stream.last else 0
 
     def _forget_claims(self, stream: Stream, now: float) -> None:

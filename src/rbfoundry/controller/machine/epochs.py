@@ -155,16 +155,26 @@ class Epochs:
         return [jury for jury in juries if jury.roster.epoch >= number] or [self.newest]
 
     def may_exist(self, name: StreamName) -> bool:
-        """A member knows no signers of an epoch whose files it lacks, so such streams wait for the files."""
-        may_be_unsigned = name.epoch >= self.seals.level_before
-        if (roster := self.rosters.get(name.epoch)) is not None:
-            return name.origin in roster.names and bool(roster.signers or may_be_unsigned)
-        began_signed = not name.epoch and 1 in self.rosters and self.rosters[1].signers
-        return name.epoch < self.newest.number and may_be_unsigned and not began_signed
+        """Whether a value may wait for the stream. One of an epoch whose files are lacking waits for those.
 
-    def takes_unsigned(self, number: int) -> bool:
-        """Whether the witnesses' word may add to that epoch, if it has no signers."""
-        return number >= max(self.seals.level_before, self.seals.paused_before)
+        Members close an unsigned epoch at different times. Where it had liars, all that a correct origin can
+        name was taken before, so that must not decide whether a liar's value is delivered.
+        """
+        roster, first = self.rosters.get(name.epoch), self.rosters[min(self.rosters)]
+        if roster is None:
+            began_signed = not name.epoch and first.epoch == 1 and first.signers
+            exists = name.epoch < self.newest.number and not began_signed
+        else:
+            exists = name.origin in roster.names
+        return exists and (bool((roster or first).liars) or not self.is_closed(name.epoch))
+
+    def is_closed(self, number: int) -> bool:
+        """Whether the epoch has no signers, and the witnesses' word can add nothing to it any more."""
+        is_signed = number in self.rosters and self.rosters[number].signers
+        return not is_signed and number < max(self.seals.level_before, self.seals.paused_before)
+
+    def may_gain(self, name: StreamName) -> bool:
+        return self.may_exist(name) and not self.is_closed(name.epoch)
 
     def is_stale(self, name: StreamName) -> bool:
         """Whether the stream's origin was removed long ago."""

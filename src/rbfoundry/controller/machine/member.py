@@ -195,6 +195,7 @@ class Machine:
                 self._seal_due = True
                 if self.unsigned.on_arrivals(section.arrivals):
                     self._report(self._world.monotonic(), arrivals=True)
+                    self.catch_up.reconsider()
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
             case wire.Pong():

@@ -97,15 +97,13 @@ def _verifies(signer: str, signature: bytes, text: bytes) -> bool:
 
 def is_authentic(epochs: Epochs, name: StreamName, slot: int, raw: bytes, value: Value) -> bool:
     """In an epoch that was made without signers, the protocol's or the witnesses' word must do."""
-    if not epochs.may_exist(name) or (name.lane != CARRY and value.size > MAX_PAYLOAD):
+    if not epochs.may_gain(name) or (name.lane != CARRY and value.size > MAX_PAYLOAD):
         return False
     roster, newest = epochs.rosters.get(name.epoch), epochs.newest
     if roster is not None and roster.signers:
         return is_signed(roster.signers[name.origin], name.id, slot, raw)
     lone_witness_may_lie = newest.liars < newest.config.liars and epochs.find(name.epoch) is None
-    return epochs.takes_unsigned(name.epoch) and (
-        not lone_witness_may_lie or name.origin == newest.peers[0].name
-    )
+    return not lone_witness_may_lie or name.origin == newest.peers[0].name
 
 
 def is_sound(epochs: Epochs, packed: bytes, epoch: int) -> bool:

@@ -17,7 +17,7 @@ from rbfoundry.controller.machine.payloads import read_payload
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import Value, read_value
+from rbfoundry.controller.machine.wire import CARRY, Value, read_value
 
 
 class _Repeat(Struct, array_like=True):
@@ -94,6 +94,7 @@ class Stranded:
             number = stream.name.epoch
             if (
                 stream.flow == flow
+                and stream.name.lane != CARRY  # which names nothing, and is itself what spreads the rest
                 and number < seals.open_from
                 and self._shared.get(stream, 0) < _confirmed(stream)
                 and ((epoch.liars and seals.recount) or (number < closed and not self._is_signed(stream)))
