@@ -6,6 +6,8 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.streams import LONE_STREAMS
 from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report
+from testbed.controller.changes import ChangingRun
+from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import (
     BRACHA,
     ONE,
@@ -193,3 +195,7 @@ def test_a_liar_cannot_make_its_peers_skip_the_lines_of_an_origin_that_is_only_a
     come_back(world["a"])
     world.run(30)
     assert [(payloads(node), missed(node)) for node in world.nodes] == [(sent, 0)] * 6
+
+
+def test_pruning_just_after_a_skip_keeps_the_signature_that_shows_how_far_it_went():
+    assert simulate(400116, frozenset({3, 7, 8, 12, *range(16, 22)}), ChangingRun)["missed"]

@@ -364,7 +364,7 @@ class Log:
         else:
             keys += part_keys(stream.id, slot, value)
             self._store.put(slot_key(tables.DIGEST, stream.id, slot), digest(raw))
-            if slot + 1 >= stream.saved:
+            if slot + 1 >= stream.taken:  # a skip that is not saved yet has kept a later one
                 self._streams.keep_last(Last(stream.id, slot, raw))
             if has_entry:
                 self._unread.pop(position, None)
