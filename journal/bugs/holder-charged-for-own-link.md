@@ -11,6 +11,7 @@ its own uplink. During a change, they also ran for a member of an epoch without 
 
 **Fix.** The time starts when the member could ask, and runs only as n - f members answer pings that it has sent since, by at most a second for each round. A peer
 that any judging epoch believes alone is waited for without end.
+A first version counted pings that overlap as rounds of their own, and steady seed 61158 failed again once a greeting grew longer.
 
 **Cost.** Where a round trip takes more than a second, a liar can hold a skip up for ten of them.
 

@@ -80,8 +80,8 @@ class Skipping:
         charged: dict[Peer, float] = {}
         for stream in waiting:
             gap, heard = self._gaps[stream], self._heard_until(stream, now)
-            if heard > gap.charged_until:
-                seconds, gap.charged_until = min(heard - gap.charged_until, timing.ask_again), heard
+            if heard > gap.charged_until:  # once for a whole round trip, though pings overlap
+                seconds, gap.charged_until = min(now - gap.charged_until, timing.ask_again), now
                 for peer in self._holders(stream):
                     if self._may_fail(peer, stream) and self._has_time(peer, stream):
                         charged[peer] = max(charged.get(peer, 0.0), seconds)
