@@ -272,8 +272,14 @@ def _without_quorum(
     if silent:
         why += (
             f" A restarted replica cannot tell whether its disk is old, so it waits for {QUORUM} recovered "
-            f"others, or for all {REPLICAS}. Start {named(silent)}; an empty folder will do for a lost disk."
+            f"others, or for all {REPLICAS}. Start {named(silent)}"
         )
+        if (old or copies) and len(replicas) - len(holders) + len(old) + len(copies) > REPLICAS - QUORUM:
+            why += (
+                ". Beside an old disk, empty folders could lose saved records, so use their own if you can."
+            )
+        else:
+            why += "; an empty folder will do for a lost disk."
     if len([r for r in holders if r not in (*old, *copies)]) >= QUORUM:
         why += ' If that cannot be done, read "Attesting" in docs/recovery.md.'
     return why, start, False
