@@ -300,7 +300,8 @@ def test_each_role_starts_by_its_own_command_in_any_order(site):
                 link.laddr.port == ports[-1] for link in psutil.Process(roles[2].pid).net_connections()
             )
         )
-        with Client(f"https://{web}", site.run("token", "ada"), credentials / "authority.pem") as client:
+        token = site.run("token", "ada").split()[0]  # A warning follows it if no replica is up yet.
+        with Client(f"https://{web}", token, credentials / "authority.pem") as client:
             assert client.search(api.Question(5, ("crash:1",), 12, first=True)).answer.outcome == "found"
             assert [one.name for one in client.status().workers] == ["far-1"]
             until(lambda: (learner := client.status().learner) and learner.learned)

@@ -173,6 +173,23 @@ def test_a_floor_that_an_earlier_release_never_wrote_is_no_damage(tmp_path):
     assert layout.read_label(folder).format == layout.FORMAT_VERSION
 
 
+@pytest.mark.parametrize("change", ["chmod", "link", "move", "copy", "copy back"])
+def test_only_a_copy_is_taken_for_one(tmp_path, change):
+    folder, other = layout.format_ledger(tmp_path)[0], tmp_path / "other"
+    Volume(folder).close()
+    for file in filter(Path.is_file, folder.iterdir()) if change == "chmod" else ():
+        file.chmod(0o640)
+    if change == "move":
+        folder = folder.rename(other)
+    elif change != "chmod":
+        shutil.copytree(folder, other, copy_function=os.link if change == "link" else shutil.copy2)
+    if change == "copy back":  # The inodes may then be the same.
+        shutil.rmtree(folder)
+        shutil.copytree(other, folder)
+    (volume := Volume(other if change == "copy" else folder)).close()
+    assert volume.copied == change.startswith("copy")
+
+
 def with_no_floor(data, count=6):
     """A folder of format 3 with an empty floor, whose entries are in its log alone."""
     folder = layout.format_ledger(data)[0]

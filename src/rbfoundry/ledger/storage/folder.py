@@ -19,11 +19,11 @@ import msgspec
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
+from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
-SEAL_FILE = "seal"
 NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
@@ -82,13 +82,11 @@ def write_floor(folder: Path, op: int) -> None:
 def fingerprint(folder: Path) -> str:
     """What no copy of the files keeps, though an image of the whole disk does.
 
-    A new file may get an old one's inode, but not its time of change. A copy that replaces only the files
-    that differ, as rsync does, leaves the seal and gives `floor` another inode.
+    Every commit changes `floor`, so even a copy of only the files that differ replaces it. A new file may get
+    an old one's inode, but not its time of birth.
     """
-    try:
-        return f"{(folder / SEAL_FILE).stat().st_ctime_ns}-{(folder / FLOOR_FILE).stat().st_ino}"
-    except FileNotFoundError:
-        return ""
+    floor = folder / FLOOR_FILE
+    return f"{floor.stat().st_ino}-{born_ns(floor)}"
 
 
 def read_label(folder: Path) -> Label | None:
@@ -132,7 +130,7 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, LOG_FILES, STATE_FOLDERS)
+    return files_named(folder, META_FILE, FLOOR_FILE, LOG_FILES, STATE_FOLDERS)
 
 
 def files_named(folder: Path, *patterns: str) -> list[Path]:

@@ -87,8 +87,6 @@ class Volume:
 
     def settle(self) -> None:
         """Take this folder for the original from now on."""
-        (seal := self.folder / layout.SEAL_FILE).touch()
-        sync_path(seal)
         self._relabel(replace(self._label, home=layout.fingerprint(self.folder)))
         self.copied = False
 
