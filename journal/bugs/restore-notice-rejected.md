@@ -11,6 +11,9 @@ tokens still counted.
 
 **Fix.** `restore` applies the log in each copy, and fails with the reason if that command is rejected. It then makes no ledger, and leaves the backup as it is.
 
-**Cost.** A restore from a replica's folder applies the log's tail itself, which the replicas used to do at their first start.
+**Cost.** A restore from a replica's folder applies the log's tail once more for each copy.
 
 **Test.** `test_a_restore_fails_if_the_new_ledger_would_go_on_trusting_the_backups_proofs` in [test_backups.py](../../tests/ledger/test_backups.py).
+
+The trial runs on a copy of the state. At first it kept its result, so `test_three_lost_disks_are_refused_with_a_reason`, whose replicas run another
+application, found its unflushed entries rejected.

@@ -14,6 +14,7 @@ from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import DiskUnusable, Entry
 from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.ledger.storage import folder as layout
+from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
 from rbfoundry.system.durable import sync_tree
 
@@ -35,13 +36,22 @@ def verify(folder: Path, last_entry: bytes | None = None, application: Applicati
             volume.log.end_sync(job)
             volume.note_commit(volume.log.last.op)
         if application is not None:
-            state, outcomes = State(volume.table, application), [Outcome()]
-            while state.applied.op < volume.log.last.op:
-                entries = volume.log.read(state.applied.op + 1, volume.log.last.op, _APPLY_BYTES)
-                outcomes, _ = state.apply(*entries)
-            if (why := outcomes[-1].rejection) is not None:
-                raise DiskUnusable(f"its content cannot be marked as restored: {why}")
+            _rehearse(volume, application)
         return last.op
+
+
+def _rehearse(volume: Volume, application: Application) -> None:
+    """Apply the log to a copy of the state, so that the replicas alone decide what theirs becomes."""
+    volume.table.copy_to(copy := volume.folder / "rehearsal")
+    with contextlib.closing(RocksTable(copy)) as table:
+        state, outcomes = State(table, application), [Outcome()]
+        while state.applied.op < volume.log.last.op:
+            outcomes, _ = state.apply(
+                *volume.log.read(state.applied.op + 1, volume.log.last.op, _APPLY_BYTES)
+            )
+    shutil.rmtree(copy)
+    if (why := outcomes[-1].rejection) is not None:
+        raise DiskUnusable(f"its content cannot be marked as restored: {why}")
 
 
 def _copy_content(source: Path, copy: Path) -> None:
