@@ -1,6 +1,6 @@
 # After a skip, a new member can get an origin's older line after a newer one
 
-Status: fixed
+Status: partly fixed
 
 Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in about one changing run in 1,500.
 
@@ -14,9 +14,17 @@ On real processes with `--history 1`, members that had been there all along got 
 for the rest that they still held. A restart also made it forget the skip.
 
 **Fix.** After a skip, or a start that may follow one, a lane is delivered by the values' times until the member lags in only one of its streams
-(`Order._lagging_beside`). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. A
+(`Order._lagging_beside`). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. With
+liars it also waits that long for an earlier stream that any peer reports, unless f more peers than can lie deny it. A
 line that was sent twice, and whose other slot was skipped, is `replayed` if it comes after a later one.
 
-**Tried.** Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
+**What stays.** An older line can still follow a skip, as `replayed` or `late` and with its right version, in two cases.
 
-**Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` in [test_catching_up.py](../../tests/controller/test_catching_up.py).
+- Too few peers in reach report its stream for ten seconds. A liar that has made up such a report looks the same, and waiting for it would hold the lane for ever.
+- A newer line arrives in a parcel while the older is being fetched. A parcel that waited by time would let a lying origin hold up its carrier's other parcels.
+
+**Tried.** Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.
+Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
+
+**Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` and the two after it in
+[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is the first that stays, and is expected to fail.

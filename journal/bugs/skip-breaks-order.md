@@ -10,11 +10,10 @@ after later ones, as `late` or `replayed`.
 **Cause.** Only a stream's first value says which streams precede it, and the skip passed over that value. A skip also delivered values that
 were waiting for another stream.
 
-**Fix.** While a member lacks pruned values in some stream, it delivers that lane's streams in the order of their values' times
-(`Order._older`). The wait ends, because a pruned range is always fetched or skipped. A stream skips only once all that it has taken is
+**Fix.** Once a member lacks pruned values in some stream, it delivers that lane's streams in the order of their values' times (`Order._older`).
+A stream skips only once all that it has taken is
 delivered.
 
-**Tried.** The rule needs more pruners of the older stream than there can be liars. If a liar claims to have pruned only the newer one, and
-the older one's holder is silent for ten seconds, its values can still come `late`. That case was reasoned, not run.
+**Tried.** The rule first covered only what was pruned, which left [older-stream-after-skip](older-stream-after-skip.md).
 
 **Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py): `test_a_skip_keeps_an_origins_streams_in_order`.

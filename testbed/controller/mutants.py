@@ -95,7 +95,9 @@ def _through(*steps):
 def _wrap(patch, owner, name):
     """The decorated function replaces the method, and gets the original as its first argument."""
     original = getattr(owner, name)
-    return lambda wrapper: patch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+    return lambda wrapper: patch.setattr(
+        owner, name, lambda *given, **named: wrapper(original, *given, **named)
+    )
 
 
 # The nine faults of release 0.3.0.
@@ -291,8 +293,8 @@ def new_member_seals(patch):
     """A member that never had the old epoch says that it has sealed it."""
 
     @_wrap(patch, Machine, "_status")
-    def _(original, machine):
-        status = original(machine)
+    def _(original, machine, arrivals):
+        status = original(machine, arrivals)
         return structs.replace(status, oldest_open=max(status.oldest_open, status.oldest))
 
 

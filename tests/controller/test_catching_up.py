@@ -10,6 +10,7 @@ from rbfoundry.controller.machine.wire import (
     Chunk,
     Past,
     Report,
+    StreamName,
     Summary,
     Vouch,
     Witness,
@@ -20,6 +21,7 @@ from rbfoundry.controller.machine.wire import (
 from rbfoundry.core.errors import InputError
 from testbed.controller.world import World
 from testbed.known import source
+from tests.controller.epochs_rig import change, come_back
 from tests.controller.test_scenarios import TWO_MBIT, payloads, stream
 
 SMALL, LARGE = 20_000, 1 << 30
@@ -53,12 +55,12 @@ def has(node, number):
     return lambda: number in numbers(node)[-20:]
 
 
-def tamper(world, change):
-    """`change(sender, receiver, section)` returns the sections that travel instead."""
+def tamper(world, alter):
+    """`alter(sender, receiver, section)` returns the sections that travel instead."""
 
     def send(sender, receiver, frame):
         for section in read_frame(frame):
-            for each in change(sender, receiver, section):
+            for each in alter(sender, receiver, section):
                 World.send(world, sender, receiver, encode([each]))
 
     world.send = send
@@ -339,6 +341,79 @@ def test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream(
     del world.send
     world.run(5)
     assert numbers(world["x"]) == [*range(old.taken), *range(60, 100)]
+
+
+GUESSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the one report may be a lie for ever")
+
+
+@pytest.mark.parametrize(("lies", "seconds"), [(False, 2), (True, 2), pytest.param(True, 20, marks=GUESSES)])
+def test_after_a_skip_it_waits_for_an_earlier_stream_that_a_liar_hides_but_not_for_one_made_up(lies, seconds):
+    world = group("bracha", "byzantine:1", "abdx")
+    world["x"].stop()
+    send(world, "a", range(50 * lies))
+    change(world, source("bracha"), "byzantine:1", "abdx")
+    send(world, "a", range(50, 100))
+    old, new = stream("a"), StreamName(2, 0, 0, "a").id
+
+    def hide(sender, receiver, section):
+        if receiver == "x" and isinstance(section, Report):
+            items = [(each, 10 * (each == new), taken) for each, _, taken in section.items]
+            return [Report([item for item in items if sender != "d" or item[0] != old])] + [
+                Report([(old, 0, 50)])
+            ] * (sender == "d" and not lies)
+        is_pruned = isinstance(section, Witness) and section.stream == new and section.start < 10
+        return [section] * (not is_pruned)
+
+    tamper(world, hide)
+    world.partition(["bx"] * lies)
+    come_back(world["x"])
+    assert world.until(lambda: misses(world["x"]))
+    world.run(seconds)
+    assert numbers(world["x"]) == ([] if lies else list(range(60, 100)))
+    world.partition([])
+    world.run(5)
+    assert numbers(world["x"]) == [*range(50 * lies), *range(60, 100)]
+
+
+def test_after_a_skip_it_waits_for_a_later_stream_that_repeats_what_it_has_skipped():
+    world = group("bracha", "byzantine:1", "abdx")
+    world["x"].stop()
+    tamper(
+        world, lambda _, receiver, section: [section] * (receiver != "a" or not isinstance(section, Report))
+    )
+    send(world, "a", range(50))
+    change(world, source("bracha"), "byzantine:1", "abdx")
+    old, new = stream("a"), StreamName(2, 0, 0, "a").id
+    assert world["b"].machine.streams.by_id[new].taken == 50
+    slow_until = world.now + 5
+
+    def prune_the_old(sender, receiver, section):
+        if receiver == "x" and isinstance(section, Report):
+            return [Report([(each, 10 * (each == old), taken) for each, _, taken in section.items])]
+        if isinstance(section, Witness):
+            return [section] * (section.start >= 10 if section.stream == old else world.now > slow_until)
+        return [section]
+
+    tamper(world, prune_the_old)
+    come_back(world["x"])
+    world.run(20)
+    assert numbers(world["x"]) == list(range(50))
+
+
+def test_a_member_that_has_skipped_to_the_end_of_a_stream_can_still_show_that_end():
+    """Its disk is slow, so it prunes its last value of that stream before the skip is saved."""
+    world = group("ring", "crash:1", "abx", 1500)
+    for name, sent in ("a", range(2)), ("x", range(2, 20)), ("a", range(20, 40)):
+        world[name].stop()
+        if name == "a":
+            world["a"].start()
+        send(world, "a", sent)
+        world.run(3)
+    world.sync_seconds = lambda name: 1 if name == "x" else 0.001
+    world["x"].start()
+    world.run(30)
+    streams = world["x"].machine.streams
+    assert [streams.last(each).slot + 1 for each in streams] == [20, 20]
 
 
 def test_a_peer_whose_list_of_streams_was_cut_is_asked_for_it_again(monkeypatch):

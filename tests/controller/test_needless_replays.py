@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.store import SEEN
-from rbfoundry.controller.machine.wire import Past, Pong, Want
+from rbfoundry.controller.machine.wire import Past, Pong, Vouch, Want
 from testbed.controller.world import World
 from testbed.known import source
+from tests.controller.epochs_rig import BRACHA, ONE, change
 from tests.controller.test_catching_up import SMALL, group, numbers, send, tamper
 
 HEARS_BACK = """protocol hears-back
@@ -97,6 +98,74 @@ def test_pruned_broadcasts_that_an_origin_sends_again_after_a_seal_are_not_hande
     world["a"].start()
     world.run(30)
     assert numbers(world["b"]) == list(range(100))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("joined", [False, True])
+def test_a_lanes_first_line_is_a_delivery_though_it_is_sent_again_unless_it_may_be_old(
+    joined, is_new, restarts
+):
+    """e has joined the group, or has started without a position."""
+    world = group("bracha", ONE, "abcd" if joined else "abcde")
+    origin = world["a"]
+    if is_new:
+        come_without_a_past(world, joined)
+    world.isolate("a")
+    origin.broadcast(b"alarm", urgent=True)
+    if not is_new:
+        world.partition((one, other) for one in "a" for other in "bcde")
+        come_without_a_past(world, joined)
+    change(world, BRACHA, ONE, "abcde")
+    for node in world.nodes if restarts else ():
+        node.crash()
+        node.start()
+    world.partition([])
+    world.run(30)
+    assert type(world["e"].events[-1]) is (Delivery if is_new else Replayed)
+
+
+def come_without_a_past(world, joined):
+    if joined:
+        change(world, BRACHA, ONE, "abcde")
+    else:
+        world["e"].crash()
+        world["e"].start(resume=False)
+    world.run(3)
+    send(world, "b", [0])
+
+
+def confirm_unheard(world):
+    """Its peers deliver and prune a's lines, and a goes down before it hears of that."""
+    send(world, "a", [0])
+    tamper(world, lambda _, to, section: [section] * (to != "a" or isinstance(section, Pong)))
+    send(world, "a", range(1, 100))
+    world["a"].crash()
+    del world.send
+
+
+def test_an_origin_that_is_paused_while_it_asks_for_digests_skips_none_of_its_own():
+    world = group("bracha", ONE, "abcd", **dict.fromkeys("bcd", SMALL))
+    confirm_unheard(world)
+    tamper(world, lambda _, to, section: [section] * (not isinstance(section, Vouch)))
+    world["a"].start()
+    world.run(2)
+    world["a"].stall(20, paused=True)
+    del world.send
+    world.run(60)
+    assert numbers(world["a"]) == list(range(100))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow peer looks like one without digests")
+def test_an_origin_gets_its_own_lines_in_order_however_late_the_digests_are():
+    world = group("bracha", ONE, "abcd", **dict.fromkeys("bcd", SMALL))
+    confirm_unheard(world)
+    tamper(world, lambda _, to, section: [section] * (not isinstance(section, Vouch)))
+    world["a"].start()
+    world.until(lambda: any(isinstance(event, Missed) for event in world["a"].events), 60)
+    del world.send
+    world.run(30)
+    assert numbers(world["a"]) == sorted(numbers(world["a"]))
 
 
 def test_only_so_many_ids_outlast_their_values():

@@ -6,9 +6,9 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.machine.wire import Hello
 from testbed.controller.world import World
-from tests.controller.epochs_rig import BRACHA, ONE, RING, change
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change
 from tests.controller.test_catching_up import numbers, tamper
-from tests.controller.test_scenarios import payloads
+from tests.controller.test_scenarios import SEVEN, payloads
 
 GROUPS = pytest.mark.parametrize("upgraded", [False, True])
 
@@ -86,3 +86,21 @@ def test_a_later_change_delivers_none_of_them_again():
     node.broadcast(b"3")
     world.run(5)
     assert_all_have(world, 4)
+
+
+def test_a_second_member_that_was_put_back_and_got_such_a_line_holds_nobody_to_be_behind():
+    world = begin(RING, "crash:6", SEVEN)
+    copies = {node: node.copy_disk() for node in world.nodes[:2]}
+    change(world, BRACHA, TWO, SEVEN)
+    for node, copy in copies.items():
+        node.crash()
+        node.put_disk_back(copy)
+        node.epoch = 1
+        node.start()
+    world["a"].broadcast(b"0")
+    assert world.until(lambda: payloads(world["b"]))
+    for node in copies:
+        node.move()
+    world.run(30)
+    assert all(numbers(node) == [0] for node in world.nodes)
+    assert set(world["b"].machine.health().members.values()) == {"up"}

@@ -211,7 +211,6 @@ class CatchUp:
         if (  # one that is already out of date would make it skip twice
             real > stream.taken
             and (real >= stream.overtaken or now > lag.shown_at + timing.ask_again)
-            and not self._awaits_digests(stream, lag, now)
             and (floor := self._skipping.target(stream, now)) is not None
         ):
             floor = min(floor, real)
@@ -270,13 +269,6 @@ class CatchUp:
             if alone > stream.taken:
                 stream.witnessed, stream.pruned = max(stream.witnessed, alone), max(stream.pruned, alone)
                 self.reported[stream] = None
-
-    def _awaits_digests(self, stream: Stream, lag: _Lag, now: float) -> bool:
-        """An origin still has what it put in a pruned slot. If it skipped that, it would send it again."""
-        instance = stream.instances.get(stream.taken) if stream.own else None
-        if instance is None or instance.broadcast is None:
-            return False
-        return now < max(lag.since, stream.moved_at) + self._limits.timing.overdue
 
     def _is_coming(self, stream: Stream, slot: int) -> bool:
         """Whether the slot's value is proven, and its payload is here or on its way."""

@@ -2,12 +2,13 @@
 
 No disk is trusted to be current, since a copy may lack only its last moment. The program's own position
 settles the matter, and so does a clean stop if every peer says that no life came after it. Otherwise the
-member is *blind*, and whatever its disk lacks is `replayed` until it is shown to be new, in one of two ways:
+member is *blind*, and whatever its disk lacks is `replayed` until one of these shows it to be new:
 
 - It comes at or after a value that greets a life which began since. That life's name was random.
 - Its slot is beyond all that any peer had told the earlier lives about. Every peer must say so, from memory.
+- It is a repeat, which its origin accepted after it had answered a life that began since.
 
-A liar may send an old id again in another stream, as if it were new. So neither way counts while the member
+A liar may send an old id again in another stream, as if it were new. So none counts while the member
 still lacks a part of the same flow that its peers had when they answered.
 
 A member that joins a group is blind to the epochs before its own, so that old commands never look fresh.
@@ -28,7 +29,7 @@ from rbfoundry.core.errors import InputError
 
 _MARK = struct.Struct(f"!{LIFE_BYTES}sQI")  # a life, how far its log had got, and its disk's era
 _SEAL_BYTES = 12
-_REMEMBERED_LIVES = 1024
+_REMEMBERED_LIVES, _LIVES_OF_A_PEER = 1024, 8
 
 
 class Trust(Struct, array_like=True):
@@ -38,6 +39,8 @@ class Trust(Struct, array_like=True):
     from_epoch: int | None  # all streams of this epoch and later ones
     greeted: list[bytes] = []  # and the streams and flows that have greeted one of those lives
     unsettled: bool = False  # a program came without a position before the peers had answered
+    # By peer and life: how many broadcasts it had accepted when it first answered one of `lives`.
+    accepted: dict[str, dict[bytes, int]] = {}
 
 
 class _Closing(Struct, array_like=True, frozen=True):
@@ -73,6 +76,7 @@ class Doubt:
         self.on_blind: Callable[[], None] = lambda: None
         self._lacking: dict[bytes, dict[Stream, int]] = {}  # by flow: what the peers had, and this disk not
         self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
+        self._accepted: dict[str, dict[bytes, int]] = {}  # as in Trust, for this very life
         self._trust = read_note(store, "trust", Trust, Trust([], self._epoch.number if first_start else None))
         self._trust.lives = [*self._trust.lives[-_REMEMBERED_LIVES:], life]
         self._trusted = set(self._trust.greeted)
@@ -86,6 +90,16 @@ class Doubt:
         if kind is not Kind.REPLAYED and stream.flow in self._lacking and self._lacks_beside(stream):
             return Kind.REPLAYED if self._trust.from_epoch is None else Kind.UNSURE
         return kind
+
+    @property
+    def accepted(self) -> int:
+        return self._log.accepted_by(self._life)
+
+    def note_accepted(self, peer: str, life: bytes, count: int) -> None:
+        for known in self._accepted, self._trust.accepted:
+            if life not in (lives := known.get(peer, {})):
+                known[peer] = dict([*lives.items(), (life, count)][-_LIVES_OF_A_PEER:])
+                write_note(self._store, "trust", self._trust)
 
     def note_lacking(self, streams: Streams) -> None:
         if self._epochs.newest.config.liars:
@@ -107,6 +121,10 @@ class Doubt:
             return Kind.NEW
         if value.greets or (stream.id in self._trusted and not value.repeat):
             self._note_greetings(stream, value)
+        if value.repeat and _came_later(self._accepted, stream, value):
+            return Kind.NEW
+        if value.repeat and _came_later(self._trust.accepted, stream, value):
+            return Kind.UNSURE
         shown, from_epoch = stream.flow if value.repeat else stream.id, self._trust.from_epoch
         covered = from_epoch is not None and stream.name.epoch >= from_epoch
         if stream.own and (life := TAG.unpack(value.tag)[1]) != self._life:
@@ -180,6 +198,7 @@ class Doubt:
     def _blind(self) -> None:
         if not self.blinded:
             self.blinded, self._trust, self._trusted = True, Trust([self._life], None), set(self.greeted)
+            self._trust.accepted = dict(self._accepted)
             self._log.give_up_unsure()
             self.on_blind()
             if self.closed_cleanly:  # this disk lacks nothing from that life on
@@ -227,6 +246,11 @@ class Doubt:
         self._blind()
         self._save()
         return True
+
+
+def _came_later(accepted: dict[str, dict[bytes, int]], stream: Stream, value: Value) -> bool:
+    _, life, number = TAG.unpack(value.tag)
+    return bool(number > accepted.get(stream.name.origin, {}).get(life, number))
 
 
 def _seal(key: bytes, body: bytes) -> bytes:

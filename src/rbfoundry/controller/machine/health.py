@@ -10,7 +10,7 @@ from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import CARRY
+from rbfoundry.controller.machine.wire import CARRY, read_value
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
@@ -163,8 +163,16 @@ class Watch:
             for each, (delivered, stable) in earlier
             if peer.taken(each.id) < self._origin.stranded.owed(each, delivered)
             and (peer.taken(each.id) < stable or self._is_unshared(each, delivered))
+            and not self._was_stranded(each, peer.taken(each.id))
         )
         return not all(map(self._streams.is_doubted, lacking))
+
+    def _was_stranded(self, stream: Stream, slot: int) -> bool:
+        """Whether too few have the slot to spread it, and its origin has sent it again in a later epoch."""
+        if stream.epoch is not None or stream.name.lane == CARRY or slot < stream.floor:
+            return False
+        is_alone = self._epochs.newest.vouched(lambda peer: peer.taken(stream.id)) <= slot
+        return is_alone and self._log.came_again(stream.flow, read_value(self._streams.value(stream, slot)))
 
     def _note_lacking(self) -> None:
         """A parcel that is not stable may be one that members ignore."""

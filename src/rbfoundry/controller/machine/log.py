@@ -188,6 +188,10 @@ class Log:
         self._accepting = life, number
         write_note(self._store, "accepting", self._accepting)
 
+    def accepted_by(self, life: bytes) -> int:
+        """How many broadcasts the present life has accepted."""
+        return self._accepting[1] if self._accepting[0] == life else 0
+
     def full_id(self, flow: bytes, tag: bytes) -> bytes | None:
         return next((tag + rest for rest, _ in self._store.scan(seen_key(flow, tag), limit=1)), None)
 

@@ -10,6 +10,7 @@ what a member lacks in some stream, it delivers that flow's streams in the order
 it lags in only one.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 from rbfoundry.controller.machine.doubt import Doubt
@@ -51,7 +52,9 @@ class Order:
         }  # may hold own values
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
         # The flows that are delivered by time, and since when. A restart may have come right after a skip.
-        self._by_time = {each.flow: world.monotonic() for each in streams if 0 < each.floor == each.delivered}
+        edges = (each for each in streams if 0 < each.floor == each.delivered)
+        skipped = (each for each in edges if not streams.digests(each, each.floor - 1, each.floor))
+        self._by_time = {each.flow: world.monotonic() for each in skipped}
         self._held_back: dict[Stream, None] = {}  # by that rule
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
@@ -177,7 +180,14 @@ class Order:
             self.parcels[stream] = None
             return stream.delivered
         is_open = stream.epoch is not None and stream.epoch.delivers_at_once
-        others = self._lagging_beside(stream) if stream.flow in self._by_time else ()
+        others: list[Stream] = []
+        if stream.flow in self._by_time and stream.delivered < stream.taken:
+            if self._may_follow_unvouched(stream):
+                self._held_back[stream] = None
+                return stream.delivered
+            others = self._lagging_beside(stream)
+            if not others and stream.overtaken <= stream.delivered:
+                del self._by_time[stream.flow]
         for slot in range(stream.delivered, stream.taken):
             instance = stream.instances[slot]
             if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
@@ -210,6 +220,23 @@ class Order:
                 return earlier
         return None
 
+    def _may_follow_unvouched(self, stream: Stream) -> bool:
+        """Whether a few peers report more of an earlier stream, and too few deny it.
+
+        If n - f members have a value, at most f others and the liars deny it. Liars alone cause no wait.
+        """
+        epoch = self._epochs.newest
+        patience = epoch.config.limits.timing.overdue
+        if not epoch.liars or self._world.monotonic() > self._by_time[stream.flow] + patience:
+            return False
+        present, claims = epoch.present(), Counter[bytes]()
+        for peer in present:
+            for earlier, (_, count) in peer.reports.items():
+                if earlier < stream.id and flow_of(earlier) == stream.flow:
+                    known = self._streams.by_id.get(earlier)
+                    claims[earlier] += count > (known.taken if known else 0)
+        return any(count and len(present) - count < epoch.roster.f + epoch.liars for count in claims.values())
+
     def _lagging_beside(self, stream: Stream) -> list[Stream]:
         """What a value names was stable, but may seem so only once it is fetched. The rest may never come."""
         now, since = self._world.monotonic(), self._by_time[stream.flow]
@@ -220,8 +247,6 @@ class Order:
                 now < max(since, other.moved_at) + patience or self._is_sure_to_come(other)
             ):
                 others.append(other)
-        if not others and stream.overtaken <= stream.delivered < stream.taken:
-            del self._by_time[stream.flow]
         return others
 
     def _is_sure_to_come(self, stream: Stream) -> bool:
@@ -235,9 +260,7 @@ class Order:
         """One of those whose next value may be older, and does not wait for another."""
         for other in others:
             if other.delivered == other.taken:
-                if other.name.epoch <= stream.name.epoch:
-                    return other.id
-                continue
+                return other.id  # also in a later epoch, where it may repeat what has been skipped here
             first = _decided(other.instances[other.delivered]).value
             older = (first.time, other.id) < (value.time, stream.id)
             if older and self._awaited(other, other.delivered, first) is None:

@@ -58,6 +58,8 @@ class Recovery:
         self._voting.find_disputes(recall)
 
     def on_past(self, peer: Peer, past: Past) -> None:
+        if not peer.listed and past.accepted is not None:
+            self._doubt.note_accepted(peer.name, peer.life, past.accepted)
         peer.listed = True
         if self.wants_answer(peer):
             peer.answered = peer.epoch
@@ -154,4 +156,5 @@ class Recovery:
             yield from map(Sent, pages(sent.items(), lambda item: len(item[0]) + 8))
             for stream in self._streams:
                 yield from self._voting.recall(peer, stream)
-        yield Past(life, mark, self._first_start, min(max(self._world.time_ns(), 0), LAST_TIME))
+        clock = min(max(self._world.time_ns(), 0), LAST_TIME)
+        yield Past(life, mark, self._first_start, clock, self._doubt.accepted)

@@ -29,6 +29,7 @@ class _Gap:
     since: float
     growth: int = 0  # by how many slots its end has outrun the member
     stops: Counter[Peer] = field(default_factory=Counter)
+    waited: float = 0.0  # seconds for which the group has answered since the last value came
     charged_until: float = math.inf  # it is set once the member could ask, and would skip
 
 
@@ -54,6 +55,7 @@ class Skipping:
         """Where all holders may lie, they earn time only by supplying more than is being pruned."""
         if (gap := self._gaps.get(stream)) is None or stream.taken >= stream.overtaken:
             return
+        gap.waited = 0.0
         if gap.growth and not self._has_correct_holder(stream):
             gap.growth -= 1
             return
@@ -82,6 +84,7 @@ class Skipping:
             gap, heard = self._gaps[stream], self._heard_until(stream, now)
             if heard > gap.charged_until:  # once for a whole round trip, though pings overlap
                 seconds, gap.charged_until = min(now - gap.charged_until, timing.ask_again), now
+                gap.waited += seconds
                 for peer in self._holders(stream):
                     if self._may_fail(peer, stream) and self._has_time(peer, stream):
                         charged[peer] = max(charged.get(peer, 0.0), seconds)
@@ -96,6 +99,9 @@ class Skipping:
         gap.charged_until = min(gap.charged_until, now)
         if any(self._has_time(peer, stream) for peer in self._holders(stream)):
             return None
+        own = stream.instances.get(stream.taken) if stream.own else None
+        if own is not None and own.broadcast is not None and gap.waited < self._timing.overdue:
+            return None  # digests can prove what it has put there. If it skipped that, it would send it again
         unpruned = (peer.outbox and peer.floor(stream.id) <= stream.taken for peer in self._peers(stream))
         if now < gap.since + self._timing.lag and any(unpruned):
             return None  # its report of the value may be on its way

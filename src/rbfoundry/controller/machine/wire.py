@@ -228,6 +228,7 @@ class Past(Struct, array_like=True, tag=13):
     mark: Mark
     complete: bool  # they got nothing about any stream that Sent has not listed
     clock: Annotated[int, Meta(ge=0, le=LAST_TIME)] = 0  # the sender's, in nanoseconds
+    accepted: Count | None = None  # how many broadcasts the sender's present life has
 
 
 class Vouch(Struct, array_like=True, tag=14):
