@@ -1,6 +1,6 @@
 # A broadcast that follows a gap at its only holder reaches nobody else
 
-Status: fixed, but while a dead origin is still a member
+Status: fixed, but while a dead or lying origin is still a member
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -11,7 +11,8 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **Fix.** A member that has not handed over is believed about what it has pruned, as far as the origin's signature goes. The others report that as
 `missed`, and it carries the rest. That holds for its own broadcasts, and for those of a removed member if none of n - f members offers the next slot.
-So removing a dead origin closes the gap. Until then the holder warns.
+So removing a dead origin closes the gap. Until then the holder warns. An origin that is back without its disk closes it too: it skips what that disk never
+accepted on the holder's word, and the others then follow its report (changing seed 219614; [test_void_slots.py](../../tests/controller/test_void_slots.py)).
 
 **Why not while the origin is a member.** Take a and b, cut off together under `crash:3`, and a change to liars while both are away.
 
@@ -20,6 +21,8 @@ So removing a dead origin closes the gap. Until then the holder warns.
 
 The others hear the same for as long as a stays off, which may be any time. If they ever skip, or deliver slot 9, then in the second run a liar has
 made a correct origin's lines `missed` or put them out of order. If they never do, the first run splits. Only the operator can say that a will not return.
+
+An origin that has turned liar and stays silent looks like the one that is switched off. The simulator fails on that, in changing seed 210263 on 0f7fc0f.
 
 A liar that claims to hold the next slot also keeps the gap open, until it is replaced: it looks like a correct holder that is slow.
 

@@ -10,7 +10,7 @@ member had fetched history that two cut-off members lacked. It could not deliver
 **Cause.** A peer was `behind` only for what was stable, which is saved up to a quarter of a second late. The warning about a withheld broadcast asked that one of
 the member's own links be down.
 
-**Fix.** A peer is also `behind` for what this member has delivered and n - f members lack. The warning also comes when enough correct members hold the
+**Fix.** A peer is also `behind` for what this member has delivered and n - f members lack, or have since reported (changing seed 214312). The warning also comes when enough correct members hold the
 value for all to fetch it.
 
 **Test.** [test_true_health.py](../../tests/controller/test_true_health.py).

@@ -32,3 +32,17 @@ def test_a_new_member_warns_of_history_that_it_holds_back_though_its_own_links_a
     world.partition([])
     world.run(20)
     assert payloads(world["e"]) == [b"line"] and not warnings(world, "e")
+
+
+def test_nor_does_it_once_it_has_heard_again_that_the_line_is_stable():
+    world = begin(BRACHA, ONE, "abcd")
+    world.isolate("d")
+    key = world["b"].broadcast(b"line")
+    assert world.until(lambda: key in world["b"].confirmed, step=0.0001)
+    world["b"].crash(keep_unsynced=False)
+    world.partition((one, other) for one in "bd" for other in "ac")
+    world["b"].start()
+    world.run(7)
+    world.partition(("d", other) for other in "ac")
+    assert not world.until(lambda: world["b"].machine.health().members["d"] == "up", seconds=7)
+    assert not payloads(world["d"])

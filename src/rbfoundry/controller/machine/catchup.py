@@ -255,10 +255,18 @@ class CatchUp:
         for each in self._streams.by_origin[stream.name.origin]:
             self._order.advance(each)
 
-    def on_last(self, peer: Peer, last: Last) -> None:
+    def on_last(self, peer: Peer, last: Last, has_accepted: Callable[[bytes], bool]) -> None:
+        """An origin skips what only a lost disk of its own had, and its report then lets the others skip."""
         name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)
-        is_believed = self._epochs.may_prune_alone(peer, name, stream.taken if stream else 0)
-        alone = min(peer.floor(last.stream), last.slot + 1) if is_believed and last.slot < LONE_SLOTS else 0
+        slot, alone = stream.taken if stream else 0, min(peer.floor(last.stream), last.slot + 1)
+        is_lost = any(
+            each.name == name.origin and each.floor(last.stream) >= alone
+            for each in self._epochs.open[0].members()
+        )
+        if name.origin == self._name:
+            is_lost = not has_accepted(read_value(last.value).tag)
+        if last.slot >= LONE_SLOTS or not self._epochs.may_prune_alone(peer, name, slot, is_lost):
+            alone = 0
         is_news = stream is not None and stream in self._lags and last.slot >= self._real_slots(stream)
         if (alone or is_news) and is_authentic(
             self._epochs, name, last.slot, last.value, read_value(last.value)
@@ -425,8 +433,8 @@ class CatchUp:
         return block.start + listed < stream.floor
 
     def _outline(self, stream: Stream, start: int, stop: int) -> Job:
-        stop = min(stop, start + BLOCK, stream.saved)
-        while start < stop:
+        stop = min(stop, start + BLOCK)
+        while start < (stop := min(stop, stream.saved)):
             if start >= stream.floor:
                 slots = range(start, min(stop, start + PAGE))
                 page = [digest(self._streams.value(stream, slot)) for slot in slots]

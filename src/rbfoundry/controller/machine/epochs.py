@@ -259,17 +259,17 @@ class Epochs:
         write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
         self.save()
 
-    def may_prune_alone(self, peer: Peer, name: StreamName, slot: int) -> bool:
+    def may_prune_alone(self, peer: Peer, name: StreamName, slot: int, is_lost: bool) -> bool:
         """A member may have pruned what too few others ever had. It is believed about its own broadcasts.
 
-        It is also about a removed member's, if none of n - f members has the slot: what was stable since the
-        seal is with one of those.
+        It is also about those that their origin has lost, as a removed one has, if none of n - f members has
+        the slot: what was stable since the seal is with one of those.
         """
         epoch, roster = self.open[0], self.rosters.get(name.epoch)
         if name.epoch >= self.seals.open_from or peer not in epoch.members():
             return False
         if peer.name != name.origin and (
-            not self.is_removed(name.origin)
+            not (is_lost or self.is_removed(name.origin))
             or 1 + len(epoch.present()) < epoch.quorum
             or any(each.floor(name.id) <= slot < each.taken(name.id) for each in epoch.members())
         ):

@@ -137,6 +137,11 @@ class Handover:
                     break
                 self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
 
+    def on_given_back(self, stream: Stream) -> None:
+        for key, kept in list(self._kept.items()):
+            if kept.stream is stream and kept.slot >= stream.taken and kept.why == _DISPUTED:
+                self._discard(key)
+
     def _on_finished(self, name: str, number: int, landed: int) -> None:
         epoch = self._epochs.find(number)
         if epoch is not None and number > 1 and landed > epoch.handed_over.get(name, -1):
@@ -238,12 +243,8 @@ class Handover:
     def _carry(self, held: dict[Stream, int]) -> None:
         """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
         for stream in self._unheld:
-            if (
-                (stream.own or self._epochs.is_removed(stream.name.origin))
-                and held[stream] < stream.floor
-                and (last := self._streams.last(stream)) is not None
-            ):
-                for peer in self._epoch.present():  # they can only skip, and believe nobody else alone
+            if held[stream] < stream.floor and (last := self._streams.last(stream)) is not None:
+                for peer in self._epoch.present():  # they can only skip
                     if peer.taken(stream.id) < stream.floor:
                         peer.say(last)
         tails = (self._tail(stream, held[stream]) for stream in self._unheld)

@@ -160,9 +160,9 @@ class Watch:
         # A restart may have made this member forget that what it has delivered was stable.
         lacking = (
             each
-            for each, (delivered, stable) in earlier
+            for each, (delivered, _) in earlier
             if peer.taken(each.id) < self._origin.stranded.owed(each, delivered)
-            and (peer.taken(each.id) < stable or self._is_unshared(each, delivered))
+            and (peer.taken(each.id) < each.stable or self._is_unshared(each, delivered))
             and not self._was_stranded(each, peer.taken(each.id))
         )
         return not all(map(self._streams.is_doubted, lacking))

@@ -201,12 +201,13 @@ class Log:
             return True
         if len(value_id) != TAG.size + len(digest(b"")):
             return False
-        _, life, number = TAG.unpack_from(value_id)
-        accepted = dict([*self._accepted.items(), self._accepting])
         marks = [self.highest[flow] for flow in flows if flow in self.highest]
-        return 0 < number <= accepted.get(life, 0) and any(
-            each.skipped or value_id <= each.pruned for each in marks
-        )
+        return self.has_accepted(value_id) and any(each.skipped or value_id <= each.pruned for each in marks)
+
+    def has_accepted(self, tag: bytes) -> bool:
+        """Whether this very disk has."""
+        _, life, number = TAG.unpack_from(tag)
+        return 0 < int(number) <= dict([*self._accepted.items(), self._accepting]).get(life, 0)
 
     def doubt_ids(self, flow: bytes, value_id: bytes) -> None:
         if value_id > (highest := self.highest.setdefault(flow, Highest())).lost:

@@ -47,6 +47,7 @@ from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.pace import Pace
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.peers import Peer, Peers
+from rbfoundry.controller.machine.rechecks import Rechecks
 from rbfoundry.controller.machine.recovery import Recovery
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
@@ -112,6 +113,7 @@ class Machine:
         self.unsigned = Unsigned(limits.timing, store, epochs, streams, now)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
+        self._rechecks = Rechecks(limits.timing, epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._seal_due = False  # something has been said that may let an epoch be sealed
@@ -211,10 +213,12 @@ class Machine:
                 self._loans.on_ask(peer, section)
             case wire.Witness():
                 self.catch_up.on_witness(peer, section)
+                self._rechecks.on_answer(peer, section)
             case wire.Vouch():
                 self.catch_up.on_vouch(peer, section)
+                self._rechecks.on_answer(peer, section)
             case wire.Last():
-                self.catch_up.on_last(peer, section)
+                self.catch_up.on_last(peer, section, self.log.has_accepted)
             case wire.Summary():
                 self.catch_up.on_summary(peer, section)
             case wire.Hello() if self.doubt.refutes_first_start(section.mark):
@@ -347,6 +351,10 @@ class Machine:
                 "this is not a first start: a peer remembers an earlier one. Start without that option"
             )
         self.payloads.tick(now)
+        for stream in self._rechecks.tick(now):
+            self.order.give_back(stream)
+            self.handover.on_given_back(stream)
+            self.catch_up.reported[stream] = None
         self.catch_up.tick(now)
         self.recovery.tick(now)
         self.recovery.ask_for_cut_lists(self.life)

@@ -141,6 +141,14 @@ class Order:
         for instance in stream.instances.values():
             instance.recalled = []
 
+    def give_back(self, stream: Stream) -> None:
+        """Forget what is taken and saved, and not delivered, so that those slots can be fetched again."""
+        for slot in range(stream.delivered, stream.taken):
+            self._drop(stream, slot, None)
+            self._store.put(stream.value_key + slot.to_bytes(8), None)
+        stream.taken = stream.saved = stream.delivered
+        self._streams.changed[stream], self._commits.wanted = None, True
+
     def forget_own(self, is_pending: Callable[[bytes], bool]) -> None:
         """What `shed` has kept, once it has been confirmed in a later epoch."""
         for stream in list(self._ended):
