@@ -1,7 +1,7 @@
 """An old copy of a replica's folder is put back with `cp -a COPY/. FOLDER`, and the operator attests it.
 
-docs/recovery.md says that `attest` refuses a folder that has been copied. With --control the folder is removed
-before the copy is put back.
+docs/recovery.md says that `attest` refuses a folder that has been copied. With --control the folder is
+removed before the copy is put back.
 """
 
 import shutil
