@@ -405,7 +405,9 @@ class Machine:
             stream.saved = taken
             self.catch_up.weigh_if_stable(stream)
         self.voting.on_synced()
-        if max(self._unreported.values(), default=0) > self.limits.slots // 8:  # its origin may wait for room
+        # A delivery may wait for this report, and so may an origin that has no room.
+        is_awaited = any(stream.epoch and not stream.epoch.delivers_at_once for stream, _ in commit.taken)
+        if is_awaited or max(self._unreported.values(), default=0) > self.limits.slots // 8:
             self._report(self._world.monotonic())
 
     @property
