@@ -17,20 +17,21 @@ that never had the record.
 | The last entry that a leader called saved, even to a follower that never got it | The same |
 | An entry in any log, which shows that its leader had entered its view | On disk |
 | The folder is a copy: `meta` holds the inode and the time of birth of `floor`, which `cp`, `tar` and `rsync` cannot keep | On disk, until the replica recovers |
+| An old copy was written into the same files, as `cp -a COPY/. FOLDER` does: the time of change of `seal` has moved, and its mode and owner have not | The same |
 
-The last row covers the case above when the copy was made of files. An inode alone would not do, since ext4 hands a deleted file's to the next,
-but it is all that a file system without times of birth has. The time of change of an empty file was tried first. A `chmod -R` changed that, so the
-original was refused ([chmod_makes_a_copy.py](scripts/operator2/chmod_makes_a_copy.py)).
+The last two rows cover the case above when the copy was made of files. An inode alone would not do, since ext4 hands a deleted file's to the next,
+but it is all that a file system without times of birth has. Each sign failed by itself. With only the seal, a [`chmod -R`](scripts/operator2/chmod_makes_a_copy.py)
+had the original refused, so a current replica now renews it. With only the birth, a [copy in place](scripts/foundry3/old_copy_in_place_is_attested.py) was accepted.
 
-**What remains.** An image of the whole disk keeps those too, and so do old bytes that are written into the same files. If it is from the same view and
+**What remains.** An image of the whole disk keeps those too, and so do old bytes that are written into only those files that differ. If it is from the same view and
 every replica that heard of the record is out of reach, the three machines are exactly as in a run in which the record was never sent. Three disks
 are bad then, which is one more than the ledger promises to survive. A note outside the folder would go back with the image, or be lost at the reboot.
 
-**Cost.** A current folder that was moved by copying cannot be one of the three until its replica has
+**Cost.** A current folder that was moved by copying, or that got a `chmod` which changed nothing while its replica was down, cannot be one of the three until its replica has
 recovered once. Starting all five, with empty replacements, still works. `meta` has a new field, which earlier builds of format 5 ignore.
 
 **Tests.** In [test_attesting.py](../../tests/ledger/test_attesting.py): `test_a_disk_that_the_others_know_to_be_old_is_refused`,
 `test_a_copy_of_a_folder_is_refused_though_nobody_in_reach_knows_better`, `test_logs_that_lack_what_a_replica_was_told_is_saved_are_refused` and
 `test_an_entry_in_another_log_shows_that_its_leaders_disk_is_old`. `test_only_a_copy_is_taken_for_one` is in test_storage.py.
- `test_attesting_an_old_image_of_a_disk_loses_nothing` in
+`test_attesting_an_old_image_of_a_disk_loses_nothing` in
 [test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail.

@@ -173,7 +173,7 @@ def test_a_floor_that_an_earlier_release_never_wrote_is_no_damage(tmp_path):
     assert layout.read_label(folder).format == layout.FORMAT_VERSION
 
 
-@pytest.mark.parametrize("change", ["chmod", "link", "move", "copy", "copy back"])
+@pytest.mark.parametrize("change", ["chmod", "link", "move", "copy", "copy back", "copy over"])
 def test_only_a_copy_is_taken_for_one(tmp_path, change):
     folder, other = layout.format_ledger(tmp_path)[0], tmp_path / "other"
     Volume(folder).close()
@@ -186,8 +186,22 @@ def test_only_a_copy_is_taken_for_one(tmp_path, change):
     if change == "copy back":  # The inodes may then be the same.
         shutil.rmtree(folder)
         shutil.copytree(other, folder)
+    if change == "copy over":  # The same files are written again.
+        time.sleep(0.05)  # File times move in steps of some milliseconds.
+        shutil.copytree(other, folder, dirs_exist_ok=True)
     (volume := Volume(other if change == "copy" else folder)).close()
     assert volume.copied == change.startswith("copy")
+
+
+def test_a_chmod_that_changes_nothing_under_a_current_replica_makes_no_copy(tmp_path):
+    volume = Volume(folder := layout.format_ledger(tmp_path)[0])
+    time.sleep(0.05)  # File times move in steps of some milliseconds.
+    for file in filter(Path.is_file, folder.iterdir()):
+        file.chmod(file.stat().st_mode)
+    volume.settle()
+    volume.close()
+    (volume := Volume(folder)).close()
+    assert not volume.copied
 
 
 def with_no_floor(data, count=6):

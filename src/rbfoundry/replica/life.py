@@ -318,6 +318,8 @@ class Life:
                 self.machine.lag = self._lag()
                 self.machine.tick()
                 if ticks % 4 == 0:
+                    if self.machine.standing is Standing.RECOVERED:
+                        self._volume.settle()  # A chmod that changes nothing would look like a copy.
                     self._measure_space()
                 # Replicas that share a disk take turns.
                 if (ticks + self.machine.index * CHECKPOINT_TICKS // REPLICAS) % CHECKPOINT_TICKS == 0:

@@ -24,6 +24,7 @@ from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
+SEAL_FILE = "seal"
 NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
@@ -31,6 +32,13 @@ _REASON_FILE = "reason.txt"
 _FORMATTING = ".formatting"
 _DRAFT = ".formatting-draft"
 _RESTORING = "restore-unfinished"
+
+
+class Seal(msgspec.Struct, frozen=True, array_like=True):
+    """Of an empty file that nothing writes. A copy over it changes its time, and not its access."""
+
+    changed_ns: int
+    access: tuple[int, int, int, int]  # mode, owner, group and links
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -43,6 +51,8 @@ class Label(msgspec.Struct, frozen=True):
     """Numbers the folder that holds the application's state. Installing a snapshot raises it."""
     home: str | None = None
     """The `fingerprint` of the folder in which this disk was last known to be current, or NOWHERE."""
+    seal: Seal | None = None
+    """As it was then."""
 
 
 class _Version(msgspec.Struct):
@@ -83,10 +93,24 @@ def fingerprint(folder: Path) -> str:
     """What no copy of the files keeps, though an image of the whole disk does.
 
     Every commit changes `floor`, so even a copy of only the files that differ replaces it. A new file may get
-    an old one's inode, but not its time of birth.
+    an old one's inode, but not its time of birth. A copy into the same files shows in the seal.
     """
     floor = folder / FLOOR_FILE
     return f"{floor.stat().st_ino}-{born_ns(floor)}"
+
+
+def read_seal(folder: Path) -> Seal | None:
+    try:
+        found = (folder / SEAL_FILE).stat()
+    except FileNotFoundError:
+        return None
+    return Seal(found.st_ctime_ns, (found.st_mode, found.st_uid, found.st_gid, found.st_nlink))
+
+
+def is_copy(folder: Path, label: Label) -> bool:
+    was, now = label.seal, read_seal(folder)
+    is_overwritten = was is not None and now is not None and now != was and now.access == was.access
+    return is_overwritten or label.home not in (None, fingerprint(folder))
 
 
 def read_label(folder: Path) -> Label | None:
@@ -130,7 +154,7 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    return files_named(folder, META_FILE, FLOOR_FILE, LOG_FILES, STATE_FOLDERS)
+    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, LOG_FILES, STATE_FOLDERS)
 
 
 def files_named(folder: Path, *patterns: str) -> list[Path]:

@@ -16,7 +16,7 @@ from rbfoundry.ledger.state import applied_position, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.system.durable import sync_path
+from rbfoundry.system.durable import sync_path, write_file
 
 VERIFIED_AT_OPEN = 96 << 20
 """Bytes checked before a table is used. `scrub` checks the rest."""
@@ -66,7 +66,7 @@ class Volume:
             self.table.flush(wait=True)
             layout.write_floor(folder, self._floor)
             self._relabel(replace(label, format=FORMAT_VERSION))
-        self.copied = label.home not in (None, layout.fingerprint(folder))
+        self.copied = layout.is_copy(folder, label)
         if label.home is None:
             self.settle()
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
@@ -75,7 +75,9 @@ class Volume:
         for leftover in layout.files_named(folder, layout.STATE_FOLDERS, "lent-[0-9a-f]{16}", _SCRUBBED_COPY):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
-        for draft in layout.files_named(folder, rf"\.({layout.META_FILE}|{layout.FLOOR_FILE})\.\w+\.tmp"):
+        for draft in layout.files_named(
+            folder, rf"\.({layout.META_FILE}|{layout.FLOOR_FILE}|{layout.SEAL_FILE})\.\w+\.tmp"
+        ):
             draft.unlink()
 
     @property
@@ -86,8 +88,13 @@ class Volume:
         self._relabel(replace(self._label, meta=meta))
 
     def settle(self) -> None:
-        """Take this folder for the original from now on."""
-        self._relabel(replace(self._label, home=layout.fingerprint(self.folder)))
+        """Take this folder for the original from now on. It writes only if that is news."""
+        seal = layout.read_seal(self.folder)
+        if self.copied or seal is None or seal != self._label.seal:
+            if seal is None:
+                write_file(self.folder / layout.SEAL_FILE, b"")
+            home, seal = layout.fingerprint(self.folder), layout.read_seal(self.folder)
+            self._relabel(replace(self._label, home=home, seal=seal))
         self.copied = False
 
     def note_commit(self, commit: int) -> None:
