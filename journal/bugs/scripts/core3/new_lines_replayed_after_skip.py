@@ -1,4 +1,4 @@
-"""Among liars, a member that crashed and then skipped gets `replayed` for all that was sent while it was down.
+"""Among liars, a member that crashed and then skipped gets `replayed` for all that was sent meanwhile.
 
 Nobody lies, no disk is lost, and no other member is down. `--control` keeps the default history.
 """
