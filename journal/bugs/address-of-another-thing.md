@@ -9,5 +9,6 @@ Rank 2. Found by the testing of the clients ([script](scripts/clients2/address_o
 **Cause.** Any title that ended in "IP" outranked "Address" and "Host".
 
 **Fix.** A title that names another machine or the past is no address. One with an unknown word ties with "Address", so the rollout asks.
+Ranking "Mgmt IP" above other such titles was tried, and silently beat "SCADA IP".
 
 **Test.** `tests/fleet/test_exports.py::test_the_address_of_another_thing`

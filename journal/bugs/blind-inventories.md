@@ -17,7 +17,9 @@ Rank 1. Found by the testing of the clients, with [thirty new files](scripts/cli
 | Exports of asset systems, databases and forms were refused | "Name", `ASSETNUM`, `u_` prefixes, questions, `t` and "(28 rows)" were not known, and "Support group" was taken for the group | They are read |
 
 A [second script](scripts/clients2/near_the_fixes.py) aimed at the first fix found six misreadings that it had added, such as "Name" taken for the
-controller beside "RTUs on site", and more of each kind. They are fixed too.
+controller beside "RTUs on site", and more of each kind. They are fixed too. A second blind set of thirty then had three misread and two refused, and its
+[scripts](scripts/clients3) showed three more misreadings, 17 needless refusals and two quadratic loops that these fixes had added. All are fixed, but
+for one refusal that is fair. The lesson: a new spelling of a title must rank below the old ones, or it ties with them or beats them.
 
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.

@@ -35,6 +35,12 @@ def listed(header, row, groups=("North", "South"), size=7):
         listed(f"Group,Controller,Neighbour group,{NEEDS}", "{g},C{k},South,crash:3,60"),
         listed(f"Group,Controller,Backup port,{NEEDS}", "{g},C{k},P{i},crash:3,60"),
         listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "Page 1 of 2\n",
+        listed(f"Substation,Controller,Assigned group,{NEEDS}", "Ashford,C{k},{g},crash:3,60"),
+        listed(f"Substation,SITEID,Device,ASSETNUM,{NEEDS}", "{g},K,C{k},11{k},crash:3,60"),
+        listed(f"Group,Controller,Start,End,Service to,{NEEDS}", "{g},C{k},{k}0,{k}9,Hospital,crash:3,60"),
+        listed(f"Group,Controller,Backup relay,{NEEDS}", "{g},RTU-{k},SEL-351,crash:3,60"),
+        listed(f"Group,Controller,Remarks,{NEEDS}", "{g},C{k},2 relays added in 2019,crash:3,60"),
+        listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "\nData logging stopped in May\n",
         listed(f"Group,Controller,Partner,{NEEDS}", "{g},C{k},C{i},crash:3,60"),
         listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "Showing 1 to 14 of 14 entries\n",
         listed(f"Group,Controllers,{NEEDS}", '{g},"C01-C04, C11, C21..C22",crash:3,60', size=1),
@@ -57,6 +63,7 @@ def test_a_clear_file_is_read(tmp_path, text):
         ("Crash (Y/N),Byzantine (Y/N)", "1,0", None),
         ("Crash (<=3),Liars", "1,0", None),
         ("Crash tolerant (1=yes),Liars", "1,0", None),
+        ("Crashes (0-3),Liars (0-2)", "-,1", "byzantine:1"),
         ("Crash (1),Byzantine (2)", "yes,no", None),
         ("Crash (up to 3),Forgery proof", "yes,yes", None),
         ("Crashes (max 3),Liars", "2,0", "crash:2"),
@@ -130,6 +137,30 @@ def test_the_address_of_another_thing(tmp_path, other, is_clear):
     text = listed(f"Group,Controller,{other},Address,{NEEDS}", "{g},C{k},10.9.9.{k},10.1.1.{k},crash:3,60")
     group = read(tmp_path, text, rosters=True).groups[0]
     assert [member.address for member in group.roster[:1]] == ["10.1.1.1:7600"] * is_clear
+
+
+@pytest.mark.parametrize("row", ["C99,T,", "C99,Active,REMOVE", "C7 - Copy,Active,"])
+def test_a_row_that_may_be_no_controller(tmp_path, row):
+    text = listed(f"Group,{NEEDS},Controller,Status,Change", "{g},crash:3,60,C{k},Active,")
+    found = sizes(read(tmp_path, f"{text}North,crash:3,60,{row}\n"))
+    assert "--meaning" in found["North"]
+    assert found["South"] == 7
+
+
+def test_a_footer_that_gives_the_budgets_another_unit(tmp_path):
+    text = listed(f"Group,Controller,{NEEDS}", "{g},C{k},crash:3,60") + "\nBudgets are per controller\n"
+    assert [group.budget for group in read(tmp_path, text).groups] == [None, None]
+
+
+def test_a_group_of_people_beside_a_place(tmp_path):
+    text = listed(f"Substation,Controller,Support group,{NEEDS}", "{g},C{k},OT,crash:3,60")
+    with pytest.raises(InputError, match="could each hold the group"):
+        read(tmp_path, text)
+
+
+def test_two_addresses_of_one_controller(tmp_path):
+    text = listed(f"Group,Controller,Mgmt IP,SCADA IP,{NEEDS}", "{g},C{k},10.9.9.{k},10.1.1.{k},crash:3,60")
+    assert "--column address=" in read(tmp_path, text, rosters=True).groups[0].problem
 
 
 def test_a_second_column_of_controllers(tmp_path):

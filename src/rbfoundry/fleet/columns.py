@@ -17,6 +17,7 @@ from rbfoundry.fleet.titles import (
     SITE,
     concern,
     has_remark,
+    is_qualified_ip,
     plain_name,
     ranks,
 )
@@ -77,6 +78,15 @@ class Layout:
     def chosen(self) -> dict[str, str]:
         """The title of each role's column."""
         return {role: self.header.cell(self.column(role)) for role in ROLES if role in self.candidates}
+
+    @cached_property
+    def counted(self) -> set[str]:
+        """The roles of failures whose columns hold a number that is no tick."""
+        columns = {role: self.column(role) for role in ("count", "crashes", "liars")}
+        rows = self.sheet.rows[self.header.number :]
+        return {
+            role for role, one in columns.items() if any(re.fullmatch("[2-9]", row.cell(one)) for row in rows)
+        }
 
     @cached_property
     def valued(self) -> set[int]:
@@ -209,6 +219,8 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
         }
         if fits and role not in met:
             best = [index for index, rank in fits.items() if rank == min(fits.values())]
+            if role == "address" and is_qualified_ip(row.cells[best[0]]):
+                best += [one for one in fits.keys() - best if " " not in "".join(layout.sample(one))]
             if role in NUMBERS:  # "Budget (corrected)" beside "Budget" objects wherever it differs.
                 best = [index for index in best if not has_remark(row.cells[index])] or best
             is_tied = role in NUMBERS and len(best) > 1  # "Units" may hold no number at all

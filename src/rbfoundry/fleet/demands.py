@@ -52,11 +52,12 @@ _FIGURES = {
 # These change a value, and do not say to what.
 _CHANGES = {
     "size": re.compile(
-        rf"{_HOW_MANY} (?:(?:more|extra|additional|further|fewer) {UNIT}s?\b(?! \w+s\b)"
+        rf"(?<!for ){_HOW_MANY} (?:(?:more|extra|additional|further|fewer) {UNIT}s?\b(?! \w+s\b)"
         rf"|{UNIT}s? (?:\w+ ){{0,2}}added\b)"
     ),
     "budget": re.compile(
         r"\b(?:halve|lower|reduce|cut|tighten) (?:the|its) (?:message )?(?:budget|allowance)\b"
+        rf"|\bbudgets? (?:is|are) (?:\w+ )?(?:per|for each) (?:{UNIT}|second|minute|hour)\b"
     ),
 }
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")

@@ -6,6 +6,7 @@ Either slip gives a plausible size that is wrong, and a protocol that is proven 
 import re
 import unicodedata
 from collections import Counter
+from collections.abc import Iterator
 from difflib import get_close_matches
 from itertools import groupby, pairwise, permutations, zip_longest
 from operator import itemgetter
@@ -25,8 +26,11 @@ def cast_doubts(listings: list[Listing]) -> None:
     _lookalikes(counted)
     _several_in_one_cell(counted)
     _misspellings(counted)
-    _repeated_misspellings(counted)
-    _abbreviations(counted)
+    by_size = sorted(counted.values(), key=lambda listing: len(listing.members))
+    for one, other in (*_repeated_misspellings(counted), *_abbreviations(counted)):
+        if _could_be_one(one, other) and not _are_whole(one, other, [*by_size[:3], *by_size[-3:]]):
+            one.doubts.append(f"{_cited(other)} may be the same group; spell them alike, or give the sizes")
+            other.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
     _lost_zeros(counted)
     _misfiled(counted)
     _on_several_sheets(counted)
@@ -67,7 +71,7 @@ def _misspellings(listings: dict[str, Listing]) -> None:
             listings[other].doubts.append(f"{_cited(slip)} has one controller, and may mean this group")
 
 
-def _repeated_misspellings(listings: dict[str, Listing]) -> None:
+def _repeated_misspellings(listings: dict[str, Listing]) -> Iterator[tuple[Listing, Listing]]:
     """Two names that are one slip of the hand apart, where nothing else tells their groups apart."""
     by_rest: dict[str, dict[str, None]] = {}
     for name in listings:
@@ -78,21 +82,26 @@ def _repeated_misspellings(listings: dict[str, Listing]) -> None:
     # Three or more such names are a scheme, and so are two that end in different letters: "ZoneA", "ZoneB".
     for name, other in {tuple(names): None for names in by_rest.values() if len(names) == 2}:
         if name[:-1] != other[:-1]:
-            _doubt_if_one(listings[name], listings[other], listings)
+            yield listings[name], listings[other]
 
 
-def _abbreviations(listings: dict[str, Listing]) -> None:
+def _abbreviations(listings: dict[str, Listing]) -> Iterator[tuple[Listing, Listing]]:
     """Such as "Nthgate" for "Northgate" and "Mill Rd" for "Mill Road": consonants that have lost a vowel."""
     alike: dict[tuple[str, ...], list[str]] = {}
     for name in listings:
         alike.setdefault((name[0], name[-1], *re.findall(r"\d+| ", name)), []).append(name)
+    vowels = {name: sum(map(name.count, "aeiou")) for name in listings}
     for names in alike.values():
         for short, long in permutations(names[:_MOST_SLIPS], 2):
             letters = iter(long)
-            if all(one in letters for one in short.replace(".", "")) and any(
-                not re.search(run + r"\b" * (len(run) < 3), long) for run in _CONSONANTS.findall(short)
+            if (
+                vowels[short] < vowels[long]
+                and all(one in letters for one in short.replace(".", ""))
+                and any(
+                    not re.search(run + r"\b" * (len(run) < 3), long) for run in _CONSONANTS.findall(short)
+                )
             ):
-                _doubt_if_one(listings[short], listings[long], listings)
+                yield listings[short], listings[long]
 
 
 def _lost_zeros(listings: dict[str, Listing]) -> None:
@@ -110,12 +119,6 @@ def _lost_zeros(listings: dict[str, Listing]) -> None:
                 )
 
 
-def _doubt_if_one(one: Listing, other: Listing, listings: dict[str, Listing]) -> None:
-    if _could_be_one(one, other) and not _are_whole(one, other, listings):
-        one.doubts.append(f"{_cited(other)} may be the same group; spell them alike, or give the sizes")
-        other.doubts.append(f"{_cited(one)} may be the same group; spell them alike, or give the sizes")
-
-
 def _could_be_one(one: Listing, other: Listing) -> bool:
     def said(listing: Listing, role: str) -> set[str]:
         return {fold(entry[role]) for entry in listing.entries} - {""}
@@ -130,9 +133,9 @@ def _could_be_one(one: Listing, other: Listing) -> bool:
     return agree and names.isdisjoint(others) and not has_own_scheme
 
 
-def _are_whole(one: Listing, other: Listing, listings: dict[str, Listing]) -> bool:
+def _are_whole(one: Listing, other: Listing, extremes: list[Listing]) -> bool:
     """Whether each has a size that is usual in this fleet, and the two together have not."""
-    sizes = [len(rest.members) for rest in listings.values() if rest is not one and rest is not other]
+    sizes = [len(rest.members) for rest in extremes if rest is not one and rest is not other]
     own = len(one.members), len(other.members)
     return bool(sizes) and min(own) >= min(sizes) and sum(own) > max(sizes)
 

@@ -188,6 +188,8 @@ class _Judge:
         """If another status column says that it `is_working`, this one does not overrule that."""
         cell, title = entry.row.cell(column), entry.layout.header.cell(column)
         text = self._status(cell)
+        if text in ("t", "f") and not event(title):  # true and false, or a code
+            return _Doubt(_has(entry, column), cell)
         if _IN_SERVICE.fullmatch(text):
             return _Doubt(_has(entry, column), cell) if when(text) == "ahead" else None
         if text == "obsolete" and "status" not in plain_name(title):  # as its maker sees it

@@ -233,7 +233,7 @@ class _GroupReader:
         faults = settled(lambda: self._faults.faults(entries, n), "liars", "crashes", "uniform") or ()
         budget = settled(lambda: required(entries, "budget", agreed(entries, "budget", cells.whole_number)))
         steps = settled(lambda: agreed(entries, "steps", cells.step_limit), "steps")
-        reading = unread.Reading(n, faults, budget, steps)
+        reading = unread.Reading(n, faults, budget, steps, len(listing.members) > 1)
         found = [
             *unread.objections(listing.entries, reading),
             *unread.unmet(self._remarks, listing, reading),

@@ -47,7 +47,8 @@ def _spelled_out(name: str, names: set[str]) -> list[str]:
     left, _, right = name.rpartition("-")
     if len(names) > 1 and "9" in shape(left) and "9" in shape(right):
         is_longer = any(other.count("-") < name.count("-") for other in names)
-        is_alike = right.isdigit() or re.sub(r"\d.*", "", left) == re.sub(r"\d.*", "", right)
+        rises = right.isdigit() and int(right[:9]) > int(re.findall(r"\d{1,9}", left)[-1])
+        is_alike = rises or re.sub(r"\d.*", "", left) == re.sub(r"\d.*", "", right)
         if ends or is_longer or (is_alike and sum(one.startswith(f"{left}-") for one in names) < 2):
             raise Unreadable(f'has "{name}", which may be a range; list each, or give a size')
     return [name]

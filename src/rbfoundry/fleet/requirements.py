@@ -121,11 +121,17 @@ def _counter(name: str | None, entries: list[Entry], role: str) -> Callable[[str
         layout = next(entry.layout for entry in entries if entry[role] == cell)
         ticked = own_count(title := layout.chosen[role])
         if fold(cell) == "1":
-            has_counts = any(re.fullmatch("[2-9]", one) for one in layout.sample(layout.candidates[role][0]))
-            if ticked != 1 and may_be_ticked(title) and not has_counts and "how many" not in fold(title):
+            if (
+                ticked != 1
+                and may_be_ticked(title)
+                and role not in layout.counted
+                and "how many" not in fold(title)
+            ):
                 raise Unreadable(
                     f'may be a tick under "{title[:40]}"; write the number of failures in words, as "one"'
                 )
+        elif role != "count" and cell in ("-", "\u2013", "\u2014"):
+            return 0
         elif ticked and cells.reads(cells.yes_or_no, cell):
             return ticked * cells.yes_or_no(cell)
         if not cells.reads(cells.fault_count, cell) and cells.reads(cells.failure_kind, cell):

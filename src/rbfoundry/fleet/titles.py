@@ -17,9 +17,10 @@ HISTORY = 2
 """The rank of a title such as "Outages", which beside a failure kind tells of the past."""
 
 _PLACE = rf"({SITE}|cluster|zone|feeder|bay|ring|segment)"
-_LABEL = r"( (id|name|no|nr|num|number|code|tag|ref)|id|name|num|no)?"
+_LABEL = r"( (id|name|no|number|code|tag|ref))?"
+_CODED = r"( nr| ?num|id|name|no)"  # as in a database: "ASSETNUM"
 _ANOTHER_GROUP = (  # of people, or not the row's own
-    r"(support|assignment|assigned|approval|approver|owner|user|admin|security|resource|work"
+    r"(support|assignment|approval|approver|owner|user|admin|security|resource|work"
     r"|neighbou?r(ing)?|adjacent|previous|former) "
 )
 _IP = r"ip( ?v[46])?( addr(ess)?)?"
@@ -54,11 +55,19 @@ def _made_of(topic: str, *others: str, is_limit: bool = False) -> str:
 
 # For each role, patterns for a whole name, the surest first.
 _NAMES = {
-    "group": (rf"(?!{_ANOTHER_GROUP})(\w+ )?(group|grp){_LABEL}", rf"{_PLACE}{_LABEL}", "name", "title"),
+    "group": (
+        rf"(?!{_ANOTHER_GROUP})(\w+ )?(group|grp){_LABEL}",
+        rf"(group|grp){_CODED}",
+        rf"({_PLACE}|\w+ group){_LABEL}",
+        "name",
+        "title",
+    ),
     "controller": (
         rf"(controller|ctrl){_LABEL}",
         rf"{UNIT}{_LABEL}",
         rf"(controller )?serial{_LABEL}|host ?name",
+        rf"{UNIT}{_CODED}",
+        rf"serial{_CODED}",
     ),
     "size": (
         rf"n|(group )?size( n)?|{_HOW_MANY}{UNIT}s( (in|per) group| n)?|{UNIT}s? (count|qty|quantity)"
@@ -103,8 +112,8 @@ _NAMES = {
     ),
     "region": (rf"{REGION}{_LABEL}", rf"{_PLACE}{_LABEL}"),
     "address": (
-        rf"(({UNIT}|ctrl|host|management|mgmt|primary|static|lan|network) )?{_IP}|endpoint|host port",
-        rf"(?!({_ANOTHER_HOST}) )\w+ {_IP}|(network )?addr(ess)?|host( ?name)?",
+        rf"(?!({_ANOTHER_HOST}) )(\w+ )?{_IP}|endpoint|host port",
+        r"(network )?addr(ess)?|host( ?name)?",
     ),
     "port": (r"(tcp |listen(ing)? )?port( number)?",),
 }
@@ -250,9 +259,14 @@ def own_count(title: str) -> int | None:
     return next((count for count in counts if 0 < count < MAX_NODES), None)
 
 
+def is_qualified_ip(title: str) -> bool:
+    """Such as "WAN IP" or "Camera IP", which may be another thing's."""
+    return bool(re.fullmatch(rf"(?!({UNIT}|ctrl|host) )\w+ {_IP}", plain_name(title)))
+
+
 def may_be_ticked(title: str) -> bool:
     """Whether a 1 under the title may mean "yes"."""
-    return bool(own_count(title) or re.search(r"\?$|\b(y/n|yes|flag)\b|\b[2-9]\)", fold(title)))
+    return bool(own_count(title) or re.search(r"\?$|\b(y/n|yes|flag)\b|(?<![\w-])[2-9]\)", fold(title)))
 
 
 def is_limit(title: str) -> bool:

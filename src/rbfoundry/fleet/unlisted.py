@@ -1,6 +1,8 @@
 """Finds signs that a group has controllers beyond the rows that stand under its name."""
 
 import re
+from collections import Counter
+from itertools import groupby
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.cells import UNIT
@@ -14,9 +16,12 @@ _SECOND = (
     r"|additional|other|2|b"
 )
 _PARTNER = re.compile(
-    rf"^(?=.*\b({_SECOND})\b)(({_SECOND}|{UNIT}|main|hot|cold|with|id|name|tag|serial)( |$))+$"
+    rf"(?=.*\b({_SECOND})\b)(({_SECOND}|{UNIT}|main|hot|cold|with|id|name|tag|serial)( |$))+"
 )
-_MEMBERSHIP = re.compile(r"\b(groups?|grp|member|also|shared)\b")
+_MEMBERSHIP = re.compile(
+    rf"(?=.*\b(groups?|grp|member of|also|shared)\b)"
+    rf"(({_SECOND}|also|shared|groups?|grp|member|serves|belongs|in|of|to|with|id|name)( |$))+"
+)
 _ROWS = r"(?:rows?|records?|results?|entries|items)"
 _PAGE = re.compile(
     rf"\W*(?:showing|displaying|first|top|{_ROWS}|(?=.*(?:\d ?(?:to|-|\u2013) ?\d|{_ROWS})))(?: {_ROWS})? ?"
@@ -26,7 +31,8 @@ _ROW_COUNT = re.compile(
     rf"\W*(?:(\d{{1,9}}) {_ROWS}(?: selected| affected| in set.*)?|{_ROWS}: (\d{{1,9}}))\W*"
 )
 _CUT_SHORT = re.compile(
-    r"(export\w*|data|results?|output|report)\b(?!.*\bnot?\b).*\b(truncated|exceeded|stopped)\b"
+    r"\W*((the|export(ed)?|data|results?|output|report|list|was|were|is|has|have|been) )+"
+    r"(truncated|exceeded|stopped)\b"
 )
 
 
@@ -53,42 +59,33 @@ def require_whole(layout: Layout) -> None:
 def doubt_unlisted(listings: list[Listing]) -> None:
     """For a second column of controllers, or of groups, that is not read."""
     by_name = {fold(listing.name): listing for listing in listings}
-    listed = {fold(entry["controller"]) for listing in listings for entry in listing.entries}
-    columns: dict[Layout, tuple[list[int], list[int]]] = {}
+    own = {id(one): {fold(entry["controller"]) for entry in one.entries} for one in listings}
+    listed = set().union(*own.values())
+    counted = {id(one) for one in listings if not any(entry["size"] for entry in one.entries)}
     for listing in listings:
-        for entry in listing.members:
-            if entry.layout not in columns:
-                columns[entry.layout] = (
-                    _titled(entry.layout, _PARTNER, "controller"),
-                    _titled(entry.layout, _MEMBERSHIP, "group"),
-                )
-            partners, homes = columns[entry.layout]
-            for column in partners if not entry["size"] else ():
-                name = fold(entry.row.cell(column))
-                is_alike = "9" in shape(name) and shape(name) == shape(fold(entry["controller"]))
-                if is_alike and name not in listed and not _is_the_groups(listing, column):
-                    listing.doubts.append(_doubt(entry, column, "controller"))
-            for column in homes:
-                for name in re.split(r" ?[,;/&] ?", fold(entry.row.cell(column))):
-                    other = by_name.get(name, listing)
-                    is_there = any(
-                        one["size"] or fold(one["controller"]) == fold(entry["controller"])
-                        for one in other.entries
-                    )
-                    if not is_there and not _is_the_groups(listing, column):
-                        other.doubts.append(_doubt(entry, column, "group"))
+        for layout, rows in groupby(listing.members, lambda entry: entry.layout):
+            entries = list(rows)
+            for column in _titled(layout, _PARTNER, "controller") if id(listing) in counted else ():
+                names = Counter(fold(entry.row.cell(column)) for entry in entries)
+                for entry in entries:
+                    name = fold(entry.row.cell(column))
+                    is_alike = "9" in shape(name) and shape(name) == shape(fold(entry["controller"]))
+                    if is_alike and name not in listed and names[name] == 1:  # A model's name repeats.
+                        listing.doubts.append(_doubt(entry, column, "controller"))
+            for column in _titled(layout, _MEMBERSHIP, "group"):
+                # What all of a group's rows share, such as its neighbour, is no one controller's.
+                for entry in entries if len({one.row.cell(column) for one in entries}) > 1 else ():
+                    for name in re.split(r" ?[,;/&] ?", fold(entry.row.cell(column))):
+                        other = by_name.get(name, listing)
+                        if id(other) in counted and fold(entry["controller"]) not in own[id(other)]:
+                            other.doubts.append(_doubt(entry, column, "group"))
 
 
 def _titled(layout: Layout, words: re.Pattern[str], role: str) -> list[int]:
     titles = {column: layout.header.cell(column) for column in layout.unread if role not in layout.overrides}
     return [
-        column for column, title in titles.items() if words.search(all_words(title)) and not is_past(title)
+        column for column, title in titles.items() if words.fullmatch(all_words(title)) and not is_past(title)
     ]
-
-
-def _is_the_groups(listing: Listing, column: int) -> bool:
-    """A value that all of a group's rows share, such as its neighbour, is none of one controller's."""
-    return len({entry.row.cell(column) for entry in listing.members}) == 1
 
 
 def _doubt(entry: Entry, column: int, role: str) -> str:

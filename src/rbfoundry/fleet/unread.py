@@ -24,6 +24,7 @@ class Reading:
     faults: tuple[str, ...]
     budget: int | None
     steps: int | None
+    is_listed: bool  # each controller has a row, so one that was added has too
 
     def most(self, kind: str = r"\w+") -> int:
         return max((sum(map(int, re.findall(rf"{kind}:(\d+)", fault))) for fault in self.faults), default=0)
@@ -103,7 +104,7 @@ def _asks_for_more(cell: str, reading: Reading) -> str | None:
     if reading.faults and demand.is_uniform and not reading.is_uniform:
         return "uniform"
     for role, figure in demand.figures:
-        value = getattr(reading, role)
+        value = None if (role, figure) == ("size", 0) and reading.is_listed else getattr(reading, role)
         if role == "steps" if value is None else figure != value if role == "size" else figure < value:
             return role
     return None

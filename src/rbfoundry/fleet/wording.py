@@ -17,9 +17,9 @@ PUT_TO_WORK = (
     r"installed|commissioned|deployed|energi[sz]ed|operational|in (?:service|svc|use|operation|production)"
 )
 _START = r"install(?:ation)?|commissioning|deployment|energi[sz]ation|go[ -]?live"
-_HOLDS = r"valid|validity|eff|effective|service|active|member|membership|in (?:service|use|group)"
-_FROM = rf"(?:{_HOLDS}) (?:from|start)|start|effective"
-_UNTIL = rf"(?:{_HOLDS}) (?:to|until|till|through|end)|end|ended|until"
+_HOLDS = r"valid|validity|eff|effective|active|member|membership|in (?:service|use|group)"
+_FROM = rf"(?:{_HOLDS}) (?:from|start)|service start|effective"
+_UNTIL = rf"(?:{_HOLDS}) (?:to|until|till|through|end)|service end|until"
 _OF_A_WHOLE = r"decom\w*|retired?|retires|retiring|disposed(?: of)?|scrapped|mothballed|dismantled"
 _GONE_FOR_SURE = (
     rf"{_OF_A_WHOLE}|removed|deleted|withdrawn|uninstalled|in (?:stock|storage)|on order"
@@ -80,7 +80,9 @@ _IN_PASSING = re.compile(
 )
 _LEFT_OUT = re.compile(
     r"\b(?:not (?:part of|a member|in (?:the|this) group)|do not (?:count|include)|excluded from (?:the )?"
-    r"(?:group|scheme|count))|^\W*(?:duplicate|disconnected|powered (?:off|down)|sold|test (?:bench|unit))"
+    r"(?:group|scheme|count))"
+    r"|^\W*(?:duplicate|(?:to )?(?:remove|delete)$|disconnected|powered (?:off|down)"
+    r"|sold|test (?:bench|unit))"
     rf"(?:$| ?[^\w\s]| (?:of|in|since|only|{_DATE})\b)|^spare(?:: yes|(?: \w+){{1,2}} {UNIT}\b)"
 )
 # Whatever else the cell says may take the words back.
@@ -144,7 +146,7 @@ def beside_a_name(text: str, names: set[str]) -> Wording:
         return said
     if " " in text and _ENDS_GONE.search(text):
         return "unclear" if mark else "gone"
-    is_other = name in names and re.match(r"old|former|replaced|previous|new|replacement", rest)
+    is_other = name in names and re.match(r"copy|old|former|replaced|previous|new|replacement", rest)
     return "unclear" if is_other or re.match(rf"({_NOT_YET})\b", rest) else wording(text)
 
 
@@ -182,6 +184,8 @@ def event(title: str) -> Literal["gone", "leaving", "working", "start"] | None:
     """What a tick or a date records under titles such as "IS_DELETED", "Removal date" and "Go-live"."""
     core = " ".join(_TITLE_FILLER.sub("", all_words(title).replace("out of", "out_of")).split())
     core = core.replace("out_of", "out of")
+    if core in ("start", "end") and re.search(r"\b(date|dt)\b", all_words(title)):
+        core = f"valid {core}"
     if re.fullmatch(rf"retirement|removal|disposal|deletion|withdrawal|decommission(ing)?|{_UNTIL}", core):
         return "leaving"
     if re.fullmatch(rf"(to be )?{_GONE}( from service)?|archived|excluded", core):
