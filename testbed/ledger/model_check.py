@@ -15,6 +15,7 @@ class Bounds(NamedTuple):
     campaigns: int
     restarts: int
     outages: int
+    invites: int = 0
 
 
 def check_model(bounds: Bounds, plant: str | None = None, memory_mb: int = 2000) -> Result:

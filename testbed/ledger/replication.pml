@@ -5,7 +5,9 @@
  *
  * A vote, a report, an entry or an acknowledgement is one step of its sender, and stays usable for ever, even after
  * the sender has restarted. That covers loss, delay, duplication and partitions. Timers are left out: anyone may
- * stand at any time. A spoiled disk may come back with any lower view and any log written by then, or empty.
+ * stand at any time, and a leader may stop at any time, as a caretaker does. A life that resumes after a disk error has
+ * its view and its synced log, so here it is one that took no step for a while. A spoiled disk may come back with any
+ * lower view and any log written by then, or empty.
  *
  * No rule names a replica, so after each step the replicas are renumbered in order of their state, and states that
  * differ only in their numbering are mostly met once.
@@ -22,6 +24,9 @@
 #endif
 #ifndef OUTAGES
 #define OUTAGES 0       /* restarts of all five, with up to two disks spoiled, or attestations */
+#endif
+#ifndef INVITES
+#define INVITES 0       /* whether an attestation may spare further disks */
 #endif
 
 #ifdef PLANT_THREE_BAD_DISKS
@@ -48,6 +53,12 @@
 #define TRUSTED(r) true
 #else
 #define TRUSTED(r) (!HAS(bad, r))
+#endif
+
+#ifdef PLANT_INVITED_DISK_VOTES
+#define INVITED RECOVERED
+#else
+#define INVITED DOUBTFUL
 #endif
 
 #define DOUBTFUL 0
@@ -94,6 +105,9 @@ hidden int rank[5], spare_rank;
 #else
 #define AS_LATE(c, r) (ballot[parent[c]] >= ballot[log[r]])
 #endif
+
+#define KEPT_AS_LATE(k, r) (HAS(kept, k) && ballot[log[k]] >= ballot[log[r]])
+#define MAY_INVITE(r) (KEPT_AS_LATE(0, r) || KEPT_AS_LATE(1, r) || KEPT_AS_LATE(2, r) || KEPT_AS_LATE(3, r) || KEPT_AS_LATE(4, r))
 
 #define SWAP(a, b) spare = a; a = b; b = spare
 #define SWAP_MEMBERS(set) set = set ^ ((HAS(set, j) ^ HAS(set, j - 1)) * (BIT(j) | BIT(j - 1)))
@@ -282,7 +296,7 @@ end:
             outages < OUTAGES -> outages++;
             for (r : 0 .. 4) { restart(r); maybe_spoil(r) }
             r = 0
-        :: /* an operator attests three disks; the other two are fenced, and come back empty */
+        :: /* an operator attests three disks; each other is invited, or is fenced and comes back empty */
             outages < OUTAGES -> outages++;
             for (r : 0 .. 4) { maybe_spoil(r) }
             for (r : 0 .. 4) {
@@ -296,7 +310,8 @@ end:
                 restart(r);
                 if
                 :: HAS(kept, r) -> standing[r] = RECOVERED
-                :: else -> view[r] = 1; log[r] = 0
+                :: INVITES && !HAS(kept, r) && MAY_INVITE(r) -> standing[r] = INVITED
+                :: !HAS(kept, r) -> view[r] = 1; log[r] = 0
                 fi
             }
             bad = 31 & ~kept; kept = 0; r = 0
