@@ -120,5 +120,4 @@ nodes with its fix taken out.
 |---|---|
 | `payload_leak`, `removed_liar_fires`, `held_recovering`, `more_liars_split`, `cpu_share`, `slow_source`, `forgery_after_seal` | The bug shows. |
 | `two_versions` | It shows with nothing taken out, and is open. |
-| `large_flood` | The liar floods at 45 MiB/s, and alarms take up to 4.4 s. The median was 449 ms against a limit of 500, so one run may miss it. |
-| `straggler_old_keys`, `removed_liar_votes` | Not shown: several guards each stop them, and no plant took out all. The old keys are let in, and the frames are the originals'. |
+| `large_flood`, `straggler_old_keys`, `removed_liar_votes` | The bug shows with the plants in [planted.py](../bugs/scripts/liars/planted.py). |

@@ -36,6 +36,9 @@ def test_every_promise_holds_through_any_change(first):
     ("seed", "kind"),
     [
         pytest.param(50010, ChangingRun, id="older line after newer"),
+        pytest.param(51657, ChangingRun, id="parcel outlasts its broadcast"),
+        pytest.param(61389, ChangingRun, id="lost claim"),
+        pytest.param(61606, Run, id="up without a confirmed line"),
         pytest.param(61158, Run, id="own uplink is clogged"),
         pytest.param(61633, Run, id="not yet recovered"),
     ],

@@ -16,6 +16,10 @@ def test_the_rules_hold_across_a_restart_or_an_outage_with_old_disks(bounds, sta
     assert check_model(bounds) == ("holds", states)
 
 
+def test_they_hold_if_an_attestation_invites_further_disks():
+    assert check_model(Bounds(2, 0, 1, invites=1)) == ("holds", 1_414_455)
+
+
 def test_running_out_of_memory_is_no_pass():
     assert check_model(Bounds(2, 2, 0), memory_mb=20).outcome == "incomplete"
 
@@ -23,4 +27,5 @@ def test_running_out_of_memory_is_no_pass():
 @pytest.mark.parametrize("plant", PLANTS)
 def test_a_planted_error_is_caught(plant):
     bounds = Bounds(2, 0, 1) if plant in NEED_AN_OUTAGE else Bounds(2, 1, 0)
+    bounds = Bounds(2, 0, 1, invites=1) if plant == "INVITED_DISK_VOTES" else bounds
     assert check_model(bounds, plant).outcome == "violated"

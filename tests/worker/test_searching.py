@@ -151,12 +151,16 @@ async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monk
     assert largest * len(record.body) < session.BATCH_BYTES
 
 
-def test_a_day_of_searching_on_500_workers_saves_under_five_gigabytes():
+UNBOUNDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each search samples afresh")
+
+
+@pytest.mark.parametrize("seconds", [3600, pytest.param(4, marks=UNBOUNDED)])
+def test_a_day_of_searching_on_500_workers_saves_under_five_gigabytes(seconds):
     model, failure = Model(7, liars=1), evidence("wrong-init-from-anyone").verdict
     verdict, protocol = failure.result(), parse(failure.source, model)
     referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
-    for _ in range(3600):
+    for _ in range(seconds):
         referee.clock += 1
         referee.refutation(protocol)
     size = session.RECORD_BYTES + len(failure.source) + len(failure.body)
-    assert 1e8 < 500 * 24 * len(referee.harvest.checked) * size < 5e9
+    assert 1e8 < 500 * 86_400 / seconds * len(referee.harvest.checked) * size < 5e9
