@@ -30,8 +30,7 @@ A verdict rests on reading alone unless it names a run.
 | Earlier: carrying under `crash:4` (d49f59a) | Upheld. The old case gives `none-found` today, rightly: both resized texts of the protocol found fail their proofs |
 | Earlier: a forced sweep stops after 0.2 s (f14e27f) | Nothing demanded that any sweep was decided. Now 50 passes and 50 failures must be, for each seed |
 
-Not done: the ported liars' scripts, the spamming liar and the live storm's order, the new tests themselves, and changes after 08c879f. The simulator's
-liars, tricks and mutants were only skimmed, and no ported script was run with `--control`.
+Not done: the new tests themselves, and no ported script was run with `--control`. The liars and the live storm are in the last part.
 
 ## From 1e52f46 to ea6fd00
 
@@ -44,3 +43,40 @@ Another reader, who wrote none of these changes, read every difference in existi
 | `test_joining_after_upgrade.py` no longer expects a failure with one member down | Stricter |
 | The test of a history that cannot be carried shares its setup with a new one | The same steps and assertions |
 | The seven other files | They only gain tests |
+
+## From f75fb1c to 47c6d38
+
+A third reader, who wrote none of these changes, read what was changed in existing tests, in `testbed`, in the bugs' scripts and in the live run's audit and stage.
+
+| What changed | Verdict |
+|---|---|
+| The test of 5 GB a day | **Weaker.** It bounded any searches, and came to cover only long ones. Short ones are back, as an [expected failure](../bugs/short-searches-fill-disks.md) |
+| Seeds 51657, 61389 and 61606 were dropped | They pass, and are back |
+| Controller's judge: parcels as copies, witnesses by slot, reports on their way | Upheld. In 60 seeds, each of the two mutants of `no needless miss` is caught in the same 8 with and without the last two |
+| Its dates of seals and of log entries | Upheld. Any step of a member's clock, even forward, excuses `replayed` of a removed origin's earlier lines, which can hide no loss |
+| Its third skip in a row and `check_clocks`; the ledger simulator's stalled caretaker | Stricter. All mutants are caught |
+| The live audit's parcels; the stage's timers | Upheld. A forged parcel that all decide is now caught only when its content is delivered. The storm's tests pass, and catch their plant |
+| The tests of "no quorum" and of a replaced process moved to real processes | Upheld. Their old forms still fail, since the fixes lie outside the code that they ran. The second starts a new process as the old one; its script uses a true one, and passes |
+| A fourth disk; a follower that is behind | Upheld. Their old forms pass too |
+| The allowance for slow proofs now applies to shards; the drills' `ring`; the searches' screens; the rest | Upheld, or stricter |
+| The 25 expected failures in the changed files | Each fails, and none that was removed or reworded hides its bug |
+
+What the first reading left:
+
+| What | Verdict |
+|---|---|
+| `straggler_old_keys`, `removed_liar_votes`, `large_flood` | Unchanged, each shows its bug with [its plant](../bugs/scripts/liars/planted.py), and behaves without. So does `--leaked` with the plant. `large_flood` showed in 3 of 3 runs |
+| The spamming liar; the live storm's order | Upheld. The trial waits until the spam has arrived. The drills are judged before any clock runs |
+| The simulator's liars and tricks | **A gap.** They never falsify `Last` or `Summary`, a parcel's `rival` or `doubled`, or the new fields of `Hello`, `Past` and `Status`. With all but `rival` and `arrivals` falsified by hand, 1,270 seeds passed, and 792 of them held such a lie |
+| `replication.pml` | A resumed life is a pause in it, and a caretaker an ordinary leader. It lacked invited disks, and now has them, with a plant. It leaves out an old disk that is named as a fourth and ranks among the first three |
+| `lives.pml` | It matches the rules that it has. It has no pruning, unsigned epoch or void keys, so only the simulator covers `doubled` parcels, the pause and values that are given back |
+
+Of the bugs that are said to have no fix, these arguments fall short. The others hold.
+
+| Bug | Why |
+|---|---|
+| [false-first-start](../bugs/false-first-start.md) | The two runs show that the line must come, not that it must be a `delivery`. Until every peer has answered, what is older than the start could be `replayed` |
+| [own-lines-after-missed](../bugs/own-lines-after-missed.md) | The origin knows which lines it skips and sends again, so it could hold back its later ones from its own program |
+| [stolen-old-key](../bugs/stolen-old-key.md) | The two runs need a crash model or a removal. From liars to liars, a fix is only unbuilt |
+| [restored-rollout](../bugs/restored-rollout.md) | A folder that was put back from files has other times of birth, by which `attest` already knows a copy |
+| [revoked-token-reads-status](../bugs/revoked-token-reads-status.md) | It is a choice of availability. Refusing `whoami` without a quorum would give no wrong answer |
