@@ -104,3 +104,21 @@ def test_a_second_member_that_was_put_back_and_got_such_a_line_holds_nobody_to_b
     world.run(30)
     assert all(numbers(node) == [0] for node in world.nodes)
     assert set(world["b"].machine.health().members.values()) == {"up"}
+
+
+def test_its_lines_of_an_epoch_without_signers_arrive_though_that_epoch_has_not_been_closed():
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world.run(1)
+    node, copy, world.signs = world["a"], world["a"].copy_disk(), True
+    change(world, BRACHA, ONE, "abcd", seconds=1)
+    node.crash()
+    node.put_disk_back(copy)
+    node.epoch = 1
+    node.start()
+    node.broadcast(b"0")
+    world.run(5)
+    node.move()
+    world.run(1)
+    node.broadcast(b"1")
+    world.run(30)
+    assert_all_have(world, 2)

@@ -87,17 +87,15 @@ class Stranded:
         return ((read_value(self._streams.value(stream, slot)), stream, slot) for slot in slots)
 
     def _unshared(self, flow: bytes) -> list[Stream]:
-        """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
         epoch, seals, streams = self._epochs.open[0], self._epochs.seals, []
         closed = epoch.vouched(_closed_before)
         for stream in self._streams.by_origin.get(epoch.config.name, ()):
-            number = stream.name.epoch
             if (
                 stream.flow == flow
                 and stream.name.lane != CARRY  # which names nothing, and is itself what spreads the rest
-                and number < seals.open_from
+                and stream.name.epoch < seals.open_from
                 and self._shared.get(stream, 0) < _confirmed(stream)
-                and ((epoch.liars and seals.recount) or (number < closed and not self._is_signed(stream)))
+                and self._is_at_risk(stream, closed)
                 and not (stream.id in self._repeats or self._streams.ends_in_a_skip(stream))
             ):
                 shared = epoch.vouched(partial(Peer.taken, stream=stream.id))
@@ -105,6 +103,15 @@ class Stranded:
                 if self._shared[stream] < _confirmed(stream):
                     streams.append(stream)
         return streams
+
+    def _is_at_risk(self, stream: Stream, closed: int) -> bool:
+        """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
+        epoch, number = self._epochs.open[0], stream.name.epoch
+        if self._is_signed(stream):  # `recount` lasts until `handover` has seen all of those spread
+            return bool(epoch.liars) and self._epochs.seals.recount
+        return number < closed or (
+            bool(epoch.liars) and not self._epochs.keeps_holders(number or 1, epoch.number)
+        )
 
     def _is_signed(self, stream: Stream) -> bool:
         roster = self._epochs.rosters.get(stream.name.epoch)
