@@ -9,7 +9,7 @@ comes back, and its setting wins.
 
 **Cause.** The two share no disk and no peer, so only the origin's clock ordered them.
 
-**Fix.** Each peer's answer to a start holds its clock. A life gives out no version below the time at which it began by most of those clocks. So a machine that comes up
+**Fix.** Each peer's answer to a start holds its clock. A life gives out no version below the time at which it began by the clocks of more than half of all members. So a machine that comes up
 with its clock unset, or set back, still outranks all that it accepted under a true one. Neither f liars nor a minority of wrong clocks can raise a version.
 
 **What stays, and why.** Take two runs, in which a member's disk B is cut off whenever it is in use, until the end.
@@ -23,9 +23,9 @@ with its clock unset, or set back, still outranks all that it accepted under a t
 
 From 12:15 on, every disk, clock and message is the same in both, so x gets the same version. It is the older setting in the first and the newer in the second, so one
 of them ends wrong. The only way out is to accept nothing while cut off, and `accepted` promises the opposite. All members still agree on the result. The same holds for
-a line that a life with a clock set back accepts while cut off, if it restarts before any peer has answered.
+a line that a life with a clock set back accepts while cut off, if it restarts before that many have answered. A pair cannot tell which of its two clocks is wrong, so neither follows the other.
 
-**Cost.** If most of its peers' clocks are ahead, a member's versions are too, from its next start until its own clock gets there.
+**Cost.** If more than half of all clocks are ahead, a member's versions are too, from its next start until its own clock gets there.
 
 **Test.** `test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back` in
 [test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.wire import LAST_TIME, Hello, read_value
 from testbed.controller.judge import settings_of
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, change, come_back
+from tests.controller.epochs_rig import BRACHA, ONE, RING, RING, TWO, change, come_back
 from tests.controller.test_scenarios import SEVEN, A, group, stream, value
 
 
@@ -60,9 +60,20 @@ def test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back(was
     assert settings_of(world["b"].events) == {("a", b"k"): b"new"}
 
 
-@pytest.mark.parametrize("fault", [ONE, "crash:1"])
-def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(fault):
-    world = group(BRACHA, fault, names="abcd")
+@pytest.mark.parametrize(
+    ("text", "fault", "names", "down"),
+    [
+        (BRACHA, ONE, "abcd", ""),
+        (RING, "crash:1", "ab", ""),
+        (RING, "crash:1", "abc", "c"),
+        (RING, "crash:3", "abcdefg", "efg"),
+    ],
+    ids=["liars", "pair", "one down", "three down"],
+)
+def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(text, fault, names, down):
+    world = group(text, fault, names=names)
+    for name in down:
+        world[name].crash()
     origin, world["b"].clock_offset = world["a"], 10**6
     world.isolate("a")
     origin.crash()
@@ -70,10 +81,10 @@ def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(fau
     world.run(1)
     accepted_at = int(world.now * 1e9)
     origin.broadcast(b"k=v")
-    world.run(60)
+    world.run(0.5 if names == "ab" else 60)  # one of a pair does not wait for the other
     world.partition([])
     world.run(5)
-    assert int(world["c"].events[0].version[:16], 16) == accepted_at
+    assert int(world["b"].events[0].version[:16], 16) == accepted_at
 
 
 def pulses(node):

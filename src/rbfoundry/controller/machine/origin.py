@@ -349,10 +349,10 @@ class Origin:
             self._save(lane, pending)
 
     def _clock_at_start(self) -> int:
-        """When this life began, by the clocks of most peers. Neither liars nor a few wrong ones raise it."""
+        """When this life began, by the clocks of more than half of all members. Fewer may lie or be wrong."""
         epoch = self._epochs.newest
         clocks = sorted(peer.clock_at_start for peer in epoch.peers if peer.past is not None)
-        rank = max(len(clocks) // 2, epoch.config.liars)
+        rank = max(epoch.config.n // 2, epoch.config.liars)
         return clocks[-1 - rank] if rank < len(clocks) else 0
 
     def _raise(self, lane: _Lane, pending: _Pending) -> None:
