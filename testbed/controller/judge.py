@@ -346,12 +346,15 @@ class Judge:
                     raise Violation("honest health", f"{node.name}: {alarm}")
 
     def check_clocks(self):
-        """A member that starts with its clock set back goes by its peers', if they are true and answer it."""
+        """A member that starts with its clock set back goes by its peers', if over half of all answer it."""
         if self.liars or len(self.misdated) != 1 or len(self.groups) > 1:
             return
         node, roster = self.world[min(self.misdated)], self.groups[0].roster
-        for event in self.program(node).events if len(roster.names) - roster.f > 1 else ():
-            if event.id in node.sent_once and node.sent_in[event.id][0] in self.program(node).starts:
+        told = {
+            life for life in self.program(node).starts if 2 * node.answers.get(life, 0) > len(roster.names)
+        }
+        for event in self.program(node).events:
+            if event.id in node.sent_once and node.sent_in[event.id][0] in told:
                 early = (
                     self.program(node).starts[node.sent_in[event.id][0]] - int(event.version[:16], 16) / 1e9
                 )

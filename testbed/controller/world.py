@@ -76,6 +76,7 @@ class Node(Party):
         self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
+        self.answers = {}  # by life: how many peers had answered it when it could first send
         self.started_at = self.paused_until = 0.0
         self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
 
@@ -231,6 +232,8 @@ class Node(Party):
         self._entry_times += [when] * (self.machine.log.position - len(self._entry_times))
 
     def _note(self, effects):
+        if self.lives not in self.answers and self.machine.origin.ready:
+            self.answers[self.lives] = sum(peer.past is not None for peer in self.machine.peers.values())
         self.alarms += effects.alarms
         for alarm in effects.alarms:
             self.world.on_alarm(self, alarm)
