@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.wire import LAST_TIME, Hello, read_value
 from testbed.controller.judge import settings_of
-from tests.controller.epochs_rig import BRACHA, ONE, RING, RING, TWO, change, come_back
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, change, come_back
 from tests.controller.test_scenarios import SEVEN, A, group, stream, value
 
 
