@@ -132,6 +132,12 @@ def test_a_keyed_check_that_runs_out_of_memory_is_inconclusive():
     assert "range" in verdict.detail
 
 
+@pytest.mark.parametrize("workers", [1, 2, 3])
+def test_a_check_that_fits_one_shard_fits_several(workers):
+    key = key_of(LARGER, regions=320 * workers)
+    assert_like_one_process(World(LARGER, workers, slice_states=1024, key=key, max_bytes=1_700_000))
+
+
 def test_a_range_that_keeps_changing_hands_is_inconclusive():
     world = World(GRAPH, 2, slice_states=1)
     half_way(world, lambda: [world.move({5: world.director.plan.members[0].life}) for _ in range(251)])

@@ -26,6 +26,8 @@ SEEDING_BYTES = 16 << 20
 RESERVE_STATES = 32_000
 SMALL_SLICES = 8
 """So few states are not worth packing, and are expanded again without delay."""
+CRAMPED = 0.75
+"""With this share of its memory in use, a shard packs all that it can."""
 THIN_BORDER = 8
 """A border is thin if there are this many states for each of its own."""
 
@@ -187,10 +189,13 @@ class Holding:
         return done
 
     def _pack_finished(self) -> None:
-        if self._packing_delay or self.violation is not None:
+        """More shards make smaller ranges and more late arrivals. Neither may be what fills one."""
+        is_cramped = self.room.used > CRAMPED * self.room.size
+        if (self._packing_delay and not is_cramped) or self.violation is not None:
             return
+        least = 1 if is_cramped else SMALL_SLICES * self._slice_states
         for cell in self.cells.values():
-            large = cell.stored >= max(SMALL_SLICES * self._slice_states, THIN_BORDER * cell.border_states)
+            large = cell.stored >= max(least, THIN_BORDER * cell.border_states)
             if large and not (cell.packed or cell.debts or cell.waiting):
                 cell.pack(self._slice_states)
 
