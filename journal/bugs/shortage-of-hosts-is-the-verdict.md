@@ -9,14 +9,21 @@ when two engineers asked at once.
 
 **Cause.** A full shard was the result if the check had had all the hosts that it could get at that moment, or had filled one four times.
 
-**Fix.** It is the result only if the check had nine tenths of the cluster, which is the most workers that there were in the last ten minutes. Otherwise the check waits, says so, and starts again: first with any more hosts, then with that many.
-Such checks are served one after the other. After four fills with hosts that do not stay, it is handed back.
+**Fix.** It is the result only if the check had the whole cluster, which is the most workers that there were in the last ten minutes. Otherwise the check waits, says so, and starts again: first with any more hosts, then with all.
+Such checks are served one after the other. The ledger holds the number. Each new coordinator counts the ten minutes afresh, and time with no worker at all does not count.
 
-**Cost.** After workers are removed, a check that is too large takes up to ten minutes longer to say so. One that needs the whole of a small cluster waits until no other sharded check runs.
+**What was tried.** The first fix kept the number in the coordinators' memory, so a restart of both forgot the absent workers. It also took nine tenths of the hosts for all of them, so on ten workers one restart was still the result.
+And it handed a check back if its hosts did not stay, which [never ended](too-large-check-never-ends.md).
 
-**What is left.** The count is in the coordinators' memory. If both restart while workers are away, those are not waited for.
+**Cost.** After workers are removed, a check that is too large takes up to ten minutes longer to say so. One that needs the whole cluster waits until no other sharded check runs. The ledger has one more row, and stays at format 5.
+
+**What is left.** Nothing tells a worker that was removed from one that has been away for over ten minutes while others worked. A check that needs it then ends at the memory limit, and can be asked again.
 
 **Tests.**
 
 - `test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluster_has_shrunk` in [test_proving.py](../../tests/worker/test_proving.py)
 - `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/test_loans.py)
+
+The script now checks n=13 in 22 MiB, since its first check [fits two shards](more-shards-hold-less.md).

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog.records import Stamp
 from rbfoundry.coordinator import process
 from rbfoundry.net import messages as m
+from rbfoundry.net import timing
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.transport import Refused
 from tests.coordinator.world import World
@@ -44,3 +46,35 @@ async def test_a_worker_that_hears_no_answers_is_answered_at_once_and_counts_as_
     coordinator._informed.set()
     assert await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER)) == m.Polled(poll.seen)
     assert world.scheduler.seats["w0"].heard == world.now
+
+
+@pytest.mark.parametrize("early", [True, False])
+def test_a_new_coordinator_fences_a_worker_whose_lease_the_last_one_ended(early):
+    world = World(2)
+    world.silent = {"w1"}
+    world.run(timing.LEASE + 1)
+    world.fail_over()
+    if early:
+        world.scheduler.heard(world.poll("w1"), world.now)
+    world.run(0)
+    assert world.scheduler.heard(world.poll("w1"), world.now)[0] is None
+    assert world.scheduler.seats.keys() == {"w0"}
+
+
+async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeypatch):
+    for name in ("Credentials", "CatalogClient"):
+        monkeypatch.setattr(process, name, lambda *_: None)
+    monkeypatch.setattr(process, "time", SimpleNamespace(monotonic=lambda: world.now, thread_time=float))
+    world = World(1)
+    coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
+    coordinator.scheduler = world.scheduler
+    coordinator._informed.set()
+    sent = ["Poll", Stamp("old", "life", 9), ["build"], "m:1", 0, "", [], {}, {}, False, {}, False]
+    poll = msgspec.msgpack.decode(msgspec.msgpack.encode(sent), type=m.ToCoordinator)
+    with pytest.raises(Refused, match="upgrade"):
+        await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER))
+    overview = world.scheduler.overview(world.now)
+    assert overview.warnings == ("the workers old run an earlier release and get no work: upgrade them",)
+    assert [worker.doing for worker in overview.workers] == ["idle", "old release"]
+    world.run(timing.SILENT + 1)
+    assert not world.scheduler.overview(world.now).warnings

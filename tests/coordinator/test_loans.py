@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.records import CheckJob
 from rbfoundry.coordinator import retries
-from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
 from tests.coordinator.test_trouble import die
@@ -90,9 +89,34 @@ def test_workers_that_have_left_are_counted_for_a_while():
     world = lending(4, "ada")
     world.silent = {"w2", "w3"}
     world.run(timing.AWAY - 1)
-    assert world.scheduler.hosts == Scheduler(9, 0, world.scheduler.overview(world.now).hosts).hosts == 4
+    assert world.scheduler.hosts == 4
     world.run(timing.SILENT + 2)
     assert world.scheduler.hosts == 2
+    world.fail_over()
+    world.run(1)
+    assert world.scheduler.hosts == 2
+
+
+def test_a_coordinator_that_never_saw_the_absent_workers_counts_them():
+    world = lending(4, "ada")
+    world.run(1)
+    world.silent = {"w2", "w3"}
+    world.run(2 * timing.LEASE)
+    world.fail_over()
+    world.scheduler.heard(world.poll("w0"), world.now)
+    world.scheduler.lend(BorrowHosts("w0", 100, "ada", "ada"), world.now)
+    assert world.scheduler.hosts == 0
+    world.run(timing.AWAY - 1)
+    assert world.scheduler.hosts == 4
+    world.run(2)
+    assert world.scheduler.hosts == 2
+
+
+def test_a_cluster_does_not_shrink_while_it_has_no_worker():
+    world = lending(4, "ada")
+    world.silent = set(world.stamps)
+    world.run(2 * timing.AWAY)
+    assert world.scheduler.hosts == 4
 
 
 def test_the_next_director_and_the_next_coordinator_find_the_same_hosts():

@@ -7,6 +7,7 @@ from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.succession import Succession
 from rbfoundry.net import timing
 from tests.catalog.bench import Bench
+from tests.coordinator.world import World
 
 OTHER = Leader(1, 1, 7)
 
@@ -80,6 +81,21 @@ def test_a_leader_that_most_workers_cannot_reach_is_replaced(polling, working, r
 
     expected = pytest.approx(timing.STRANDED, abs=0.5) if replaced else None
     assert seconds_to_lead(standby, 0, pulsing) == expected
+
+
+@pytest.mark.parametrize(("polling", "replaced"), [("a", False), ("ab", False), ("abc", True)])
+def test_a_leader_that_cannot_be_asked_is_judged_by_the_workers_that_it_reports(polling, replaced):
+    standby, world = Succession(2, 0), World(2)
+    world.run(1)
+    reported = world.ask(c.GetChanges(None, leading=False)).staff.fit
+
+    def pulsing(now):
+        for worker in polling:
+            standby.polled(worker, now)
+        standby.observed(set(), now, reported)
+        return Leader(1, 1, round(now * 10))
+
+    assert (seconds_to_lead(standby, 0, pulsing) is not None) == replaced
 
 
 @pytest.mark.parametrize("stranded", [True, False])

@@ -91,8 +91,8 @@ def test_a_full_shard_is_the_answer_only_at_full_strength(shards, fenced, expect
 class Short(Shards):
     """The check needs four hosts. Each question gets the next of the cluster's sizes, or of the loan's."""
 
-    def __init__(self, sizes, loans, joining=4):
-        self.sizes, self.loans, self.joining = sizes, loans, joining
+    def __init__(self, sizes, loans):
+        self.sizes, self.loans = sizes, loans
 
     async def call(self, ask, *_):
         answers = self.sizes if isinstance(ask, CountHosts) else self.loans
@@ -100,7 +100,7 @@ class Short(Shards):
         return answer if answers is self.sizes else ["host"] * answer
 
     async def check(self, hosts, protocol, model, progress, **_):
-        progress(Progress(shards=(shards := min(len(hosts()), self.joining))))
+        progress(Progress(shards=(shards := len(hosts()))))
         return (
             check(protocol, model) if shards == 4 else check(protocol, model).doubted(Reason.MEMORY_LIMIT, "")
         )
@@ -112,9 +112,24 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
 
 
-def test_a_check_that_keeps_filling_fewer_shards_than_it_was_lent_is_handed_back():
-    with pytest.raises(Unable, match="3 of 4"):
-        outcome(Short([4], [4], joining=3), shards=4)
+@pytest.mark.parametrize("hosts", [4, 20])
+@pytest.mark.parametrize(
+    ("fills", "away", "expected"), [(3, 0, "verified"), (20, 1e9, "verified"), (4, 0, "inconclusive")]
+)
+def test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away(
+    monkeypatch, hosts, fills, away, expected
+):
+    class OneShort(Shards):
+        async def call(self, ask, *_):
+            return hosts if isinstance(ask, CountHosts) else ["host"] * min(hosts, ask.most)
+
+        async def check(self, *arguments, progress, **_):
+            progress(Progress(shards=hosts - 1))
+            return await super().check(*arguments)
+
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(proving.timing, "AWAY", away)
+    assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == expected
 
 
 @pytest.mark.parametrize(("error", "raised"), [(MemoryError, Unable), (RuntimeError, ChildFailed)])

@@ -213,6 +213,8 @@ def _report(tables: Tables, command: c.Report) -> int:
     leases.renew_lead(tables, command.epoch)
     for stamp in command.expired:
         leases.expire(tables, stamp)
+    if command.staff is not None and command.staff != tables.staff.get(""):
+        tables.staff.put("", command.staff)
     for scope, record in command.cells.items():
         cells.save(tables, scope, record)
     served = Requests(tables, proven := Fronts.remembered(tables))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from rbfoundry.catalog import audits, cells, runs
 from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
 from rbfoundry.catalog.fronts import Fronts, scopes_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, encode, family_of, models_of
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, Staff, encode, family_of, models_of
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 
 PAGE_BYTES = 1 << 20
@@ -35,6 +35,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         meta.revoked,
         meta.restored_as,
         ledger=meta.identity,
+        staff=tables.staff.get("") or Staff(),
     )
     if not query.leading:
         changes.cursor = Cursor(meta.version)
@@ -126,8 +127,9 @@ class _Page:
                 elif isinstance(job, LiveJob):
                     self.add("live", job.key)
                 return job
-            case "lease" if not (lease := tables.leases[name]).expired:
-                changes.leases.append(lease.stamp)
+            case "lease":
+                lease = tables.leases[name]
+                (changes.expired if lease.expired else changes.leases).append(lease.stamp)
             case "live":
                 changes.attempts[name] = runs.next_attempt(tables, name)
             case "cell":

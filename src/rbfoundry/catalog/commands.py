@@ -19,6 +19,7 @@ from rbfoundry.catalog.records import (
     RecheckRecord,
     Record,
     RequestRecord,
+    Staff,
     Stamp,
     VerdictRecord,
 )
@@ -153,6 +154,7 @@ class Report(Command[int], frozen=True):
     cells: dict[str, CellRecord] = {}
     decided: tuple[str, ...] = ()
     all_answers: bool = False
+    staff: Staff | None = None
 
 
 class Submit(Command[api.Request], frozen=True):
@@ -370,7 +372,7 @@ class Changes(Struct):
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
     `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
     key, the number of the next live run, or 0 if none is needed. A check comes without its text.
-    `ledger` tells this ledger from any other.
+    `ledger` tells this ledger from any other. `staff` is as it was last reported.
     """
 
     cursor: Cursor
@@ -390,6 +392,8 @@ class Changes(Struct):
     families: list[str] = []
     recent: list[str] = []
     ledger: str = ""
+    staff: Staff = Staff()
+    expired: list[Stamp] = []
 
 
 class GetChanges(Query[Changes], frozen=True):

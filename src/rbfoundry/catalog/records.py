@@ -299,6 +299,13 @@ class Conversion(Record, frozen=True):
     next_request: int | None
 
 
+class Staff(Struct, array_like=True, frozen=True):
+    """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator."""
+
+    hosts: int = 0
+    fit: int = 0
+
+
 class Meta(Struct):
     """The catalog's counters. `generation` grows whenever something saved stops being trusted.
 

@@ -18,6 +18,7 @@ from rbfoundry.catalog.records import (
     Meta,
     RecheckRecord,
     RequestRecord,
+    Staff,
     Text,
     decode,
     encode,
@@ -124,6 +125,7 @@ class Tables:
     audits = _Declared[api.Audit]("audit")
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
     leases = _Declared[Lease]("lease")  # by worker
+    staff = _Declared[Staff]("staff")  # "": as last reported
     builds = _Declared[api.Build]("build")
     converted = _Declared[Conversion]("conversion")  # by format
     recounted = _Declared[int]("recounted")  # scope: its requests, as far as the conversion has got

@@ -41,8 +41,8 @@ class Loans:
         return "" if seat.shard else None
 
     def review(self, searching: bool, workers: int, now: float) -> None:
-        """End the loans that were not renewed."""
-        counted = self._counted_at | {workers: now}
+        """End the loans that were not renewed. A cluster with no worker at all has not shrunk."""
+        counted = self._counted_at | {workers or self.most_workers: now}
         self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
         self._loans = {name: loan for name, loan in self._loans.items() if now - loan.asked_at <= timing.LOAN}

@@ -38,6 +38,7 @@ WEIGHTS_A_SECOND = 100
 
 _SENDERS = {
     m.Poll: Role.WORKER,
+    m.OldPoll: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,
@@ -67,7 +68,7 @@ class Coordinator:
         self._informed, self._leading = asyncio.Event(), asyncio.Event()
         self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._won: Leader | None = None
-        self._hosts = 0
+        self._fit = 0
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
         self._planning: asyncio.Handle | None = None
@@ -112,7 +113,7 @@ class Coordinator:
         while True:
             if self._won is not None:
                 _log.info("leading", extra={"epoch": self._won.epoch})
-                self.scheduler = Scheduler(self._won.epoch, time.monotonic(), self._hosts)
+                self.scheduler = Scheduler(self._won.epoch, time.monotonic())
                 cursor, self._won = None, None
             asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
@@ -143,7 +144,7 @@ class Coordinator:
     def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
         self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
-        self._ledger = changes.ledger
+        self._ledger, self._fit = changes.ledger, changes.staff.fit
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):
             self._step_down(self.leader.epoch)
         if self.scheduler is not None:
@@ -193,9 +194,8 @@ class Coordinator:
             if self.scheduler is None and self.leader.number:
                 overview = await self.ask(self.leader.number)
                 self._overview = overview or m.Overview(warnings=("the active coordinator does not answer",))
-            self._hosts = overview.hosts if overview else self._hosts
             working = overview.fit if overview else frozenset()
-            self._succession.observed(None if self.scheduler else working, time.monotonic())
+            self._succession.observed(None if self.scheduler else working, time.monotonic(), self._fit)
 
     async def ask(self, number: int) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
@@ -257,6 +257,11 @@ class Coordinator:
         match message:
             case m.Poll():
                 return await self._poll(scheduler, message, peer)
+            case m.OldPoll():
+                scheduler.heard_outdated(message.stamp, time.monotonic())
+                self._plan_soon(PLAN_SECONDS)
+                await asyncio.sleep(timing.HOLD)  # It would ask again at once.
+                raise Refused("this worker runs an earlier release: upgrade it")
             case m.BorrowHosts():
                 self._plan_soon()
                 return scheduler.lend(message, time.monotonic())
@@ -301,15 +306,7 @@ class Coordinator:
         seat.answered = time.monotonic()
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
-        return m.Polled(
-            seat.number,
-            orders,
-            policy,
-            False,
-            len(scheduler.seats),
-            self.catalog.ledger.leader,
-            scheduler.epoch,
-        )
+        return m.Polled(seat.number, orders, policy, False, self.catalog.ledger.leader, scheduler.epoch)
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest

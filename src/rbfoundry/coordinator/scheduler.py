@@ -32,7 +32,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Stamp, scope_of
+from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Staff, Stamp, scope_of
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
@@ -51,7 +51,7 @@ _SERIAL_BITS = 32
 
 
 class Scheduler:
-    def __init__(self, epoch: int, now: float, hosts: int = 0) -> None:
+    def __init__(self, epoch: int, now: float) -> None:
         self.epoch = epoch
         self.seats: dict[str, Seat] = {}
         self.searches = Searches()
@@ -60,10 +60,11 @@ class Scheduler:
         """Whether it has heard of all open work. It plans nothing before."""
         self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
         self._loans = Loans(self.seats)
-        self._loans.review(False, hosts, now)
         self._ledger: str | None = None
         self._strays: dict[str, Seat] = {}
         """Workers that use another ledger."""
+        self._outdated: dict[str, Seat] = {}
+        """Workers of an earlier release."""
         self._withdrawn: frozenset[str] = frozenset()
         self._fenced: dict[str, int] = {}
         self._expired: list[Stamp] = []
@@ -87,6 +88,8 @@ class Scheduler:
 
     def update(self, changes: Changes, now: float) -> None:
         self._advance(now)
+        if self._ledger is None:
+            self._loans.review(False, changes.staff.hosts, now)
         self._ledger, self._withdrawn = changes.ledger, frozenset(changes.withdrawn)
         self.searches.update(changes)
         self.backlog.update(changes, now)
@@ -94,6 +97,8 @@ class Scheduler:
             self._loans.end(job_id)
         for stamp in changes.leases:
             self.seats.setdefault(stamp.worker, Seat(stamp, now))
+        for stamp in changes.expired:
+            self._fence(stamp)
         if not self.informed:
             self._began, self._inherited = now, set(self.backlog.jobs)
         self.informed = changes.cursor.listing is None
@@ -109,6 +114,7 @@ class Scheduler:
             return None, False
         if seat is None or seat.stamp != stamp:
             self._strays.pop(stamp.worker, None)
+            self._outdated.pop(stamp.worker, None)
             self.lose(stamp.worker)
             born = seat.born if seat else -math.inf
             if seat and seat.stamp.life != stamp.life:
@@ -129,6 +135,9 @@ class Scheduler:
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(seat, job_id, report)
         return seat, news
+
+    def heard_outdated(self, stamp: Stamp, now: float) -> None:
+        self._outdated[stamp.worker] = Seat(stamp, now)
 
     def _note_death(self, seat: Seat) -> None:
         if seat.lost_with:
@@ -179,8 +188,8 @@ class Scheduler:
 
     @property
     def hosts(self) -> int:
-        """The most workers that there have been lately, which a sharded check may hope for."""
-        return self._loans.most_workers
+        """The most workers that there have been lately, which a sharded check may hope for. 0 if unknown."""
+        return 0 if self._ledger is None else self._loans.most_workers
 
     def _review_loans(self, now: float) -> None:
         searching = any(cell.needs.searching for cell in self.searches.active.values())
@@ -235,7 +244,8 @@ class Scheduler:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
         cells, decided = self.searches.news(now)
-        return Report(self.epoch, tuple(self._expired), cells, tuple(decided), all_answers=True)
+        staff = None if self._ledger is None else Staff(self.hosts, len(self._fit()))
+        return Report(self.epoch, tuple(self._expired), cells, tuple(decided), all_answers=True, staff=staff)
 
     def overview(self, now: float) -> Overview:
         present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
@@ -251,6 +261,7 @@ class Scheduler:
             if cell.losses >= SUSPECT_LOSSES and cell.workers
         ]
         listed = [*((s, _doing(s)) for s in present), *((s, "wrong ledger") for s in self._strays.values())]
+        listed += [(seat, "old release") for seat in self._outdated.values()]
         closing = (waiter.record.id for cell in cells for waiter in cell.needs.closing)
         return Overview(
             searching={cell.scope: cell.workers for cell in cells if cell.workers},
@@ -265,13 +276,14 @@ class Scheduler:
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
             delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
-            fit=frozenset(seat.stamp.worker for seat in self._usable() if not seat.trouble),
-            hosts=self.hosts,
+            fit=self._fit(),
         )
 
     def _worker_warnings(self, now: float) -> Iterator[str]:
         if self._strays:
             yield f"{_some(self._strays)} use another ledger and get no work: correct their --replicas"
+        if self._outdated:
+            yield f"{_some(self._outdated)} run an earlier release and get no work: upgrade them"
         troubled: defaultdict[str, list[str]] = defaultdict(list)
         for name, seat in self.seats.items():
             if seat.trouble and now >= seat.stalled_since + timing.OVERDUE_POLL:
@@ -281,7 +293,7 @@ class Scheduler:
 
     def _by_cell(self, delays: dict[str, str]) -> dict[str, str]:
         """Adds the reasons for which the requests of cells are held up."""
-        staffed = any(not seat.trouble for seat in self._usable())
+        staffed = bool(self._fit())
         by_cell = {
             cell.scope: f"a find of {entry.messages:,} messages is being proved, which takes long"
             for cell in self.searches.active.values()
@@ -326,18 +338,31 @@ class Scheduler:
         return self._now - self._unsaved_since < timing.STALL
 
     def _drop_the_absent(self) -> None:
-        self._strays = {name: s for name, s in self._strays.items() if self._now < s.heard + timing.SILENT}
+        self._strays, self._outdated = (
+            {name: seat for name, seat in seats.items() if self._now < seat.heard + timing.SILENT}
+            for seats in (self._strays, self._outdated)
+        )
         for seat in list(self.seats.values()):
             if seat.poll and self._now - seat.heard > timing.SILENT:
                 self.lose(seat.stamp.worker)
             if self._now - seat.heard > timing.LEASE:
-                self._fenced[seat.stamp.worker] = seat.stamp.epoch
-                self._expired.append(self.seats.pop(seat.stamp.worker).stamp)
+                self._fence(seat.stamp)
+                self._expired.append(seat.stamp)
             elif seat.poll and not self._withdrawn.isdisjoint(seat.poll.builds):
                 self._take_work(seat)
 
+    def _fence(self, stamp: Stamp) -> None:
+        """Its next poll tells the worker that it needs a new lease, before it works in vain."""
+        self._fenced[stamp.worker] = max(stamp.epoch, self._fenced.get(stamp.worker, 0))
+        if (seat := self.seats.get(stamp.worker)) and seat.stamp.epoch <= stamp.epoch:
+            self._take_work(seat)
+            del self.seats[stamp.worker]
+
     def _usable(self) -> list[Seat]:
         return [s for s in self.seats.values() if s.poll and self._withdrawn.isdisjoint(s.poll.builds)]
+
+    def _fit(self) -> frozenset[str]:
+        return frozenset(seat.stamp.worker for seat in self._usable() if not seat.trouble)
 
     # Jobs
 

@@ -110,7 +110,13 @@ class Work(Struct, array_like=True, frozen=True):
     finds: tuple[Find, ...] = ()
 
 
-class Poll(Message, frozen=True):
+class OldPoll(Message, frozen=True, tag="Poll"):
+    """The start of a poll of 0.4.0 or earlier. Such a worker gets no work, and `status` names it."""
+
+    stamp: Stamp
+
+
+class Poll(Message, frozen=True, tag="Poll2"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
@@ -141,15 +147,14 @@ class Policy(Struct, array_like=True, frozen=True):
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
-    `workers` is how many there are, which only those of 0.4.0 use. `replica` is the ledger's leader as the
-    coordinator last found it. A coordinator with a new `epoch` has not heard of the worker's finds.
+    `replica` is the ledger's leader as the coordinator last found it. A coordinator with a new `epoch` has
+    not heard of the worker's finds.
     """
 
     number: int
     orders: Orders | None = None
     policy: Policy | None = None
     fenced: bool = False
-    workers: int = 0
     replica: int | None = None
     epoch: int = 0
 
@@ -185,7 +190,6 @@ class Overview(Struct, array_like=True, frozen=True):
     `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
     `delays` says why a job, or the requests of a cell, are held up.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
-    `hosts` is the answer to `CountHosts`, which a standby takes over.
     """
 
     searching: dict[str, int] = {}
@@ -199,7 +203,6 @@ class Overview(Struct, array_like=True, frozen=True):
     warnings: tuple[str, ...] = ()
     delays: dict[str, str] = {}
     fit: frozenset[str] = frozenset()
-    hosts: int = 0
 
 
 class GetOverview(Message, frozen=True):
@@ -220,4 +223,4 @@ class AwaitLead(Message, frozen=True):
     """From a worker to a standby, which answers True as soon as it leads, and False after a while."""
 
 
-ToCoordinator = Hello | Alive | AwaitLead | Poll | BorrowHosts | CountHosts | Publish | GetOverview
+ToCoordinator = Hello | Alive | AwaitLead | Poll | OldPoll | BorrowHosts | CountHosts | Publish | GetOverview

@@ -6,6 +6,7 @@ It decides nothing. The ledger compares the two results, and only it can call th
 import asyncio
 import contextlib
 import signal
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from functools import cache
@@ -42,10 +43,8 @@ RECHECK_SECONDS = 600.0
 """Of CPU time."""
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
-MOST_FILLS = 4
-"""After filling a shard this often with fewer hosts than it could have, a check is handed back."""
-FULL_STRENGTH = 0.9
-"""This share of them will do, since a large cluster always lacks a few."""
+LEAST_FILLS = 4
+"""Hosts that are lent but do not stay are given up after this many fills, if `timing.AWAY` has passed too."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -111,6 +110,14 @@ def evidence_of(
     if verdict.trace is not None:
         verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
     return Evidence(record_of(form.text, verdict, note), None)
+
+
+async def _rest(seconds: float, delay: str) -> None:
+    """It counts as computing, as it does for a check that gets no host at all."""
+    pace.current().progress, until = {"delay": delay}, time.monotonic() + seconds
+    while (step := min(until - time.monotonic(), timing.ASK_AGAIN)) > 0:
+        await asyncio.sleep(step)
+        pace.current().advance(step)
 
 
 class Prover:
@@ -220,7 +227,8 @@ class Prover:
 
         renewing = asyncio.create_task(renew())
         try:
-            fills, pause = 0, RETRY_SECONDS
+            filled_at: list[float] = []
+            pause = RETRY_SECONDS
             while True:
                 verdict = await self._host.check(
                     lambda: list(hosts),
@@ -234,12 +242,18 @@ class Prover:
                 )
                 if verdict.reason is Reason.MEMORY_LIMIT:
                     # That says something of the protocol only if it had all the hosts that it can have.
-                    fills, loan = fills + 1, structs.replace(loan, firm=True)
+                    filled_at.append(time.monotonic())
                     had = min(strengths, default=len(hosts))
-                    if not (more := await self._borrow_more(loan, had, hopeful=fills == 1)):
+                    if len(filled_at) > 2 and had < len(hosts):
+                        short = f"only {had} of {len(hosts)} workers stay in it"
+                        if len(filled_at) >= LEAST_FILLS and filled_at[-1] >= filled_at[2] + timing.AWAY:
+                            return replace(verdict, detail=f"{verdict.detail}, and {short}")
+                        wanted, loan = loan, structs.replace(loan, most=0)  # Others may have their turns.
+                        await _rest(pause, f"it fills its shards, and {short}: can they reach each other?")
+                        loan, pause = wanted, min(2 * pause, LONGEST_RETRY_SECONDS)
+                    loan = structs.replace(loan, firm=True)
+                    if not (more := await self._borrow_more(loan, had, hopeful=len(filled_at) == 1)):
                         return verdict
-                    if fills == MOST_FILLS:
-                        raise Unable(f"it fills its shards, and only {had} of {len(more)} hosts stay in it")
                     hosts[:] = more
                     strengths.clear()
                 elif verdict.reason is Reason.CANCELLED:
@@ -263,21 +277,18 @@ class Prover:
 
     async def _borrow_more(self, loan: BorrowHosts, had: int, hopeful: bool) -> list[str]:
         """Waits for all the cluster's hosts, or if `hopeful` for more than it `had`. None if it had all."""
-        its_pace = pace.current()
+        delay = "it waits for the coordinator"
         while True:
             with contextlib.suppress(Unreachable):
                 most = min(await self._coordinator.call(CountHosts(), int, 2.0), loan.most, MAX_SHARDS)
-                if had >= FULL_STRENGTH * most > 0:
+                if had >= most > 0:
                     return []
                 hosts = await self._ask(loan)
-                if len(hosts) >= FULL_STRENGTH * most > 0 or (hopeful and len(hosts) > had):
-                    its_pace.progress = {}
+                if len(hosts) >= most > 0 or (hopeful and len(hosts) > had):
+                    pace.current().progress = {}
                     return hosts
-                its_pace.progress = {
-                    "delay": f"it needs {most} workers, and some are away or in other checks"
-                }
-            await asyncio.sleep(timing.ASK_AGAIN)
-            its_pace.advance(timing.ASK_AGAIN)  # It counts, as it does for a check that gets no host at all.
+                delay = f"it needs {most} workers, and some are away or in other checks"
+            await _rest(timing.ASK_AGAIN, delay)
 
     async def _ask(self, loan: BorrowHosts) -> list[str]:
         try:

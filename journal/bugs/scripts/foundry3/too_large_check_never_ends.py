@@ -1,7 +1,7 @@
 """A check is too large for the cluster's shards, and one of four workers cannot take part in shards.
 
-Its shard port is closed to the others. The check must end `inconclusive` at the memory limit. With --control
-all four take part.
+Its shard port is closed to the others. The check must end `inconclusive` at the memory limit, once it has
+waited ten minutes for that worker. With --control all four take part.
 """
 
 import socket
@@ -32,7 +32,7 @@ def scenario(home):
     question = {"source": BRACHA, "n": 13, "fault": "byzantine:3", "reduce": "order", "shards": 4}
     api.ok("PUT", "checks/large", question)
     began = time.monotonic()
-    check = api.finish("checks/large", 150)
+    check = api.finish("checks/large", 600 + 150)
     said = (check["verdict"] or {}).get("detail") or api.get("status")["warnings"]
     return check["state"] != "done", f"after {time.monotonic() - began:.0f} s it is {check['state']}: {said}"
 

@@ -1,7 +1,8 @@
 """A sharded check that four workers verify is asked again while it cannot have all four for a moment.
 
 Two of the workers are restarted, and are away for 15 s. With --crowd nothing fails, and two engineers ask for
-such a check at once. With --control the checks come one after the other, with no fault.
+such a check at once. With --coordinator the only coordinator restarts too. With --control the checks come one
+after the other, with no fault.
 """
 
 import sys
@@ -21,12 +22,12 @@ def scenario(home):
     def start(*names):
         for name in names:
             args = "--name", name, "--folder", home.dir / name, "--count", 1, "--listen", "127.0.0.1:0"
-            roles.running[name] = home.spawn("worker", *args, "--shard-memory", 36, log=f"{name}.log")
+            roles.running[name] = home.spawn("worker", *args, "--shard-memory", 22, log=f"{name}.log")
         if not until(lambda: len(ada.get("status")["workers"]) == 4, 30):
             raise RuntimeError("the workers did not join")
 
     def ask(api, name, fault="byzantine:2"):
-        question = {"source": BRACHA, "n": 12, "fault": fault, "reduce": "order", "shards": 4}
+        question = {"source": BRACHA, "n": 13, "fault": fault, "reduce": "order", "shards": 4}
         api.ok("PUT", f"checks/{name}", question)
 
     def verdict(name):
@@ -49,7 +50,10 @@ def scenario(home):
         elif not CONTROL:
             until(lambda: ada.get("checks/again-0")["progress"].get("states"), 10, 0.02)
             roles.kill("c", "d")
-            time.sleep(15)
+            if "--coordinator" in sys.argv:
+                roles.kill("coordinator1")
+                roles.start("coordinator1")
+            time.sleep(30 if "--coordinator" in sys.argv else 15)
             start("c", "d")
     bad = [end for end in map(verdict, names) if end["verdict"] != "verified"]
     said = "".join(f": {end['verdict']} ({end.get('detail')})"[:110] for end in bad[:1])

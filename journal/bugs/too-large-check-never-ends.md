@@ -1,0 +1,16 @@
+# A check that is too large never ended if one worker could not take part in shards
+
+Status: fixed
+
+Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-hosts-is-the-verdict.md), which caused it.
+
+**How it showed.** In [the script](scripts/foundry3/too_large_check_never_ends.py), one of four workers has its shard port closed. A check that filled the other three went from director to director for ever.
+
+**Cause.** A worker that polls counted as a host. A check whose hosts did not stay was handed back, and that never counts against a job.
+
+**Fix.** A host that is lent and does not stay is treated like one that is away. The director keeps the check, says how many hosts stay, and tries again, giving up its loan while it rests. After four fills and ten minutes
+the full shard is the result, which also says how many stayed.
+
+**Cost.** That check takes ten minutes to end, since a cut that will heal looks the same until then. The script's wait grew by as much.
+
+**Test.** `test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away` in [test_proving.py](../../tests/worker/test_proving.py)
