@@ -11,6 +11,7 @@ was restarted with those files exited. Nothing wrong was delivered.
 never moved on, in which epoch 2 is the right thing to write.
 
 **Fix.** None. A controller cannot accept the other line of epochs either: its broadcasts of the true epoch 2 are signed with keys that the new files do
-not name, so new members could not believe them. The manual has the step that puts the folder right.
+not name, so new members could not believe them. Files' times of birth would show that the folder is a copy, but not that it is old. Every
+folder that was moved, checked out or restored whole would then be refused, with nothing to settle it but the engineer's word. The manual has the step that puts the folder right.
 
 **Test.** `tests/fleet/test_rollout.py::test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number`, expected to fail.
