@@ -40,6 +40,7 @@ from rbfoundry.controller.machine.wire import (
     Value,
     encode,
     flow_of,
+    read_value,
 )
 
 _decode_pending = msgspec.msgpack.Decoder(tuple[int, bytes, bool]).decode  # time, payload, and `provisional`
@@ -331,8 +332,10 @@ class Origin:
             # A liar can withhold a payload past the wait for it, but the vouched value has its time.
             liars = (stream.epoch or self._epochs.newest).config.liars
             there = (one for each in stream.instances.values() for one in each.candidates.values())
-            vouched = [max(one.value.time, one.value.highest) for one in there if len(one.witnesses) > liars]
-            self._rise_above(max([stream.latest, *sent, *vouched]))
+            values = [one.value for one in there if len(one.witnesses) > liars]
+            if stream.last and self.stranded.is_signed(stream):  # or else any peer can make that up
+                values.append(read_value(stream.last.value))
+            self._rise_above(max([stream.latest, *sent, *(max(one.time, one.highest) for one in values)]))
         behind = self._earlier_time > max(self._saved_time, self._world.time_ns())
         also_old = behind and not any(stream.floor for stream in own)
         provisional = [

@@ -55,7 +55,7 @@ class Stranded:
         if lacking != self._waits.get(flow, (0, now))[0]:
             self._waits[flow] = lacking, now
         waited = now - self._waits[flow][1]
-        if epoch.ignores_parcels(epoch.config.name) or not all(map(self._is_signed, streams)):
+        if epoch.ignores_parcels(epoch.config.name) or not all(map(self.is_signed, streams)):
             gives_up = waited > self._timing.stall
         else:  # too few peers to be believed may ignore its parcels. But only those can lead past a gap
             is_whole = all(stream.floor <= self._shared[stream] for stream in streams)
@@ -107,13 +107,13 @@ class Stranded:
     def _is_at_risk(self, stream: Stream, closed: int) -> bool:
         """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
         epoch, number = self._epochs.open[0], stream.name.epoch
-        if self._is_signed(stream):  # `recount` lasts until `handover` has seen all of those spread
+        if self.is_signed(stream):  # `recount` lasts until `handover` has seen all of those spread
             return bool(epoch.liars) and self._epochs.seals.recount
         return number < closed or (
             bool(epoch.liars) and not self._epochs.keeps_holders(number or 1, epoch.number)
         )
 
-    def _is_signed(self, stream: Stream) -> bool:
+    def is_signed(self, stream: Stream) -> bool:
         roster = self._epochs.rosters.get(stream.name.epoch)
         return bool(roster and roster.signers)
 
