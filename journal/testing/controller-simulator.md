@@ -48,6 +48,7 @@ Each followed a failing seed, so each needs a second reader.
 | date a removed member's broadcast by when the program read it | A slow disk puts that off. It now goes by when the member logged it, and so also judges members whose program has paused. Changing seed 300010. |
 | count a holder of a broadcast that was sent twice, if it has the one slot and the witnesses had the other | Nobody can vouch for that slot. The witnesses are now counted by slot too. Changing seed 206183. |
 | count a peer as a holder of what it has only just fetched | Its report cannot have arrived, so no member could know. The judge allows 0.2 seconds, and the wait in that peer's uplink. Steady seed 224732. |
+| compare settings by what only a member that is away has | Nobody can have that yet, and the check of sets did not ask it. Both do once it is back. Changing seed 247680. |
 | demand that a blip ends no overlap where n - f is 1 | One member is then a quorum, and cannot tell its blip from f crashes. |
 
 Twice the simulator's own network was at fault: frames overtook each other when a deaf spell was extended, and when a slow uplink was

@@ -126,6 +126,11 @@ class Judge:
     def present(self):
         return [node for node in self.correct if node.name not in self.away]
 
+    @property
+    def _binding(self):
+        """The members whose events the rest must have by now."""
+        return self.present if self.away else self.world.nodes
+
     def program(self, node):
         return self.programs.get(node.name) or self.programs.setdefault(node.name, Program())
 
@@ -384,7 +389,7 @@ class Judge:
     def _owed(self):
         """By id: the origin, the promise, and what binds the group to it."""
         owed = {}
-        nodes = self.present if self.away else self.world.nodes
+        nodes = self._binding
         for node in nodes:
             program = self.program(node)
             for event in program.events[program.binding]:
@@ -441,7 +446,7 @@ class Judge:
         """What a member did before it crashed may have reached its own program alone."""
         bound = {
             (event.id, event.version)
-            for program in self.programs.values()
+            for program in map(self.program, self._binding)
             for event in program.events[program.binding]
         }
         programs = {node.name: self.program(node) for node in self.present}
