@@ -12,10 +12,11 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.records import pack_body, unpack_body
 from rbfoundry.chaos import history as h
-from rbfoundry.chaos.faults import LEDGER_FAULTS
 from rbfoundry.chaos.judge import PROMISES, judge
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
+from rbfoundry.chaos.judge.textbook import RIGHT
+from rbfoundry.chaos.trial import FAULTS
 from tests.chaos.runs import rbfoundry_command, run_chaos
 
 Tamper = Callable[[h.History], None]
@@ -217,6 +218,20 @@ def a_search_cut_short(history: h.History) -> None:
     call.got = replace(call.got, effort=replace(call.got.effort, seconds=call.got.question.seconds / 2))
 
 
+@shows_as(8, "though a textbook protocol fits")
+def a_false_none_found(history: h.History) -> None:
+    call = first_answer(
+        history, lambda r: r.id.startswith("planner") and r.question.budget == 3 * r.question.n**2
+    )
+    change_answer(call, outcome="none-found", protocols=(), searched=api.Effort(30, 30))
+
+
+@shows_as(8, "is known to be verified")
+def a_textbook_protocol_that_fails(history: h.History) -> None:
+    passes = Facts(history).check_verdicts("verified")
+    next(verdict for check, verdict in passes if check.question.source == RIGHT)["verdict"] = "failed"
+
+
 @shows_as(9, "counted")
 def a_stale_read(history: h.History) -> None:
     [call for call in history.of(h.CountCall) if call.got][-1].got -= 100
@@ -237,6 +252,19 @@ def an_inconclusive_verdict_refused_and_yet_kept(history: h.History) -> None:
 @shows_as(11, "is not disputed")
 def a_silent_conflict(history: h.History) -> None:
     history.of(h.Ended)[0].alarms.clear()
+
+
+@shows_as(11, "(live-violation)")
+def a_false_alarm_on_a_key_that_a_writer_also_disputes(history: h.History) -> None:
+    alarms = history.of(h.Ended)[0].alarms
+    alarms.append(replace(next(one for one in alarms if one.kind == "conflict"), kind="live-violation"))
+
+
+@shows_as(11, "no client caused the dispute")
+def a_sound_key_shown_as_disputed(history: h.History) -> None:
+    key = last_answer(history).got.front[0].key
+    call = next(call for call in history.of(h.ShowCall) if call.got and call.key == key)
+    call.got = replace(call.got, standing="disputed")
 
 
 @shows_as(12, "never came back")
@@ -331,6 +359,17 @@ def a_retraction_that_nobody_is_told_of(history: h.History) -> None:
     end.alarms = [replace(alarm, requests=()) for alarm in end.alarms]
 
 
+@shows_as(16, "on a withdrawn build's word")
+def an_answer_that_outlives_its_build(history: h.History) -> None:
+    history.of(h.Withdrawn)[0].requests.append(last_answer(history).got)
+
+
+@shows_as(16, "the withdrawal does not list")
+def a_withdrawal_that_tells_nobody(history: h.History) -> None:
+    (withdrawn,) = history.of(h.Withdrawn)
+    withdrawn.withdrawal = replace(withdrawn.withdrawal, requests=())
+
+
 @shows_as(6, "had ended as")
 def a_protocol_that_leaves_unnamed(history: h.History) -> None:
     change_answer(last_retraction(history), retracted=())
@@ -350,7 +389,7 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     code, report = run_chaos(tmp_path / "run", "--rate", "60", "--workers", "2")
     assert (code, [f for f in report.findings if f.outcome != "held"]) == (0, [])
     files = [tmp_path / "run" / "history.jsonl", tmp_path / "run" / "faults.jsonl"]
-    assert len(h.History.read(files).of(h.Struck)) > len(LEDGER_FAULTS)
+    assert len(h.History.read(files).of(h.Struck)) > len(FAULTS)
 
     assert {promise for promise, _, _ in TAMPERS} == set(range(1, len(PROMISES) + 1))
     for promise, symptom, tamper in TAMPERS:

@@ -6,11 +6,15 @@ the two that are promised.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from random import Random
 
 from rbfoundry.chaos import samples
+from rbfoundry.chaos.history import Recorder
 from rbfoundry.chaos.processes import NotRecovering
-from rbfoundry.chaos.rig import COORDINATORS, REPLICAS
-from rbfoundry.chaos.steps import Steps
+from rbfoundry.chaos.rig import COORDINATORS, REPLICAS, Rig
+from rbfoundry.chaos.steps import Steps, named_faults
+from rbfoundry.chaos.writers import Writer
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import admin as ledger_admin
@@ -19,14 +23,20 @@ FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 STORM_FAULTS, STORM_LENGTH = ("kill", "pause", "cut off", "power loss, torn writes"), 8
 SLOW_SYNC_SECONDS = (0.2, 2.0)
 SLOW_VOTE_SECONDS = (1.3, 2.0)
-REPEATS = 3
-"""Of a fault that has only a moment in which to meet a write."""
+REPEATS, MOST_REPEATS = 3, 12
+"""Of a fault that has only a moment in which to meet a write. It gets more while it is seen to miss."""
 BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 140, 250_000
 """Together they are more than one frame can carry."""
 
 
 class _Faults(Steps):
     """Each public method is a fault. It gets the replicas in a seeded order, the leader first."""
+
+    def __init__(self, rig: Rig, calls: Path, log: Recorder, seed: str, patience: float) -> None:
+        """It has a writer of its own, whose verdicts come at the worst moment and are never sent again."""
+        super().__init__(rig, calls, log, seed, patience)
+        verdicts = samples.Verdicts(Random(f"{seed}/verdicts"), samples.STRIKERS_SIZES)
+        self._writer = Writer("striker", rig.catalog, rig.catalog, log, verdicts, 0)
 
     async def kill(self, order: list[str]) -> None:
         await self._stop("kill", order[: self._random.randint(1, 2)])
@@ -49,8 +59,10 @@ class _Faults(Steps):
         for _ in range(REPEATS):
             await self.recovered()
             order = await self._leader_first()
+            write = await self._aimed_write()
             async with self._rig.network.cut(self._struck("cut off", order[:2]), order[2:]):
-                await self._outage()
+                async with self._owed("three connected replicas had not taken a write"):
+                    await asyncio.gather(write(), self._outage())
                 await self._written(order[2:])
 
     async def followers(self, order: list[str]) -> None:
@@ -85,16 +97,9 @@ class _Faults(Steps):
         self._rig.start(REPLICAS)
 
     async def failed_syncs(self, order: list[str]) -> None:
-        """Syncs fail at some, then at all, and some of those are killed. Later writes meet a power loss.
-
-        A checkpoint may save those writes, but not every time.
-        """
+        """Syncs fail at some, then at all, and some of those are killed. Later writes meet a power loss."""
         await self._fail_syncs(order, self._random.randint(2, 4))
-        for _ in range(REPEATS):
-            await self.recovered()
-            await self._fail_syncs(order, len(order))
-            await self._written()
-            await self._stop("power loss", order)
+        await self._lose_power(order, after_failed_syncs=True)
 
     async def _fail_syncs(self, order: list[str], count: int) -> None:
         failing = self._struck("failed syncs", self._random.sample(order, count))
@@ -121,6 +126,7 @@ class _Faults(Steps):
             async with self._owed("no leader was elected while a voter's disk was slow"):
                 while not (await self._rig.ledger.health()).available:
                     await asyncio.sleep(0.05)
+            await self._aimed_write()  # Its lease is a write, which needs the slow disks too.
 
     async def cut_clients(self, order: list[str]) -> None:
         """The leader keeps its followers alone. The cut holds until a coordinator has saved something."""
@@ -196,11 +202,32 @@ class _Faults(Steps):
         await self._stop("old disk", order[1:2])
 
     async def power_loss(self, order: list[str]) -> None:
-        """Each comes as new verdicts are acknowledged. A checkpoint may save those, but not every time."""
-        for _ in range(REPEATS):
+        await self._lose_power(order, after_failed_syncs=False)
+
+    async def _lose_power(self, order: list[str], *, after_failed_syncs: bool) -> None:
+        """Each loss comes as a verdict is acknowledged. It has missed if a checkpoint may have saved that."""
+        hit = False
+        for turn in range(1, MOST_REPEATS + 1):
             await self.recovered()
+            if after_failed_syncs:
+                await self._fail_syncs(order, len(order))
             await self._written()
+            write = await self._aimed_write()
+            tables = self._tables()
+            async with self._owed("a write had not been taken"):
+                saved = await write()
             await self._stop("power loss", order)
+            hit |= saved and self._tables() <= tables
+            if hit and turn >= REPEATS:
+                return
+
+    def _tables(self) -> set[Path]:
+        """A checkpoint begins a new one."""
+        return {path for name in REPLICAS for path in self._rig.disks[name].folder.glob("state-*/*.sst")}
+
+    async def _aimed_write(self) -> Callable[[], Awaitable[bool]]:
+        async with self._owed("no lease had been given"):
+            return await self._writer.aim()
 
     async def torn_writes(self, order: list[str]) -> None:
         await self._stop("power loss, torn writes", order)
@@ -229,9 +256,7 @@ class _Faults(Steps):
             await self._inflict(self._random.choice(STORM_FAULTS), victims, (0.0, 1.5))
 
 
-LEDGER_FAULTS: dict[str, Callable[[_Faults, list[str]], Awaitable[None]]] = {
-    name.replace("_", "-"): fault for name, fault in vars(_Faults).items() if not name.startswith("_")
-}
+LEDGER_FAULTS: dict[str, Callable[[_Faults, list[str]], Awaitable[None]]] = named_faults(_Faults)
 
 
 class LedgerStriker(_Faults):

@@ -103,6 +103,14 @@ class Restored(Event):
     unknown: list[str]
 
 
+class Withdrawn(Event):
+    """What engineers were shown once a build of the workers had been withdrawn, after the final reading."""
+
+    withdrawal: api.Withdrawal
+    requests: list[api.Request]
+    atlas: api.Atlas
+
+
 class NodeStarted(Event):
     """With `after`, its program has saved the position of the last event that it got."""
 
@@ -255,8 +263,9 @@ class Recorder:
         self._file.close()
 
 
-async def follow_writes(path: Path) -> AsyncIterator[WriteCall]:
-    """Those that end from now on, in a history that another process is writing or is about to begin."""
+async def follow(path: Path, *kinds: type[Call]) -> AsyncIterator[Any]:
+    """Such calls as end from now on, in a history that another process is writing or is about to begin."""
+    starts = tuple(f'{{"type":"{kind.__name__}"'.encode() for kind in kinds)
     while not path.exists():
         await asyncio.sleep(0.05)
     with path.open("rb") as file:
@@ -266,8 +275,8 @@ async def follow_writes(path: Path) -> AsyncIterator[WriteCall]:
             await asyncio.sleep(0.002)
             *whole, begun = (begun + file.read()).split(b"\n")
             for line in whole:
-                if line.startswith(b'{"type":"WriteCall"'):
-                    yield msgspec.json.decode(line, type=WriteCall)
+                if line.startswith(starts):
+                    yield _decode(line)
 
 
 class History:

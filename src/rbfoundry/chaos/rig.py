@@ -8,6 +8,7 @@ from pathlib import Path
 
 from rbfoundry.api import Engineer
 from rbfoundry.chaos.processes import Processes
+from rbfoundry.chaos.writers import connect
 from rbfoundry.client import Client
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
@@ -38,7 +39,8 @@ class Rig(Processes):
         ensure_credentials(self._credentials)
         self.layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
         self.ledger = LedgerClient(self.layout.replicas, Credentials(self._credentials, Role.OPERATOR))
-        token = Tokens(self._credentials).issue(Engineer("rig"))
+        self.catalog = connect(self.layout)
+        token = Tokens(self._credentials).issue(Engineer("rig", operator=True))
         self.client = cleanup.enter_context(
             Client([f"http://{site}" for site in self._sites.values()], token, patience=1)
         )
@@ -78,6 +80,7 @@ async def running(folder: Path, workers: int, images: bool = False) -> AsyncIter
     with contextlib.ExitStack() as cleanup:
         rig = Rig(folder, workers, cleanup, images)
         cleanup.callback(rig.ledger.close)
+        cleanup.callback(rig.catalog.ledger.close)
         try:
             await rig.wire()
             rig.start(rig.everyone)

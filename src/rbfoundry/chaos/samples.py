@@ -12,6 +12,7 @@ import msgspec
 from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
 from rbfoundry.chaos.judge.bounds import cost_of_a_listener
+from rbfoundry.chaos.judge.textbook import RIGHT, WRONG
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
@@ -21,15 +22,6 @@ from rbfoundry.language.theorems import lower_bound
 from rbfoundry.worker.proving import record_of
 
 _NOTE = b""
-_BRACHA = """protocol bracha
-on broadcast: send INIT to all
-on INIT from origin: send ECHO to all
-on ECHO from {echoes} of all: send READY to all
-on READY from f+1 of all: send READY to all
-on READY from {readies} of all: deliver
-"""
-_RIGHT = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f+1")
-_WRONG = _BRACHA.format(echoes="(n+f)/2+1", readies="2*f")
 _SHARDED_SPACES = ((11, "order"), (12, "order"), (8, "placements"))
 """The first two are trees. In the last, most states that reach a shard are duplicates."""
 _SHAPES_IN_A_BURST = 3
@@ -39,6 +31,8 @@ ENDLESS = api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_S
 """It stays open until it is cancelled."""
 DOUBTED = api.Question(7, ("crash:5",), 100)
 """No other question has its fault model."""
+STRIKERS_SIZES = (7, 7)
+"""For verdicts that no writer of the load can have."""
 _SMALLEST_GROUPS = {
     ("byzantine:2",): 7,
     ("crash:3,uniform",): 7,
@@ -116,7 +110,7 @@ def burst(random: Random, size: int) -> list[api.Question]:
 
 
 def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:
-    source = _RIGHT if random.random() < 0.75 else _WRONG
+    source = RIGHT if random.random() < 0.75 else WRONG
     if sharded:
         (n, reduce), shards = random.choice(_SHARDED_SPACES), random.randint(2, 8)
         return api.CheckQuestion(source, n, "byzantine:2", reduce=reduce, shards=shards)
@@ -126,20 +120,20 @@ def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:
 def padded_check(random: Random, size: int) -> api.CheckQuestion:
     """A file of about this size that takes seconds to check, so that many of them queue."""
     return api.CheckQuestion(
-        f"{_RIGHT}# {random.randbytes(size // 2).hex()}\n", 13, "byzantine:2", reduce="order"
+        f"{RIGHT}# {random.randbytes(size // 2).hex()}\n", 13, "byzantine:2", reduce="order"
     )
 
 
 class Verdicts:
     """True verdicts on random protocols, so that audits pass them. No key comes twice."""
 
-    def __init__(self, random: Random) -> None:
-        self._random = random
+    def __init__(self, random: Random, sizes: tuple[int, int] = (4, 6)) -> None:
+        self._random, self._sizes = random, sizes
         self._keys: set[str] = set()
 
     def new(self, build: str, outcome: str | None = None) -> VerdictRecord:
         while True:
-            model = Model(self._random.randint(4, 6), 0, self._random.randint(1, 2), True)
+            model = Model(self._random.randint(*self._sizes), 0, self._random.randint(1, 2), True)
             form = canonical(parse(self._text(model.n), model))
             if (key := form.key(model)) in self._keys:
                 continue

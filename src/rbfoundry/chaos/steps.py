@@ -6,11 +6,11 @@ import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from random import Random
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
-from rbfoundry.chaos.history import Recorder, Struck, follow_writes
+from rbfoundry.chaos.history import Recorder, Struck, WriteCall, follow
 from rbfoundry.chaos.processes import NotRecovering
 from rbfoundry.chaos.rig import REPLICAS, Rig
 from rbfoundry.chaos.writers import BUILD
@@ -24,6 +24,11 @@ ENTRIES = 40
 """How far the log must grow before a fault goes on, so that there is always something new to lose."""
 
 Answer = TypeVar("Answer")
+
+
+def named_faults(faults: type) -> dict[str, Any]:
+    """Its public methods, as `--only` names them."""
+    return {name.replace("_", "-"): fault for name, fault in vars(faults).items() if not name.startswith("_")}
 
 
 class Steps:
@@ -73,7 +78,7 @@ class Steps:
                 await asyncio.sleep(0.05)
 
     async def _acknowledged(self) -> None:
-        async for write in follow_writes(self._calls):
+        async for write in follow(self._calls, WriteCall):
             if write.got == Receipt() and write.verdicts[0].build == BUILD:
                 return
 

@@ -8,16 +8,20 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from rbfoundry.chaos import rig as rigs
-from rbfoundry.chaos.faults import LedgerStriker
+from rbfoundry.chaos.faults import LEDGER_FAULTS, LedgerStriker
 from rbfoundry.chaos.history import Mark, Recorder, Restored, Stuck
 from rbfoundry.chaos.logs import bugs_in
+from rbfoundry.chaos.partial_cuts import PARTIAL_CUTS, CutStriker
 from rbfoundry.chaos.processes import NotRecovering
 from rbfoundry.chaos.record import Load, read_ledger, send_again
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
 from rbfoundry.chaos.role_faults import RoleStriker
+from rbfoundry.chaos.withdrawal import Withdrawer
 from rbfoundry.chaos.writers import connect
 from rbfoundry.core.errors import InputError
 from rbfoundry.replica.admin import restore
+
+FAULTS = (*LEDGER_FAULTS, *PARTIAL_CUTS)
 
 
 class RecorderFailed(Exception):
@@ -43,12 +47,17 @@ async def run_trial(
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
-            await _keep_survivors(rig)
+            if _keep_survivors(rig):
+                try:
+                    await Withdrawer(rig, calls, log, f"{load.seed}/withdrawal", load.patience).withdraw()
+                except NotRecovering as error:
+                    log.add(Stuck(str(error)))
             for backup, since, until in rig.backups:
                 try:
                     await asyncio.wait_for(_restore_and_read(rig, backup, since, until, log), load.patience)
                 except (InputError, TimeoutError) as error:
                     log.add(Stuck(f"{backup.name} could not be restored: {error!r}"))
+            await rig.kill(rig.everyone)
             for name in rig.everyone:
                 for bug in sorted(bugs_in(rig.log(name))):
                     log.add(Stuck(f"{name} logged {bug}"))
@@ -65,22 +74,29 @@ async def _strike(
             striker = RoleStriker(rig, calls, log, f"{load.seed}/{role[0]}", load.patience)
             tasks.create_task(striker.harass(role, enough))
         for _ in range(rounds):
-            await ledger.strike(faults)
+            await ledger.strike([name for name in faults if name in LEDGER_FAULTS])
         enough.set()
+    cuts = CutStriker(rig, calls, log, f"{load.seed}/cuts", load.patience)
+    for _ in range(rounds):
+        await cuts.strike([name for name in faults if name in PARTIAL_CUTS])
     await striker.restart_learner()
     await ledger.destroy_two()
 
 
-async def _keep_survivors(rig: Rig) -> None:
+def _keep_survivors(rig: Rig) -> bool:
     """With two replicas destroyed, each of the other three disks must serve as a backup.
 
     Only a leader answers clients, so nothing else would show a follower whose state has gone its own way.
+    Returns whether the run got that far.
     """
     since, survivors = time.monotonic(), [name for name in REPLICAS if rig.disks[name].folder.exists()]
-    await rig.kill(rig.everyone)
-    for name in survivors if len(survivors) == len(REPLICAS) - 2 else ():
-        copy = shutil.copytree(rig.disks[name].folder, rig.folder / f"survivor-{name}")
-        rig.backups.append((copy, since, time.monotonic()))
+    if len(survivors) != len(REPLICAS) - 2:
+        return False
+    with rig.paused(survivors):
+        for name in survivors:
+            copy = shutil.copytree(rig.disks[name].folder, rig.folder / f"survivor-{name}")
+            rig.backups.append((copy, since, time.monotonic()))
+    return True
 
 
 async def _restore_and_read(rig: Rig, backup: Path, since: float, until: float, log: Recorder) -> None:

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import threading
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from random import Random
 
 from rbfoundry import api
@@ -31,8 +31,9 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Unreachable
 
+BUILD_PREFIX = "chaos-"
 BUILD, SECOND_BUILD, FAULTY_BUILD, DOUBTING_BUILD, WITHDRAWN_BUILD = (
-    f"chaos-{name}" for name in ("first", "second", "faulty", "doubting", "withdrawn")
+    BUILD_PREFIX + name for name in ("first", "second", "faulty", "doubting", "withdrawn")
 )
 BATCH = 4
 REPEATED_BATCH = 400
@@ -92,6 +93,12 @@ class Writer:
             if self._random.random() < 0.005 and time.monotonic() - began < DISPUTING_SECONDS:
                 await self._contradict()
             await asyncio.sleep(due - time.monotonic())
+
+    async def aim(self) -> Callable[[], Awaitable[bool]]:
+        """Take a lease and make a verdict. What this returns sends it, and says whether the lease held."""
+        record = self._verdicts.new(BUILD)
+        await self._join(new_life=True)
+        return lambda: self._save([record])
 
     async def _join(self, *, new_life: bool) -> None:
         life = f"life-{len(self._stamps)}" if new_life else self._stamps[-1].life

@@ -36,7 +36,7 @@ PROMISES = {
     "13. Nobody is served beyond their token or certificate": jobs.outsiders_are_refused,
     "14. Answers and the atlas claim nothing false": claims.claims_are_true,
     "15. No answer is dearer than what the ledger held": costs.none_is_dearer,
-    "16. A disputed protocol leaves every answer": retractions.disputed_protocols_leave,
+    "16. A disputed or withdrawn protocol leaves every answer": retractions.disputed_protocols_leave,
 }
 
 

@@ -5,6 +5,7 @@ from functools import reduce as fold
 from itertools import pairwise
 
 from rbfoundry import api
+from rbfoundry.chaos.judge import textbook
 from rbfoundry.chaos.judge.claims import meets_the_bounds
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
@@ -21,7 +22,9 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
         finding.demand(problem is None, f"request {name} is {request.state}, but {problem}")
     for done in facts.checks.values():
         asked, got = done.question, done.verdict or {}
-        calm = _calm(asked.source, Model.parse(asked.n, asked.fault), asked.reduce)
+        model = Model.parse(asked.n, asked.fault)
+        known, calm = textbook.outcome(asked.source, model), _calm(asked.source, model, asked.reduce)
+        finding.demand(known in (None, got["verdict"]), f"check {done.id} is known to be {known}")
         same = got["verdict"] == calm.outcome and (calm.outcome != "verified" or got["states"] == calm.states)
         if same and calm.accounts and calm.outcome == "verified":
             seen = _stored(Accounts.from_json(got["accounts"])) == _stored(calm.accounts)
@@ -57,6 +60,8 @@ def _problem(request: api.Request, answer: api.Answer) -> str | None:
         return "the recorder asks for the first protocol only where one is easy to find"
     if answer.outcome == "none-found" and question.seconds is None and not answer.searched.cpu_seconds:
         return "nothing was found, and nothing was searched"
+    if answer.outcome == "none-found" and question.seconds is None and textbook.fits(question):
+        return "nothing was found, though a textbook protocol fits"
     optimal = meets_the_bounds(answer.protocols, question.models(), question.budget, question.max_steps)
     if not optimal and request.effort.seconds < (question.seconds or 0):
         return f"it had only {request.effort.seconds:.2f} s of its search"

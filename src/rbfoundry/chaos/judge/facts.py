@@ -35,6 +35,13 @@ def shown_in(request: api.Request) -> list[api.Found]:
     return [*request.front, *in_answer(request.answer), *filter(None, [request.cheaper])]
 
 
+def as_written(request: api.Request) -> tuple[object, ...]:
+    """What a restore or a withdrawal keeps of a closed request, whose protocols it names as retracted."""
+    keys = {found.key for found in in_answer(request.answer)}
+    keys |= set(request.answer.retracted if request.answer else ())
+    return request.question, request.state, request.finished, request.effort, request.failures, keys
+
+
 class Highest:
     """The highest value that had been seen by any given time."""
 

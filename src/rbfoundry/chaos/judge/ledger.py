@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 
-from rbfoundry import api
 from rbfoundry.chaos.history import (
     CountCall,
     JoinCall,
@@ -13,7 +12,7 @@ from rbfoundry.chaos.history import (
     ShowCall,
     StatusCall,
 )
-from rbfoundry.chaos.judge.facts import Facts, Highest, in_answer, shown_in
+from rbfoundry.chaos.judge.facts import Facts, Highest, as_written, shown_in
 from rbfoundry.chaos.judge.findings import Finding
 
 
@@ -117,15 +116,8 @@ def _backup_is_whole(facts: Facts, finding: Finding, backup: Restored) -> None:
     for request in backup.requests:
         finding.demand(not shown_in(request), f"request {request.id} is served unproved after a restore")
         if request.id in closed:
-            same = _as_written(request) == _as_written(facts.answered[request.id])
+            same = as_written(request) == as_written(facts.answered[request.id])
             finding.demand(same, f"request {request.id} was restored with another answer")
-
-
-def _as_written(request: api.Request) -> tuple[object, ...]:
-    """What a restore keeps of a closed request. Its protocols are named as retracted until proved again."""
-    keys = {found.key for found in in_answer(request.answer)}
-    keys |= set(request.answer.retracted if request.answer else ())
-    return request.question, request.state, request.finished, request.effort, request.failures, keys
 
 
 def reads_are_fresh(facts: Facts, finding: Finding) -> None:
@@ -205,6 +197,9 @@ def conflicts_are_disputed(facts: Facts, finding: Finding) -> None:
     decided = {(mark.key, mark.outcome) for mark in facts.saved_at if mark.outcome != "inconclusive"}
     outcomes = Counter(key for key, _ in decided)
     conflicts = {key for key, count in outcomes.items() if count > 1}
+    for call in facts.history.of(ShowCall):
+        if call.got and call.got.standing == "disputed":
+            finding.demand(call.key in facts.contradicted, f"no client caused the dispute of {call.key[:16]}")
     finding.rests_on(len(conflicts), "conflicts")
     finding.rests_on(facts.end is not None, "final readings")
     if facts.end is None:
@@ -216,5 +211,7 @@ def conflicts_are_disputed(facts: Facts, finding: Finding) -> None:
         disputed = report and report.standing == "disputed" and key in alarmed and key not in standing
         finding.demand(disputed, f"{key[:16]} has two outcomes, and is not disputed with an alarm")
     for alarm in facts.end.alarms:
-        caused = alarm.key in facts.contradicted or (alarm.kind == "withdrawal" and facts.withdrawals)
+        # The writers' false failures conflict and fail audits. They cannot spoil a re-check or a live run.
+        caused = alarm.kind in ("conflict", "audit") and alarm.key in facts.contradicted
+        caused |= alarm.kind == "withdrawal" and bool(facts.withdrawals)
         finding.demand(caused, f"no client caused alarm {alarm.number} ({alarm.kind}): {alarm.message}")

@@ -1,10 +1,6 @@
-"""The promises about verdicts themselves: accounts, traces, re-checks and live runs.
-
-Everything that reached an engineer is examined. Of the rest of the ledger, a fixed sample is.
-"""
+"""The promises about verdicts themselves: accounts, traces, re-checks and live runs. None is left out."""
 
 from collections.abc import Iterator
-from random import Random
 from typing import Any
 
 from rbfoundry.catalog.records import unpack_body
@@ -18,27 +14,20 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck import recheck
 
-MOST_EXAMINED = 10_000
-MOST_RECHECKED = 500
-
 _Claim = tuple[str, Model, dict[str, Any]]
 
 
-def _claims(facts: Facts, outcome: str, most: int) -> Iterator[_Claim]:
+def _claims(facts: Facts, outcome: str) -> Iterator[_Claim]:
     """Verdicts with this outcome, each with the text and the model that it speaks of."""
     for check, verdict in facts.check_verdicts(outcome):
         yield check.question.source, Model.parse(check.question.n, check.question.fault), verdict
-    handed = {proof.key for shown in facts.handed_out().values() for _, proof in shown}
-    records = [one.record for one in facts.stored if one.record.outcome == outcome]
-    Random(0).shuffle(records)
-    for index, record in enumerate(records):
-        if index < most or record.key in handed:
-            yield record.source, record.model, unpack_body(record.body)
+    for record in (one.record for one in facts.stored if one.record.outcome == outcome):
+        yield record.source, record.model, unpack_body(record.body)
 
 
 def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
     """Demand that each verdict is of its own text, and that its evidence bears it out. Returns how many."""
-    claims = list(_claims(facts, outcome, MOST_EXAMINED))
+    claims = list(_claims(facts, outcome))
     for source, model, body in claims:
         try:
             verdict, protocol = Verdict.from_json(body), parse(source, model)
@@ -82,8 +71,7 @@ def traces_replay(facts: Facts, finding: Finding) -> None:
 
 def rechecks_agree(facts: Facts, finding: Finding) -> None:
     costs = {
-        (source, model, body["messages"], body["steps"])
-        for source, model, body in _claims(facts, "verified", MOST_RECHECKED)
+        (source, model, body["messages"], body["steps"]) for source, model, body in _claims(facts, "verified")
     }
     handed = facts.handed_out()
     costs |= {

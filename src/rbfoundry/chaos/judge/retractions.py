@@ -1,7 +1,7 @@
-"""The promise that a disputed protocol leaves every answer for good, and that nothing else does."""
+"""The promise that a disputed or withdrawn protocol leaves every answer, and that nothing else does."""
 
-from rbfoundry.chaos.history import AtlasCall, RequestCall
-from rbfoundry.chaos.judge.facts import Facts, in_answer, shown_in
+from rbfoundry.chaos.history import AtlasCall, RequestCall, Withdrawn
+from rbfoundry.chaos.judge.facts import Facts, as_written, in_answer, shown_in
 from rbfoundry.chaos.judge.findings import Finding
 
 
@@ -35,3 +35,21 @@ def disputed_protocols_leave(facts: Facts, finding: Finding) -> None:
             told = listed is None or (key, request.id) in listed
             finding.demand(told, f"no alarm says that request {request.id} was given {key[:16]}")
     finding.rests_on(len(retracted), "readings of a retracted answer", 5)
+    for withdrawn in facts.history.of(Withdrawn):
+        _all_have_left(facts, finding, withdrawn)
+
+
+def _all_have_left(facts: Facts, finding: Finding, withdrawn: Withdrawn) -> None:
+    """Every proof of the run rests on that build, and no worker has another."""
+    after, told = {request.id: request for request in withdrawn.requests}, withdrawn.withdrawal.requests
+    for before in facts.end.requests if facts.end else ():
+        name, now = before.id, after.get(before.id)
+        finding.demand(not (now and shown_in(now)), f"request {name} is served on a withdrawn build's word")
+        same = now and (not before.closed or as_written(now) == as_written(before))
+        finding.demand(same, f"the withdrawal changed more of request {name} than it calls retracted")
+        given = before.answer and before.answer.protocols
+        finding.demand(name in told or not given, f"the withdrawal does not list request {name}")
+    finding.demand(
+        not any(cell.front for cell in withdrawn.atlas.cells), "the atlas shows a withdrawn build's proofs"
+    )
+    finding.rests_on(len(told), "answers that lost their build", 0)

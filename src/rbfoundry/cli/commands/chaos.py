@@ -6,9 +6,8 @@ import click
 import uvloop
 
 from rbfoundry.chaos import record as recording
-from rbfoundry.chaos.faults import LEDGER_FAULTS
 from rbfoundry.chaos.record import Load
-from rbfoundry.chaos.trial import RecorderFailed, run_trial
+from rbfoundry.chaos.trial import FAULTS, RecorderFailed, run_trial
 from rbfoundry.cli import chaos_controllers
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
@@ -20,7 +19,10 @@ from rbfoundry.net.layout import Layout
 @click.group(invoke_without_command=True, commands=chaos_controllers.COMMANDS)
 @trial_options
 @click.option(
-    "--only", metavar="FAULT", multiple=True, help="Of the ledger's faults, this one. May be repeated."
+    "--only",
+    metavar="FAULT",
+    multiple=True,
+    help="Of the ledger's faults and the partial cuts, this one. May be repeated.",
 )
 @click.option("--workers", type=click.IntRange(2, 64), default=3, show_default=True)
 def command(
@@ -38,9 +40,9 @@ def command(
     """
     if click.get_current_context().invoked_subcommand is not None:
         return
-    if unknown := [name for name in only if name not in LEDGER_FAULTS]:
-        raise InputError(f"--only is {unknown[0]!r}: expected one of {', '.join(LEDGER_FAULTS)}")
-    faults = only or list(LEDGER_FAULTS)
+    if unknown := [name for name in only if name not in FAULTS]:
+        raise InputError(f"--only is {unknown[0]!r}: expected one of {', '.join(FAULTS)}")
+    faults = only or FAULTS
     try:
         run_and_report(lambda place: run_trial(place, load, workers, faults, rounds, images), folder, as_json)
     except RecorderFailed as error:
