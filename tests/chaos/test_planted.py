@@ -5,7 +5,11 @@ from typing import NamedTuple
 
 import pytest
 
-from tests.chaos.runs import breaches, planted, run_chaos
+from rbfoundry.chaos.history import History
+from rbfoundry.chaos.judge import PROMISES
+from rbfoundry.chaos.judge.facts import Facts
+from rbfoundry.chaos.judge.findings import Finding
+from tests.chaos.runs import breaches, planted, run_until
 
 
 class Bug(NamedTuple):
@@ -15,6 +19,10 @@ class Bug(NamedTuple):
     fault: str
     promise: int
     symptom: str
+
+    def shows_in(self, history: History) -> bool:
+        list(PROMISES.values())[self.promise - 1](Facts(history), finding := Finding(""))
+        return any(self.symptom in breach for breach in finding.breaches)
 
 
 BUGS = {
@@ -65,6 +73,6 @@ BUGS = {
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     bug = BUGS[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, source=source)
+    code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report

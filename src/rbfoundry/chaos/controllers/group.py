@@ -99,7 +99,8 @@ class Group(Processes):
     async def listen(self) -> None:
         while True:
             for program in self.programs.values():
-                program.listen()
+                if program.pipe:
+                    program.listen()
             await asyncio.sleep(TICK_SECONDS)
 
     def _files(self, name: str) -> list[Path]:

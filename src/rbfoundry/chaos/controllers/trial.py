@@ -1,8 +1,8 @@
 """The faults of a group of controllers, and one whole run of them.
 
-Any number may be killed, paused or cut off. At most f lose their disks at once, and only in a group that has
-caught up with what was accepted before. Last, as many members as the model allows are taken over, and attack
-while the others are struck.
+The group first grows to its size. Any number may then be killed, paused or cut off. At most f lose their
+disks at once, and only in a group that has caught up with what was accepted before. Last, as many members as
+the model allows are taken over, and attack while the others are struck.
 """
 
 import asyncio
@@ -52,9 +52,9 @@ async def run_group(
         share = max(round(load.rate * rounds * _MIB_PER_LINE_A_SECOND), 8)
         group = Group(folder, protocol, model, history, cleanup, images, share * (model.liars + 2))
         await group.wire()
-        group.make_epoch()
+        group.make_epoch(without=group.names[-1])
         try:
-            group.start(group.names)
+            group.start(group.names[:-1])
             await _Striker(group, history, model, load).run(rounds)
         finally:
             await group.kill(group.names)
@@ -72,6 +72,7 @@ class _Striker:
             listening = tasks.create_task(self._group.listen())
             feeding = tasks.create_task(self._group.feed(self._load.rate))
             try:
+                await self._grow()
                 for _ in range(rounds):
                     for fault in self._random.sample(faults, len(faults)):
                         await self._caught_up()
@@ -160,6 +161,26 @@ class _Striker:
         for name in names:
             self._group.reload(name)
             await asyncio.sleep(seconds / len(names))
+
+    async def _grow(self) -> None:
+        """The group began a member short, under another model and protocol.
+
+        That member's first start comes before, among or after the others' reloads.
+        """
+        group, random = self._group, Random(f"{self._load.seed}/growth")
+        *founders, newcomer = group.names
+        programs = [group.programs[name] for name in founders]
+        await self._until(
+            "the first members accepted no lines", lambda: all(len(p.accepted) > 10 for p in programs)
+        )
+        self._history.add(Struck("grow", [newcomer]))
+        group.make_epoch()
+        random.shuffle(founders)
+        early = random.choice([0, random.randrange(len(founders)), len(founders)])
+        await self._reload(founders[:early], random.uniform(0.0, 2.0))
+        group.start([newcomer])
+        await self._until(f"{newcomer} did not start", lambda: bool(group.programs[newcomer].health))
+        await self._reload(founders[early:], random.uniform(0.0, 2.0))
 
     async def _shrink_and_grow(self, fault: str) -> None:
         """A member is removed, under another model and protocol. Then all is put back, and it starts first.
