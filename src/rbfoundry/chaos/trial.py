@@ -47,6 +47,7 @@ async def run_trial(
             recorder.terminate()
             if await asyncio.to_thread(recorder.wait):
                 raise RecorderFailed(f"the recorder failed: see {rig.log(rigs.RECORDER)}")
+            await rig.kill([rigs.RECORDER])  # Its end is no crash.
             if _keep_survivors(rig):
                 try:
                     await Withdrawer(rig, calls, log, f"{load.seed}/withdrawal", load.patience).withdraw()

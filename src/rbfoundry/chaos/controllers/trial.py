@@ -163,24 +163,32 @@ class _Striker:
             await asyncio.sleep(seconds / len(names))
 
     async def _grow(self) -> None:
-        """The group began a member short, under another model and protocol.
+        """The group began a member short, under another model and protocol. Mostly that member starts first.
 
-        That member's first start comes before, among or after the others' reloads.
+        After each step the change stands still, until new lines have passed among the old members.
         """
         group, random = self._group, Random(f"{self._load.seed}/growth")
         *founders, newcomer = group.names
         programs = [group.programs[name] for name in founders]
-        await self._until(
-            "the first members accepted no lines", lambda: all(len(p.accepted) > 10 for p in programs)
-        )
+        await self._new_lines_pass(programs, "before the group grew")
         self._history.add(Struck("grow", [newcomer]))
         group.make_epoch()
-        random.shuffle(founders)
-        early = random.choice([0, random.randrange(len(founders)), len(founders)])
-        await self._reload(founders[:early], random.uniform(0.0, 2.0))
-        group.start([newcomer])
-        await self._until(f"{newcomer} did not start", lambda: bool(group.programs[newcomer].health))
-        await self._reload(founders[early:], random.uniform(0.0, 2.0))
+        steps = random.sample(founders, len(founders))
+        steps.insert(random.choice([0, random.randrange(len(group.names))]), newcomer)
+        for name in steps:
+            if name == newcomer:
+                group.start([name])
+                await self._until(f"{name} did not start", lambda: bool(group.programs[newcomer].health))
+            else:
+                group.reload(name)
+            await asyncio.sleep(QUIET_SECONDS)
+            await self._new_lines_pass(programs, f"once {name} had the files of the larger group")
+
+    async def _new_lines_pass(self, programs: list[Program], when: str) -> None:
+        upcoming = {f"{program.name}/{program.given}" for program in programs}
+        await self._until(
+            f"not all had {sorted(upcoming)}, {when}", lambda: all(upcoming <= p.got for p in programs)
+        )
 
     async def _shrink_and_grow(self, fault: str) -> None:
         """A member is removed, under another model and protocol. Then all is put back, and it starts first.
