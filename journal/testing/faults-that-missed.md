@@ -62,7 +62,7 @@ patience. A test must not rest on the memory of what it tests, so it now looks i
 **Resizing under several models.** A new node may always deliver on the word of f+1 out of 2f+1 old ones: one of those is correct, so all correct old nodes deliver, and then f+1 correct ones tell it.
 That costs 2f+1 messages and one step, under any set of models, and the judge now demands it wherever the cheaper construction does not apply.
 
-The withdrawal of the workers' real build is still not in a run. They would get no more work.
+The workers' real build is withdrawn only [at the end of a run](chaos-partial-cuts.md), since they then get no more work.
 
 ## Less code
 

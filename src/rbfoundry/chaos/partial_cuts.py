@@ -39,15 +39,20 @@ class _Cuts(Steps):
             await self._work_ends(f"the workers were cut off from {active}")
 
     async def _work_ends(self, cut: str) -> None:
-        """Wait until clients have seen the end of all that was open during an outage, or sent in it."""
+        """Wait until clients have seen the end of all that was open during an outage, or sent in it.
+
+        The load goes on, perhaps on one worker. So the patience starts again whenever one of those jobs ends.
+        """
         until = time.monotonic() + self._random.uniform(*OUTAGE_SECONDS)
         met: set[str] = set()
         ended: set[str] = set()
         try:
-            async with asyncio.timeout(self._patience):
+            async with asyncio.timeout(self._patience) as patience:
                 async for call in follow(self._calls, RequestCall, CheckCall, AuditCall):
                     gathering = call.started < until or len(met) < JOBS
                     if call.error.startswith("NotFound") or (call.got and call.got.closed):
+                        if call.id in met - ended:
+                            patience.reschedule(asyncio.get_running_loop().time() + self._patience)
                         ended.add(call.id)
                     elif call.got and gathering:
                         met.add(call.id)
@@ -55,7 +60,7 @@ class _Cuts(Steps):
                         return
         except TimeoutError:
             left = ", ".join(sorted(met - ended)) or "the clients' submitting"
-            raise NotRecovering(f"after {self._patience:g} s {left} had not ended, while {cut}") from None
+            raise NotRecovering(f"{left} stayed open for {self._patience:g} s more, while {cut}") from None
 
 
 PARTIAL_CUTS: dict[str, Callable[[_Cuts, str, list[str]], Awaitable[None]]] = named_faults(_Cuts)

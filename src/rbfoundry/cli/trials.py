@@ -84,7 +84,7 @@ def run_and_report(
     place = made_folder(folder or Path(tempfile.mkdtemp(prefix="rbfoundry-chaos-")))
     if any(place.iterdir()):
         raise InputError(f"{place} is not empty: expected a new folder, because its disks will be destroyed")
-    click.echo(f"Recording in {place}. A round of all the faults takes a minute or two.", err=True)
+    click.echo(f"Recording in {place}. A round of all the faults takes a few minutes.", err=True)
     report_on(uvloop.run(trial(place)), as_json)
     if folder is None:
         shutil.rmtree(place)
