@@ -81,6 +81,6 @@ class CutStriker(_Cuts):
                     status = await asyncio.to_thread(self._rig.client.status)
                     states = {one.state: one.name for one in status.coordinators}
                     heard = {w.name.rpartition("-")[0] for w in status.workers if w.silent_seconds < 2}
-                    if states.keys() == {"active", "standby"} and heard == set(self._rig.workers):
+                    if states.keys() == {"active", "standby"} and heard >= set(self._rig.workers):
                         return states["active"]
                 await asyncio.sleep(0.1)
