@@ -32,6 +32,9 @@ The first six rows are this `chaos` on the code of 0.4.0, with `--patience` 75 s
 
 These three plants are not among the tests, since each costs a whole run. Altered histories check the same lines of the judge.
 
+The present code held under the three cuts on seeds 0, 51, 52, 53 and 61. `chaos controllers` held with the growth as it now is on seeds 9111 to 9116, 9121 and 9122,
+with 2 to 10 members under `byzantine:1`, `byzantine:2`, `crash:1`, `crash:2` and `crash:3,uniform`.
+
 ## The planted bugs
 
 **They were caught partly by chance.** A cut or a power loss had to meet some writer's verdict. Now the striker has a writer of its own. It sends a verdict into the
