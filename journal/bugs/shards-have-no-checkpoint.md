@@ -8,8 +8,26 @@ Rank 2. Found by a reading of the project's own records.
 
 **Cause.** A state is held once, in memory. Only the states that led to a lost range can make it again.
 
-**Fix.** None was built. It needs consistent checkpoints of every shard on disk, with their books, on the trusted path. The check gives no wrong answer, and ends once it has
-the peace for one pass. The other ways to lose progress [are fixed](director-loss-restarts.md).
+**What was tried.** [A trial](scripts/jobs/checkpoint_trial.py) adds checkpoints to the production machines in the simulator. Each shard copies each of its ranges by itself, with no common cut. A range that
+begins a tenure loads its copy, and settles with all the others as if they had changed hands. That needs no new message. Its disk is free, instant and shared by all workers.
+
+| Trial | Result |
+|---|---|
+| Thin borders, all workers restarted at 80% | 1.03 expansions a state, against 1.82 without copies |
+| Thick borders, the same | 1.80 with and without |
+| 200 storms, which loaded 21,875 ranges | All ended as one process does |
+| A wrong protocol, with true copies | Failed in 20 of 20 |
+| The same, with copies that have lost their frontier | Failed or unbalanced in 20 of 20 |
+| The same, with copies altered to say that all their states were expanded | **The shards passed it in 14 of 20** |
+
+**Why it was not kept.**
+
+- The accounts cannot test a loaded range. Today each `expanded` tally is made by the kernel as it expands, in the process that reports it. With copies, a pass also rests on files in the workers' folders and on the code that writes them.
+  A checksum would stop rot, and the re-checker would still have to agree. But only expanding the states again shows that a copy is true, and that is all the work that it saves.
+- It does nothing for thick borders, where faults can keep a check from ending. Those need one cut across all shards, which rests on files in the same way. That was not built.
+- It would write up to `--shard-memory` for each worker again and again, under `up` onto the ledger's disk, where a lack of room stops every job.
+
+The check gives no wrong answer, and ends once it has the peace for one pass. The other ways to lose progress [are fixed](director-loss-restarts.md).
 
 **Tests.**
 

@@ -1,8 +1,7 @@
 """A trial of checkpoints for sharded checks, on the production machines in the simulator.
 
-Run it from the project's root, with that on PYTHONPATH. Each shard saves each of its ranges by itself. A range that
-begins a tenure loads its last copy, and settles with all the others as if they had changed hands. The disk is the
-best that there could be: free, instant, and shared by all workers.
+Run it from the project's root, with that on PYTHONPATH. It takes about three minutes.
+../../shards-have-no-checkpoint.md has the design and the results.
 """
 
 import copy
@@ -12,6 +11,7 @@ import numpy as np
 
 from rbfoundry.check._native import ffi
 from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.job import open_space
 from testbed.known import source
 from testbed.shard.simulator import World
 from testbed.shard.spaces import GRAPH, RARE, TREE, job_of, key_of
@@ -30,7 +30,11 @@ class Copy:
     fields: dict
 
 
-def saving(disk, every, spoil=lambda saved: None):
+def true_copy(saved):
+    pass
+
+
+def saving(disk, every, spoil=true_copy):
     class Saving(Holding):
         expanded = slices = loaded = 0
 
@@ -100,10 +104,10 @@ def storms():
                 world = weather(job, seed)
                 world.holding_class = holding = saving({}, 2)
                 restart_all(world, 20 + 5 * seed)
-                if job in RARE.values():
-                    assert world.run().outcome == "failed"
-                else:
+                if job not in RARE.values():
                     assert_like_one_process(world)
+                elif world.run().outcome != "failed":
+                    raise RuntimeError(f"seed {seed} missed the violation")
                 loaded += holding.loaded
     return loaded
 
@@ -116,7 +120,7 @@ def lose_frontier(saved):
 def call_finished(saved):
     lose_frontier(saved)
     saved.books.expanded = saved.books.stored
-    saved.fields["_noticed"] = len(saved.states) // WIDTH
+    saved.fields["_noticed"] = len(saved.states) // open_space(RARE["tree"]).width
 
 
 def outcomes(spoil):
@@ -130,11 +134,11 @@ def outcomes(spoil):
 
 
 if __name__ == "__main__":
-    from rbfoundry.shard.job import open_space
-    WIDTH = open_space(RARE["tree"]).width
     for name, key in ("thin", key_of(LARGER, regions=256)), ("thick", b""):
         without, with_copies = work_with_one_restart(key, 0), work_with_one_restart(key, 20)
-        print(f"{name} borders: {without} expansions a state without copies, and {with_copies} with", flush=True)
+        print(
+            f"{name} borders: {without} expansions a state without copies, and {with_copies} with", flush=True
+        )
     print(f"200 storms ended as one process does, with {storms()} ranges loaded", flush=True)
-    for spoil in lambda saved: None, lose_frontier, call_finished:
+    for spoil in true_copy, lose_frontier, call_finished:
         print(f"a wrong protocol, {spoil.__name__}: {outcomes(spoil)}")
