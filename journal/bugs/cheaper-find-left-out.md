@@ -12,9 +12,12 @@ Rank 2. Found by a reading of the project's own records.
 **Fix.** A request waits for the end of the proof of each find that fits and that its search had in time, with the re-check, for as long as that proof stays on one worker.
 Past 10 s its `delay` says so. A request that a new coordinator inherits counts as having searched.
 
+The minute after which a proof moves to shards is of CPU time. It was first by the clock, so a busy machine, or the low priority of a proof that nobody awaited yet, could
+send a small proof to shards and so out of the answer.
+
 **What was tried.** We first waited for sharded proofs too. A default request for n=32 under `byzantine:7,crash:4` then had no answer after ten minutes on three workers. Its
 find's space was swept at 48 states a second with a frontier of 11,000, so no limit on memory would have ended it. A request that never ends is worse than a
-dearer answer, so a proof that moves to shards keeps the allowance. It goes on after the answer, and shows as `cheaper` if it passes. The same holds for a resized text that needs shards.
+dearer answer, so a proof that moves to shards keeps the allowance. It goes on after the answer, and shows as `cheaper` if it passes. The same holds for a resized text that needs shards. A wait for hosts counts towards that allowance, since the checks ahead may last for hours.
 In one search each of 14 shapes, finds needed shards only at n=22 and n=32.
 
 **Cost.** A request can wait for up to a minute of checking and ten of re-checking for each such find. `--first` does not. The usual wait is unchanged: in three alternating runs of
@@ -23,4 +26,5 @@ In one search each of 14 shapes, finds needed shards only at n=22 and n=32.
 **Tests.**
 
 - `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_neither_a_wait_for_the_processor_nor_a_long_recheck_moves_a_check_to_shards` in [test_proving.py](../../tests/worker/test_proving.py)
 - `test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail

@@ -11,6 +11,6 @@ Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-ho
 **Fix.** A host that is lent and does not stay is treated like one that is away. The director keeps the check, says how many hosts stay, and tries again, giving up its loan while it rests. After four fills and ten minutes
 the full shard is the result, which also says how many stayed.
 
-**Cost.** That check takes ten minutes to end, since a cut that will heal looks the same until then. The script's wait grew by as much.
+**Cost.** That check takes ten minutes to end, since a cut that will heal looks the same until then. The script's wait grew by as much, and the check ended after 664 s.
 
 **Test.** `test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away` in [test_proving.py](../../tests/worker/test_proving.py)

@@ -57,8 +57,30 @@ def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monke
     assert outcome(Shards(), max_states=2) == "inconclusive"
 
 
+def after_computing(work):
+    def slowly(*arguments, **options):
+        until = time.process_time() + 1
+        while time.process_time() < until:
+            pass
+        return work(*arguments, **options)
+
+    return slowly
+
+
+def test_neither_a_wait_for_the_processor_nor_a_long_recheck_moves_a_check_to_shards(monkeypatch):
+    def starved(*arguments, seconds, **options):
+        time.sleep(1)
+        return check(*arguments, seconds=seconds and seconds - 1, **options)
+
+    monkeypatch.setattr(proving, "LOCAL_SECONDS", 0.5)
+    monkeypatch.setattr(proving, "check", starved)
+    monkeypatch.setattr(proving, "recheck", after_computing(proving.recheck))
+    assert outcome(Shards(Reason.LOST)) == "verified"
+
+
 def test_a_check_moves_to_shards_when_it_has_lasted_long(monkeypatch):
-    monkeypatch.setattr(proving, "LOCAL_SECONDS", -1)
+    monkeypatch.setattr(proving, "LOCAL_SECONDS", 0.05)
+    monkeypatch.setattr(proving, "check", after_computing(check))
     with pytest.raises(Unable, match="shards"):
         outcome(Shards(Reason.LOST))
     assert outcome(Shards(Reason.LOST), local=True) == "verified"

@@ -111,6 +111,11 @@ class Offload:
         return msgspec.msgpack.decode(result, type=kind)
 
 
+def lift_cpu_limit() -> None:
+    """In a child, for the part of its work that its `cpu_seconds` are not meant for."""
+    signal.setitimer(signal.ITIMER_PROF, 0)
+
+
 def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: float | None) -> tuple[int, int]:
     """Returns the child's process id, and the pipe on which its answer comes."""
     reading, writing = os.pipe()

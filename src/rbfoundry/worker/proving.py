@@ -32,13 +32,13 @@ from rbfoundry.shard.director import MAX_SHARDS
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
-from rbfoundry.worker.offload import ChildFailed, Offload, Unable
+from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable, lift_cpu_limit
 from rbfoundry.worker.shards.host import PROGRESS_SECONDS, ShardHost
 
 LOCAL_STATES = 4_000_000
 LOCAL_BYTES = 512 << 20
 LOCAL_SECONDS = 60.0
-"""A check that passes any of these limits moves to shards."""
+"""A check that passes any of these limits moves to shards. The last is of CPU time."""
 RECHECK_SECONDS = 600.0
 """Of CPU time."""
 QUICK_SECONDS = 0.05
@@ -157,10 +157,15 @@ class Prover:
 
         def locally() -> Evidence:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
-            protocol, seconds = parse(source, model), None if local else LOCAL_SECONDS
             verdict = check(
-                protocol, model, reduce=reduce, max_states=most, seconds=seconds, max_bytes=LOCAL_BYTES
+                parse(source, model),
+                model,
+                reduce=reduce,
+                max_states=most,
+                seconds=None,
+                max_bytes=LOCAL_BYTES,
             )
+            lift_cpu_limit()
             if local and verdict.detail == NO_MEMORY:
                 raise Unable(NO_MEMORY)
             if local and verdict.reason is Reason.ERROR:
@@ -174,11 +179,11 @@ class Prover:
             return BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject)
 
         if shards is None:
-            here = self.offload.in_child("check", locally, Evidence, nice)
+            here = self.offload.in_child("check", locally, Evidence, nice, None if local else LOCAL_SECONDS)
             if evidence := await (here if local else self._unless_on_shards(here, loan)):
                 reason = evidence.verdict.result().reason
                 capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
-                if local or not (capped or reason in (Reason.MEMORY_LIMIT, Reason.TIME_LIMIT)):
+                if local or not (capped or reason is Reason.MEMORY_LIMIT):
                     return evidence
         with pace.current().delegated():
             verdict = await self._on_shards(parse(source, model), model, reduce, max_states, loan())
@@ -191,7 +196,7 @@ class Prover:
     async def _unless_on_shards(
         self, here: Awaitable[Evidence], loan: Callable[[], BorrowHosts]
     ) -> Evidence | None:
-        """None if an earlier try has moved the check to shards, which would not wait for this to end."""
+        """None if its time is up, or an earlier try has moved it to shards, which would not wait for this."""
         checking = asyncio.ensure_future(here)
 
         async def await_shards() -> None:
@@ -204,6 +209,8 @@ class Prover:
         try:
             await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             return checking.result() if checking.done() else None
+        except OutOfTime:
+            return None
         finally:
             checking.cancel()
             seeking.cancel()
