@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -13,10 +14,11 @@ from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
 from rbfoundry.catalog.verdicts.admission import problem_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
+from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
 from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
-from rbfoundry.search.goal import Goal
+from rbfoundry.search.goal import Goal, Harvest
 from rbfoundry.search.referee import Referee
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
@@ -151,16 +153,29 @@ async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monk
     assert largest * len(record.body) < session.BATCH_BYTES
 
 
-UNBOUNDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each search samples afresh")
-
-
-@pytest.mark.parametrize("seconds", [3600, pytest.param(4, marks=UNBOUNDED)])
-def test_a_day_of_searching_on_500_workers_saves_under_five_gigabytes(seconds):
+@pytest.mark.parametrize(("workers", "seconds"), [(500, 3600), (500, 4), (2000, 3600)])
+def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers, seconds):
+    """Every would-be answer fails, and the worker sees each second of search as one slice."""
     model, failure = Model(7, liars=1), evidence("wrong-init-from-anyone").verdict
-    verdict, protocol = failure.result(), parse(failure.source, model)
-    referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
-    for _ in range(seconds):
-        referee.clock += 1
-        referee.refutation(protocol)
+    verdict, form = failure.result(), canonical(parse(failure.source, model))
+    now, saved = 0, []
+    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=lambda: now))
+    own = session_on(Ledger())
+    own.writers = workers
+    for now in range(2 * 86_400):
+        if now % seconds == 0:
+            referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
+        referee.clock, referee.is_sampling, referee.harvest = referee.clock + 1, own.wants_failures, Harvest()
+        referee._verdicts(form, 1)
+        saved += own.add([failure] * len(referee.harvest.checked)) * (now >= 86_400)
     size = session.RECORD_BYTES + len(failure.source) + len(failure.body)
-    assert 1e8 < 500 * 86_400 / seconds * len(referee.harvest.checked) * size < 5e9
+    assert 1e8 < workers * len(saved) * size < 5e9
+    assert not own.tally["dropped"]
+
+
+@pytest.mark.parametrize("wanted", [True, False])
+def test_a_search_samples_failures_only_while_its_worker_has_an_allowance(wanted):
+    own = session_on(Ledger())
+    own.add([evidence("wrong-init-from-anyone").verdict] * (0 if wanted else 2000))
+    search = CellSearch(SearchOrder(1, "byzantine:1/05", 1, 0, Advice()), own, Offload(), lambda: None)
+    assert search._advised()._referee.is_sampling == wanted

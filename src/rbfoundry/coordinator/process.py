@@ -306,7 +306,8 @@ class Coordinator:
         seat.answered = time.monotonic()
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = seat.orders if _has_news(seat, poll) else None
-        return m.Polled(seat.number, orders, policy, False, self.catalog.ledger.leader, scheduler.epoch)
+        workers, replica = len(scheduler.seats), self.catalog.ledger.leader
+        return m.Polled(seat.number, orders, policy, False, workers, replica, scheduler.epoch)
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest

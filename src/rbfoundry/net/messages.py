@@ -147,14 +147,15 @@ class Policy(Struct, array_like=True, frozen=True):
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
-    `replica` is the ledger's leader as the coordinator last found it. A coordinator with a new `epoch` has
-    not heard of the worker's finds.
+    `workers` is how many there are, and `replica` the ledger's leader as the coordinator last found it. A
+    coordinator with a new `epoch` has not heard of the worker's finds.
     """
 
     number: int
     orders: Orders | None = None
     policy: Policy | None = None
     fenced: bool = False
+    workers: int = 0
     replica: int | None = None
     epoch: int = 0
 

@@ -49,6 +49,7 @@ class Referee:
         self._goal, self._check, self._random = goal, check, random
         self.front, self.harvest = Front(goal), Harvest()
         self.clock = 0.0
+        self.is_sampling = True
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
@@ -135,7 +136,11 @@ class Referee:
             verdicts.append(
                 self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
             )
-            if verdicts[-1].outcome is Outcome.FAILED and self.clock >= self._failure_due:
+            if (
+                verdicts[-1].outcome is Outcome.FAILED
+                and self.is_sampling
+                and self.clock >= self._failure_due
+            ):
                 self._save(form, verdicts[-1])
             if verdicts[-1].outcome is not Outcome.VERIFIED:
                 break

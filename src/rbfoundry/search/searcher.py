@@ -130,6 +130,10 @@ class Searcher:
         """Withdraw a text that was handed over but not confirmed, so that it bars no other."""
         self._referee.reject(source)
 
+    def sample_failures(self, wanted: bool) -> None:
+        """Whether harvests are to have any. The search itself goes the same way."""
+        self._referee.is_sampling = wanted
+
     def run(self, seconds: float) -> Harvest:
         """Search for about `seconds`, and at least one step. Returns at once on a new answer."""
         harvest = self._referee.harvest = Harvest()

@@ -109,6 +109,7 @@ class CellSearch:
             )
         elif policy.digest != old_policy.digest and policy.weights:
             self._searcher.set_weights(policy.weights)
+        self._searcher.sample_failures(self._session.wants_failures)
         if advice is not earlier:
             if advice.targets != earlier.targets:
                 self._searcher.aim(advice.targets)

@@ -23,8 +23,13 @@ from rbfoundry.worker import pace
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
 BATCH_BYTES = 512 << 10
+CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 50_000, 50
+"""The most failures that all searches together sample, before compression, which is 4.3 GB a day. A worker
+has an equal share, but no more than one of this many."""
+BURST_BYTES = 512 << 10
+"""What a worker may sample ahead of that rate."""
 BACKLOG_BYTES = 64 << 20
-"""The most that waits for a ledger that is away or full. One search takes over ten days to make as much."""
+"""The most that waits for a ledger that is away or full. One long search takes ten days to make as much."""
 RECORD_BYTES = 200
 """A verdict's size beside its text, body and note."""
 
@@ -41,6 +46,9 @@ class Session:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
         self.overruns: Counter[str] = Counter()
         """By key, the live runs that used up their time here. Each doubles that of the next."""
+        self.writers = 1
+        """How many workers share the ledger."""
+        self._allowance, self._allowed_at = float(BURST_BYTES), time.monotonic()
         self._unsaved: deque[VerdictRecord] = deque()
         self._unsaved_bytes = 0
         self._asked_at: list[float] = []
@@ -54,6 +62,10 @@ class Session:
         That outlasts the job, until the ledger answers something.
         """
         return time.monotonic() - min([self._unanswered_since, *self._asked_at]) > timing.OVERDUE_POLL
+
+    @property
+    def wants_failures(self) -> bool:
+        return self._allowance > 0
 
     async def write(self, command: Write) -> Receipt:
         return await self._timed(self._submit(command))
@@ -80,7 +92,10 @@ class Session:
             self._doubting.clear()
 
     def add(self, verdicts: Sequence[VerdictRecord]) -> list[VerdictRecord]:
-        """Returns those that will be saved."""
+        """Returns those that will be saved. Call it after each slice of search, even with none."""
+        then, self._allowed_at = self._allowed_at, time.monotonic()
+        earned = (self._allowed_at - then) * CLUSTER_BYTES_A_SECOND / max(self.writers, FEWEST_SHARES)
+        self._allowance = min(self._allowance + earned, BURST_BYTES) - sum(map(_size, verdicts))
         kept = []
         for verdict in verdicts:
             if self._unsaved_bytes + _size(verdict) <= BACKLOG_BYTES:
