@@ -47,6 +47,8 @@ READ_SECONDS = 0.01
 # Snapshots
 TRANSFER_SECONDS = 30.0
 """How long a borrower waits for a snapshot to be made, or for the next piece of it."""
+REPLACED_SECONDS = 1.0
+"""How long it waits instead, once another replica leads."""
 IDLE_LOAN_SECONDS = 60.0
 """How long a lender keeps a snapshot that nobody reads."""
 

@@ -25,12 +25,11 @@ from rbfoundry.ledger.health import (
 from rbfoundry.ledger.state import LAST_APPLIED, Command
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import restore as restoring
-from rbfoundry.ledger.timing import TRANSFER_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.replica.snapshots import download
+from rbfoundry.net.transport import Refused, Unreachable
+from rbfoundry.replica.snapshots import Borrower
 from rbfoundry.system.durable import new_folder
 
 PATIENCE_SECONDS = 30.0
@@ -161,18 +160,18 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
         lender = max(lenders, key=lambda replica: replica.number == health.leader).number
         try:
             with new_folder(destination) as draft:
-                return await _copy(client.channels[lender - 1], saved, draft)
+                return await _copy(Borrower(client.channels[lender - 1]), saved, draft)
         except OSError as error:
             raise InputError(f"{destination}: cannot write the backup ({error})") from error
         except (Unreachable, Refused, DiskUnusable) as error:
             problems[lender] = str(error)
 
 
-async def _copy(channel: Channel, saved: int, folder: Path) -> int:
-    loan: wire.Loan = await channel.call(wire.Borrow(saved, FORMAT_VERSION), wire.Loan, TRANSFER_SECONDS)
+async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
+    loan = await borrower.borrow(saved)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False), home=layout.NOWHERE)
     layout.state_folder(folder, label).mkdir()
-    await download(channel, loan, layout.state_folder(folder, label))
+    await borrower.download(loan, layout.state_folder(folder, label))
     layout.write_floor(folder, loan.position.op)
     layout.write_label(folder, label)
     return await asyncio.to_thread(restoring.verify, folder)

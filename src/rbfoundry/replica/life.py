@@ -34,13 +34,12 @@ from rbfoundry.ledger.timing import (
     SILENT_SECONDS,
     STALLED_TICKS,
     TICK_SECONDS,
-    TRANSFER_SECONDS,
 )
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.replica.snapshots import Lender, download
+from rbfoundry.replica.snapshots import Borrower, Lender
 from rbfoundry.system.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
@@ -367,15 +366,15 @@ class Life:
 
     async def _fetch_snapshot(self, source: int) -> None:
         # A connection of its own keeps heartbeats from queueing behind the files.
-        channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA)
+        channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
+        borrower = Borrower(channel, lambda: self.machine.snapshot_source not in (None, source))
         try:
-            borrow = wire.Borrow(self._service.state.applied.op + (not self.machine.diverged), FORMAT_VERSION)
-            loan: wire.Loan = await channel.call(borrow, wire.Loan, TRANSFER_SECONDS)
+            loan = await borrower.borrow(self._service.state.applied.op + (not self.machine.diverged))
             folder = self._volume.incoming_folder()
             await self._wait_for_room(sum(loan.files.values()))
             self._downloading = True
             try:
-                await download(channel, loan, folder)
+                await borrower.download(loan, folder)
             finally:
                 self._downloading = False
             table = RocksTable(folder)

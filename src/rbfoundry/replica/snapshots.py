@@ -7,15 +7,18 @@ import asyncio
 import os
 import shutil
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Any
 
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import Identity, Position
 from rbfoundry.ledger.storage.volume import Volume
-from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, TRANSFER_SECONDS
-from rbfoundry.net.ledger_wire import Fetch, Loan
-from rbfoundry.net.transport import Channel, Refused
+from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TRANSFER_SECONDS
+from rbfoundry.net.ledger_wire import Borrow, Fetch, Loan
+from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.durable import sync_path
 
@@ -78,15 +81,43 @@ def _chunk(path: Path, offset: int) -> bytes:
         return file.read(CHUNK_BYTES)
 
 
-async def download(channel: Channel, loan: Loan, folder: Path) -> None:
-    """Copy a loan's files into `folder` and sync them. Raises Unreachable or Refused."""
-    for name, size in loan.files.items():
-        with (folder / name).open("wb") as file:
-            for offset in range(0, size, CHUNK_BYTES):
-                chunk: bytes = await channel.call(Fetch(loan.name, name, offset), bytes, TRANSFER_SECONDS)
-                await asyncio.to_thread(file.write, chunk)
-            if file.tell() != size:
-                raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
-            file.flush()
-            await asyncio.to_thread(os.fsync, file.fileno())
-    await asyncio.to_thread(sync_path, folder)
+class Borrower:
+    """Its calls raise Unreachable or Refused.
+
+    `is_replaced` says whether another replica should lend by now. The copy still goes on while pieces come,
+    or a large one would never end under leaders that change often.
+    """
+
+    def __init__(self, channel: Channel, is_replaced: Callable[[], bool] = lambda: False) -> None:
+        self._channel = channel
+        self._is_replaced = is_replaced
+
+    async def borrow(self, through: int) -> Loan:
+        loan: Loan = await self._call(Borrow(through, FORMAT_VERSION), Loan)
+        return loan
+
+    async def download(self, loan: Loan, folder: Path) -> None:
+        """Copy a loan's files into `folder` and sync them."""
+        for name, size in loan.files.items():
+            with (folder / name).open("wb") as file:
+                for offset in range(0, size, CHUNK_BYTES):
+                    chunk: bytes = await self._call(Fetch(loan.name, name, offset), bytes)
+                    await asyncio.to_thread(file.write, chunk)
+                if file.tell() != size:
+                    raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
+                file.flush()
+                await asyncio.to_thread(os.fsync, file.fileno())
+        await asyncio.to_thread(sync_path, folder)
+
+    async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
+        calling = asyncio.create_task(self._channel.call(request, reply_type, TRANSFER_SECONDS))
+        try:
+            while True:
+                await asyncio.wait([calling], timeout=REPLACED_SECONDS)
+                if calling.done():
+                    return calling.result()
+                if self._is_replaced():
+                    raise Unreachable("it is silent, and another replica leads now")
+        finally:
+            if not calling.cancel():
+                calling.exception()  # If the caller was cancelled, asyncio need not report it.
