@@ -1,4 +1,4 @@
-"""Check the ledger's Promela model under Spin. Each of BOUNDS is campaigns,restarts,outages."""
+"""Check the ledger's model under Spin. Each of BOUNDS is campaigns,restarts,outages[,invites,resumes]."""
 
 import sys
 import time

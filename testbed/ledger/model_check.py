@@ -16,6 +16,7 @@ class Bounds(NamedTuple):
     restarts: int
     outages: int
     invites: int = 0
+    resumes: int = 0
 
 
 def check_model(bounds: Bounds, plant: str | None = None, memory_mb: int = 2000) -> Result:

@@ -5,14 +5,15 @@
  *
  * A vote, a report, an entry or an acknowledgement is one step of its sender, and stays usable for ever, even after
  * the sender has restarted. That covers loss, delay, duplication and partitions. Timers are left out: anyone may
- * stand at any time, and a leader may stop at any time, as a caretaker does. A life that resumes after a disk error has
- * its view and its synced log, so here it is one that took no step for a while. A spoiled disk may come back with any
- * lower view and any log written by then, or empty.
+ * stand at any time, and a leader may stop at any time. A caretaker's hand-over is made of those steps, and
+ * FORBID_HAND_OVER shows that the model reaches it. A spoiled disk may come back with any lower view and any log written
+ * by then, or empty. After a disk error it may also hold a later view or log, written but not yet spoken of.
  *
  * No rule names a replica, so after each step the replicas are renumbered in order of their state, and states that
  * differ only in their numbering are mostly met once.
  *
- * Checked: no view has two leaders, and the leader of every later view holds every saved entry.
+ * Checked: no view has two leaders, and the leader of every later view holds every saved entry. A new era may use a view
+ * again only if none of its disks holds that view's entry.
  * Each PLANT_ macro breaks one rule.
  */
 
@@ -26,7 +27,10 @@
 #define OUTAGES 0       /* restarts of all five, with up to two disks spoiled, or attestations */
 #endif
 #ifndef INVITES
-#define INVITES 0       /* whether an attestation may spare further disks */
+#define INVITES 0       /* whether an attestation may name further disks, current or old */
+#endif
+#ifndef RESUMES
+#define RESUMES 0       /* whether a restart may be a disk error, after which the life tries to go on */
 #endif
 
 #ifdef PLANT_THREE_BAD_DISKS
@@ -61,6 +65,22 @@
 #define INVITED DOUBTFUL
 #endif
 
+#ifdef PLANT_ATTEST_ANY_THREE
+#define LATER(a, b) false
+#else
+#define LATER(a, b) (ballot[log[a]] > ballot[log[b]])
+#endif
+#ifdef PLANT_RESUME_IN_AN_OLD_VIEW
+#define KEEPS_VIEW(r) true
+#else
+#define KEEPS_VIEW(r) (view[r] >= promised)
+#endif
+#ifdef PLANT_RESUME_WITH_A_SHORT_LOG
+#define KEEPS_LOG(r) true
+#else
+#define KEEPS_LOG(r) (synced == 0 || HAS(holds[log[r]], synced))
+#endif
+
 #define DOUBTFUL 0
 #define CATCHING_UP 1
 #define RECOVERED 2
@@ -91,6 +111,7 @@ byte parent[CAMPAIGNS + 1];
 byte holds[CAMPAIGNS + 1];      /* the entries in this log, as a set */
 byte counted[CAMPAIGNS + 1];    /* votes, then confirmations, then acknowledgements */
 byte loyal[CAMPAIGNS + 1];      /* voters still in the life that voted */
+byte fenced;                    /* the campaigns of earlier eras, as a set */
 
 byte campaigns = 1, restarts, outages;
 hidden byte i, j, spare;
@@ -98,16 +119,18 @@ hidden int rank[5], spare_rank;
 
 #define NEEDED(c) (cold[c] -> COLD_VOTES : 3)
 #define SAVED(c) (phase[c] == WON && SIZE(counted[c]) >= ACKS)
+#define LEADS(c) (phase[c] == WON && !HAS(fenced, c))
 #define OPEN(c) (phase[c] == VOTING || phase[c] == CONFIRMING)
-#define FOLLOWS(r, c) (phase[c] == WON && standing[r] != DOUBTFUL && view[r] <= ballot[c])
+#define FOLLOWS(r, c) (LEADS(c) && standing[r] != DOUBTFUL && view[r] <= ballot[c])
 #ifdef PLANT_VOTE_FOR_ANY_LOG
 #define AS_LATE(c, r) true
 #else
 #define AS_LATE(c, r) (ballot[parent[c]] >= ballot[log[r]])
 #endif
 
-#define KEPT_AS_LATE(k, r) (HAS(kept, k) && ballot[log[k]] >= ballot[log[r]])
-#define MAY_INVITE(r) (KEPT_AS_LATE(0, r) || KEPT_AS_LATE(1, r) || KEPT_AS_LATE(2, r) || KEPT_AS_LATE(3, r) || KEPT_AS_LATE(4, r))
+#define OUTRANKS(r, k) (HAS(kept, k) && LATER(r, k))
+#define RANKS_LAST(r) (HAS(kept, r) && !(OUTRANKS(r, 0) || OUTRANKS(r, 1) || OUTRANKS(r, 2) || OUTRANKS(r, 3) || OUTRANKS(r, 4)))
+#define ON_A_DISK(c) HAS(holds[log[0]] | holds[log[1]] | holds[log[2]] | holds[log[3]] | holds[log[4]], c)
 
 #define SWAP(a, b) spare = a; a = b; b = spare
 #define SWAP_MEMBERS(set) set = set ^ ((HAS(set, j) ^ HAS(set, j - 1)) * (BIT(j) | BIT(j - 1)))
@@ -148,8 +171,11 @@ inline renumber() {
 inline check_promises() {
     for (i : 1 .. CAMPAIGNS) {
         for (j : 1 .. CAMPAIGNS) {
-            assert(!(i != j && phase[i] == WON && phase[j] == WON && ballot[i] == ballot[j]));
-            assert(!(SAVED(i) && phase[j] == WON && ballot[j] > ballot[i] && !HAS(holds[j], i)))
+            assert(!(i != j && phase[i] == WON && LEADS(j) && ballot[i] == ballot[j] && (LEADS(i) || ON_A_DISK(i))));
+            assert(!(SAVED(i) && LEADS(j) && (ballot[j] > ballot[i] || !LEADS(i)) && !HAS(holds[j], i)));
+#ifdef FORBID_HAND_OVER
+            assert(!(i > 1 && SAVED(i) && SAVED(j) && parent[j] == i))
+#endif
         }
     }
     skip
@@ -184,16 +210,33 @@ inline restart(r) {
 #endif
 }
 
+inline any_log(r) {
+    log[r] = 0;
+    do :: log[r] < CAMPAIGNS -> log[r]++ :: break od;
+    if :: phase[log[r]] != WON || ballot[log[r]] > view[r] -> log[r] = 0 :: else fi
+}
+
 inline maybe_spoil(r) {
     if
     :: SIZE(bad | BIT(r)) <= BAD_DISKS ->
         bad = bad | BIT(r);
         do :: view[r] > 1 -> view[r]-- :: break od;
-        log[r] = 0;
-        do :: log[r] < CAMPAIGNS -> log[r]++ :: break od;
-        if :: phase[log[r]] != WON || ballot[log[r]] > view[r] -> log[r] = 0 :: else fi
+        any_log(r)
     :: skip
     fi
+}
+
+/* A life that goes on forgets its campaign. It forgets its vote too, but its confirmation may be on its way. */
+inline disk_error(r) {
+    promised = view[r]; synced = log[r];
+    view[r] = 1;
+    do :: view[r] < CAMPAIGNS -> view[r]++ :: break od;
+    any_log(r);
+    if
+    :: KEEPS_VIEW(r) && KEEPS_LOG(r) -> abandon_campaigns(r)
+    :: else -> bad = bad | BIT(r); restart(r)
+    fi;
+    promised = 0; synced = 0
 }
 
 inline vote_and_replicate(r, c) {
@@ -255,6 +298,7 @@ inline hear_report(r, other) {
 }
 
 active [5] proctype Replica() {
+    byte promised, synced;
 end:
     do
     :: atomic {
@@ -279,6 +323,8 @@ end:
             counted[campaigns] = BIT(_pid); loyal[campaigns] = BIT(_pid)
         :: /* restart */
             restarts < RESTARTS -> restarts++; restart(_pid); maybe_spoil(_pid)
+        :: RESUMES && restarts < RESTARTS && standing[_pid] == RECOVERED && SIZE(bad | BIT(_pid)) <= BAD_DISKS ->
+            restarts++; disk_error(_pid)
         fi;
         d_step { renumber() }
     }
@@ -286,7 +332,7 @@ end:
 }
 
 active proctype World() {
-    byte r, kept;
+    byte r, kept, named;
     d_step { phase[1] = WON; ballot[1] = 1; holds[1] = BIT(1) }
 end:
     do
@@ -296,9 +342,13 @@ end:
             outages < OUTAGES -> outages++;
             for (r : 0 .. 4) { restart(r); maybe_spoil(r) }
             r = 0
-        :: /* an operator attests three disks; each other is invited, or is fenced and comes back empty */
+        :: /* an operator names three current disks, and perhaps others; those not named are fenced and come back empty */
             outages < OUTAGES -> outages++;
             for (r : 0 .. 4) { maybe_spoil(r) }
+#if INVITES
+            kept = 31;
+            for (r : 0 .. 4) { if :: SIZE(kept & ~BIT(r) & ~bad) >= 3 -> kept = kept & ~BIT(r) :: skip fi }
+#else
             for (r : 0 .. 4) {
                 if
                 :: TRUSTED(r) && SIZE(kept) < 3 -> kept = kept | BIT(r)
@@ -306,15 +356,30 @@ end:
                 fi
             }
             for (r : 0 .. 4) { kept = kept | (TRUSTED(r) && SIZE(kept) < 3 -> BIT(r) : 0) }
-            for (r : 0 .. 4) {
-                restart(r);
-                if
-                :: HAS(kept, r) -> standing[r] = RECOVERED
-                :: INVITES && !HAS(kept, r) && MAY_INVITE(r) -> standing[r] = INVITED
-                :: !HAS(kept, r) -> view[r] = 1; log[r] = 0
-                fi
+#endif
+            named = kept;
+            do      /* the three latest logs are attested, and the others invited */
+            :: SIZE(kept) <= 3 -> break
+            :: SIZE(kept) > 3 && RANKS_LAST(0) -> kept = kept & ~BIT(0)
+            :: SIZE(kept) > 3 && RANKS_LAST(1) -> kept = kept & ~BIT(1)
+            :: SIZE(kept) > 3 && RANKS_LAST(2) -> kept = kept & ~BIT(2)
+            :: SIZE(kept) > 3 && RANKS_LAST(3) -> kept = kept & ~BIT(3)
+            :: SIZE(kept) > 3 && RANKS_LAST(4) -> kept = kept & ~BIT(4)
+            od;
+            skip;
+            /* Three current disks are safe even without this fence, so the runs without invitations leave it out. */
+            d_step {
+                for (r : 1 .. CAMPAIGNS) { fenced = fenced | (INVITES && phase[r] == WON -> BIT(r) : 0) }
+                for (r : 0 .. 4) {
+                    restart(r);
+                    if
+                    :: HAS(kept, r) -> standing[r] = RECOVERED
+                    :: HAS(named & ~kept, r) -> standing[r] = INVITED
+                    :: else -> view[r] = 1; log[r] = 0
+                    fi
+                }
+                bad = 31 & ~kept; kept = 0; named = 0; r = 0
             }
-            bad = 31 & ~kept; kept = 0; r = 0
         fi;
         d_step { renumber() }
     }
