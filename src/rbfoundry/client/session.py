@@ -119,7 +119,7 @@ class Session:
                     continue
                 self._may_be_a_slip = False
                 if reply.status == 500:  # a bug, which trying again would only repeat
-                    raise api.Unavailable(f"{where}: {_reason(reply)}")
+                    raise api.Unavailable(f"{where}: {_explained(call, reply)}")
                 if reply.status > 500 or reply.status == 408:
                     causes[where], is_in_doubt = _reason(reply), True
                     continue
@@ -128,7 +128,7 @@ class Session:
                     overloaded = _reason(reply)
                     continue
                 if reply.status >= 300:
-                    raise _ERRORS.get(reply.status, InputError)(_reason(reply))
+                    raise _ERRORS.get(reply.status, InputError)(_explained(call, reply))
                 try:
                     return read(reply)
                 except msgspec.DecodeError as error:
@@ -227,6 +227,19 @@ def _with_scheme(endpoint: Endpoint, has_authority: bool) -> Endpoint:
     if endpoint.scheme == "http" and not local:
         raise InputError(f"{endpoint} would send your token over the network in clear: use https://")
     return endpoint._replace(scheme=endpoint.scheme or ("http" if local and not has_authority else "https"))
+
+
+def _explained(call: Call, reply: Reply) -> str:
+    """An earlier release does not know that it is one. Its words for a failure name no release."""
+    reason, upgrade = _reason(reply), 'Its operator can follow "Upgrading" in docs/recovery.md'
+    if reason == "the coordinator hit a bug; its log has the details":
+        return (
+            "the cluster runs release 0.4.0 or earlier, and failed on this call. Release 0.3.0 does so on "
+            f"any token that a later one made: use a token from the cluster's own release. {upgrade}"
+        )
+    if reason == f"{call.method} {call.target.partition('?')[0]}: Not Found":
+        return f"{reason}. The cluster runs an earlier release, which lacks this call. {upgrade}"
+    return reason
 
 
 def _reason(reply: Reply) -> str:

@@ -8,6 +8,7 @@ import ssl
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from importlib.metadata import version
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -74,7 +75,9 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         response = _error(f"{request.method} {request.path[:200]}: {error.reason}", error.status)
     except Exception:
         _log.exception("an HTTP call failed", extra={"method": request.method, "path": request.path[:200]})
-        response = _error("the coordinator hit a bug; its log has the details", 500)
+        response = _error(
+            f"the coordinator of {version('rbfoundry')} hit a bug; its log has the details", 500
+        )
     response.headers.update(_HEADERS)
     return response if ENGINEER in request else http.hang_up_after(request, response)
 
