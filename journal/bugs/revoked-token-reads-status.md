@@ -16,6 +16,9 @@ started without a quorum served every token that had ever been revoked, or that 
 serve both or neither, and `status` is needed most then. A replica that was killed has applied only what it had flushed, until there is a leader again. The calls
 tell the cluster's health and the token's own name, and no request or protocol.
 
+Refusing both would give no wrong answer, so this is a choice of availability. Release 0.4.0 documents that both are served then. Refusing `whoami` alone would
+stop `login` and the console's Health page during an outage, and would hide only the name, which the token's own text holds.
+
 **Tests.** In [test_guards.py](../../tests/web/test_guards.py): `test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami` and
 `test_without_a_quorum_one_replica_that_knows_better_is_enough`. `test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token` is expected to
 fail. [revoked_without_quorum.py](scripts/operator/revoked_without_quorum.py) shows the fix on real processes.

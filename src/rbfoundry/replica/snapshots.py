@@ -110,7 +110,9 @@ class Borrower:
         await asyncio.to_thread(sync_path, folder)
 
     async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
-        calling = asyncio.create_task(self._channel.call(request, reply_type, TRANSFER_SECONDS))
+        calling: asyncio.Task[Any] = asyncio.create_task(
+            self._channel.call(request, reply_type, TRANSFER_SECONDS)
+        )
         try:
             while True:
                 await asyncio.wait([calling], timeout=REPLACED_SECONDS)
