@@ -56,7 +56,7 @@ lifted. Both showed as members that were stuck for good.
 
 ## What it found
 
-Runs that show one of the bugs marked *counted* are listed in the output, and do not fail. Every other violation fails its seed.
+Runs that show what is left of [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md) are listed in the output, and do not fail. Every other violation fails its seed.
 
 | Bug | Rank |
 |---|---|
@@ -67,14 +67,27 @@ Runs that show one of the bugs marked *counted* are listed in the output, and do
 | The history of an unsigned epoch had too few witnesses after growth | 2 |
 | Each later seal put off the moment from which a removed member's lines are `replayed` | 3 |
 | [old-files-say-up](../bugs/old-files-say-up.md), [older-stream-after-skip](../bugs/older-stream-after-skip.md) | 3 |
-| [skip-aims-too-high](../bugs/skip-aims-too-high.md), [own-lines-after-missed](../bugs/own-lines-after-missed.md), both counted | 3 |
+| [skip-aims-too-high](../bugs/skip-aims-too-high.md), [own-lines-after-missed](../bugs/own-lines-after-missed.md) | 3 |
 
-On the last build, 2,000 fresh steady seeds passed, and 1,996 of 2,000 changing ones (`--first 50000`). Of the four, 50010 is
-older-stream-after-skip, 50869 is gap-before-handover with the origin gone, and 50011 is a forgery at a removed member in a run whose first epoch was
-unsigned. 51657 and 588 were mistakes of the judge, which the table above lists.
+No build has had 100,000 seeds. They would take one core of a busy 32-core machine 4.8 hours if steady, and 13 if changing. These ran in batches of 2,000, each on the newest build:
 
-About 35,000 seeds were run, on several builds and with the judge still changing, at 7 steady or 2.5 changing seeds a second on each busy core. No build
-has had 100,000. On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
+| Builds | Seeds | Steady | Changing | Failed |
+|---|---|---|---|---|
+| 2d30c17 to b4f39f6 | 200000 to 227999 | 14,000 | 14,000 | 14 |
+| 9372d27 to 82f33f6 | 228000 to 255999 | 14,000 | 14,000 | 4 |
+| 4db3d9b, only the themes with long absences | from 1000000 | 1,130 of both kinds | | 3 |
+
+Of the last four, 244331 is [fixed](../bugs/version-before-own-history.md) and 247680 was a mistake of the judge. These bugs still fail a seed now and then, and
+[test_open_seeds.py](../../tests/controller/test_open_seeds.py) has one for each:
+
+| Bug | Seeds |
+|---|---|
+| [second-copy-after-skip](../bugs/second-copy-after-skip.md) | changing 1001575, 1003138 |
+| [only-holder-runs-out-of-time](../bugs/only-holder-runs-out-of-time.md) | steady 1006113, 253828 |
+| [own-lines-after-missed](../bugs/own-lines-after-missed.md), it seems | steady 252297 |
+| [gap-before-handover](../bugs/gap-before-handover.md), while the origin lies | changing 210263 |
+
+On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
 held for Bracha among four and for `crash:2,uniform` among five.
 
 ## Fixes taken out
