@@ -168,6 +168,18 @@ def test_an_origin_gets_its_own_lines_in_order_however_late_the_digests_are():
     assert numbers(world["a"]) == sorted(numbers(world["a"]))
 
 
+def test_what_was_sent_while_a_member_was_down_is_new_although_it_has_missed_the_first_of_it():
+    world = group("bracha", ONE, "abcd", SMALL)
+    send(world, "a", [0])
+    world["d"].crash()
+    world.run(3)
+    send(world, "a", range(1, 200))
+    world["d"].start(resume=False)
+    world.run(10)
+    assert Missed in map(type, world["d"].events)
+    assert (type(world["d"].events[-1]), world["d"].events[-1].payload) == (Delivery, b"199")
+
+
 def test_only_so_many_ids_outlast_their_values():
     world = group("ring", "crash:1", "abc", SMALL)
     send(world, "a", range(2400))

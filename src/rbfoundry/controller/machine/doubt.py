@@ -132,7 +132,7 @@ class Doubt:
             return Kind.UNSURE if covered or life in self._trust.lives else Kind.REPLAYED
         if stream.id in self.greeted and shown in self.greeted:
             return Kind.NEW
-        if not value.repeat and self._was_never_sent(stream, slot):
+        if not value.repeat and self.was_never_sent(stream, slot):
             return Kind.NEW
         if covered and from_epoch and from_epoch > 1:  # a repeat may be of a command from before it joined
             if value.repeat and stream.flow not in self._trusted:
@@ -155,7 +155,7 @@ class Doubt:
             self._trusted.update(shown)
             self._save()
 
-    def _was_never_sent(self, stream: Stream, slot: int) -> bool:
+    def was_never_sent(self, stream: Stream, slot: int) -> bool:
         """Its own broadcasts need no peer to reach it, and another epoch had members that cannot be asked."""
         epoch = self._epoch
         if stream.epoch is not epoch or not self._epochs.unchanged or stream.own:

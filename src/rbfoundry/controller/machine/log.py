@@ -214,10 +214,13 @@ class Log:
             highest.lost, self._changed[flow] = value_id, None
             highest.doubted = value_id if flow in self._gaps else highest.doubted
 
+    def doubt_gap(self, flow: bytes) -> None:
+        """After `miss`, if an earlier life may have had some of those values."""
+        self.highest[flow].doubted = self.highest[flow].lost
+        self._gaps.add(flow)
+
     def miss(self, stream: Stream, start: int, stop: int) -> None:
-        highest, self._changed[stream.flow] = self.highest.setdefault(stream.flow, Highest()), None
-        highest.skipped, highest.doubted = True, highest.lost
-        self._gaps.add(stream.flow)
+        self.highest.setdefault(stream.flow, Highest()).skipped, self._changed[stream.flow] = True, None
         self._append(Entry(Kind.MISSED, stream.id, stop - start))
         self.take(stream, stop - 1, b"", has_entry=True)
         self.count(stream, cost(stream.name, b"", None))

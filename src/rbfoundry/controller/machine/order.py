@@ -114,6 +114,8 @@ class Order:
         stream.stable, self._by_time[stream.flow] = max(stream.stable, floor), self._world.monotonic()
         self._close(stream, stream.delivered)
         self._log.miss(stream, stream.taken, floor)
+        if not self._doubt.was_never_sent(stream, stream.taken):
+            self._log.doubt_gap(stream.flow)
         for slot in [slot for slot in stream.instances if slot < floor]:
             self._drop(stream, slot, None)
         stream.floor = stream.base = stream.delivered = stream.taken = floor
