@@ -23,7 +23,8 @@ line that was sent twice, and whose other slot was skipped, is `replayed` if it 
 - Too few peers in reach report its stream for ten seconds. A liar that has made up such a report looks the same, and waiting for it would hold the lane for ever.
 - A newer line arrives in a parcel while the older is being fetched. A parcel that waited by time would let a lying origin hold up its carrier's other parcels.
 
-**Tried.** Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.
+**Tried.** Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
+Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.
 Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
 
 **Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` and the two after it in

@@ -1,6 +1,6 @@
 # An origin gets its own pruned lines after its later ones
 
-Status: fixed, unless the digests take ten seconds in which the group answers
+Status: fixed
 
 Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -13,9 +13,12 @@ then the later lines, and then the earlier ones, as `replayed`. Versions are rig
 **Fix.** An origin keeps what it has put in a slot past the seal, until it is confirmed, so the peers' digests prove it. If no digest comes for ten
 seconds, it still skips the slots and sends the lines again. That time runs only while n - f members answer its pings, so its own pause or slow link costs nothing.
 
-**What stays.** A peer that has skipped a slot has no digest of it, so the wait must end, and a very slow peer looks the same. The origin cannot take its own value
-on fewer witnesses, since a lost disk may have put another in the slot.
+It then gives its later lines no entry in their first slots, and sends them again too, so that its program gets all in order (`machine/deferred.py`).
+
+**Cost.** Those later lines are confirmed later, and take room in each history twice.
+
+**Tried.** The origin cannot take its own value on fewer witnesses, since a lost disk may have put another in the slot.
 
 **Test.** `test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order` in [test_sleepers.py](../../tests/controller/test_sleepers.py), and
-`test_an_origin_that_is_paused_while_it_asks_for_digests_skips_none_of_its_own` in [test_needless_replays.py](../../tests/controller/test_needless_replays.py). The one
-after that is expected to fail.
+`test_an_origin_that_is_paused_while_it_asks_for_digests_skips_none_of_its_own` and the one after it in
+[test_needless_replays.py](../../tests/controller/test_needless_replays.py).

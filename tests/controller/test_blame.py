@@ -67,6 +67,24 @@ def test_a_false_first_start_in_a_later_epoch_repeats_no_delivery_and_no_positio
     assert node.events[0].position != node.events[1].position
 
 
+def test_a_false_first_start_repeats_nothing_though_a_peer_that_never_met_the_member_connects_first():
+    world = group(RING, "crash:2", names="abcd")
+    world["a"].broadcast(b"pulse")
+    world.run(2)
+    for name in "cd":
+        world[name].crash()
+        world[name].put_disk_back()
+    world["c"].start()
+    world.run(5)
+    world.partition(["ad", "bd"])
+    world["d"].start(first_start=True)
+    world.run(1)  # the longest pause between two attempts to connect
+    world.partition([])
+    with pytest.raises(RuntimeError, match="not a first start"):
+        world.run(5)
+    assert len(world["d"].events) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a true first start would look the same")
 def test_a_false_first_start_repeats_nothing_though_every_peer_that_met_the_member_is_down():
     world = group(RING, "crash:3", names="abcd")

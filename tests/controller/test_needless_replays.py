@@ -156,16 +156,31 @@ def test_an_origin_that_is_paused_while_it_asks_for_digests_skips_none_of_its_ow
     assert numbers(world["a"]) == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow peer looks like one without digests")
-def test_an_origin_gets_its_own_lines_in_order_however_late_the_digests_are():
-    world = group("bracha", ONE, "abcd", **dict.fromkeys("bcd", SMALL))
+@pytest.mark.parametrize("crash_after", [None, 0, 0.002, 0.004, 0.008, 0.02])
+@pytest.mark.parametrize(
+    ("text", "fault"), [(BRACHA, ONE), (HEARS_BACK, "crash:1")], ids=["liars", "crashes"]
+)
+def test_an_origin_gets_its_own_lines_in_order_however_late_the_digests_are(text, fault, crash_after):
+    world = World(0, text, fault, "abcd")
+    for name in "bcd":
+        world[name].limits = Limits(history_bytes=SMALL)
+    assert world.start().settle()
     confirm_unheard(world)
     tamper(world, lambda _, to, section: [section] * (not isinstance(section, Vouch)))
     world["a"].start()
-    world.until(lambda: any(isinstance(event, Missed) for event in world["a"].events), 60)
+    assert world.until(lambda: any(isinstance(event, Missed) for event in world["a"].events), step=0.001)
     del world.send
+    if crash_after is not None:
+        world.run(crash_after)
+        world["a"].crash()
+        world["a"].start()
+    for number in range(100, 200):
+        world["a"].broadcast(b"%d" % number)
+        world.run(0.002)
     world.run(30)
-    assert numbers(world["a"]) == sorted(numbers(world["a"]))
+    assert numbers(world["a"]) == list(range(200))
+    assert numbers(world["b"]) == sorted(set(numbers(world["b"])))
+    assert not world["a"].machine.health().unconfirmed
 
 
 def test_what_was_sent_while_a_member_was_down_is_new_although_it_has_missed_the_first_of_it():

@@ -41,6 +41,7 @@ def test_every_promise_holds_through_any_change(first):
         pytest.param(61606, Run, id="up without a confirmed line"),
         pytest.param(61158, Run, id="own uplink is clogged"),
         pytest.param(61633, Run, id="not yet recovered"),
+        pytest.param(700838, Run, id="a liar's streams wait for each other"),
     ],
 )
 def test_short_histories_break_no_promise_through_a_change(seed, kind):

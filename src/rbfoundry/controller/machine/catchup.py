@@ -83,6 +83,7 @@ class CatchUp:
         self.fetched = 0  # values that witnesses supplied before the protocol did
         self.missed: list[tuple[str, int]] = []  # origin and count, for the caller to collect
         self.reported: dict[Stream, None] = {}  # streams whose levels must be worked out again
+        self.unfetched_epoch: int | None = None  # nothing of it may be fetched yet
         self._name, self._limits, self._epochs = name, limits, epochs
         self._streams, self._payloads, self._order = streams, payloads, order
         self._store, self._skipping = store, Skipping(limits.timing, epochs, payloads)
@@ -189,6 +190,8 @@ class CatchUp:
         if stream.taken >= stream.witnessed:
             del self._lags[stream]
             self._skipping.forget(stream)
+            return
+        if stream.name.epoch == self.unfetched_epoch:
             return
         if stream.taken >= lag.target:
             lag.target, lag.since = stream.witnessed, now

@@ -105,7 +105,9 @@ class Machine:
         self.order = order = Order(store, commits, world, epochs, streams, payloads, log, doubt)
         self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
         self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
-        self.origin = Origin(limits, store, commits, world, epochs, streams, payloads, self.voting, self.life)
+        self.origin = Origin(
+            limits, store, commits, world, epochs, streams, payloads, self.voting, order.deferred, self.life
+        )
         self.recovery = Recovery(
             limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
         )
@@ -127,6 +129,7 @@ class Machine:
         self._oldest_open = self.saved_epoch = 0  # the oldest open epoch and the newest, as they are on disk
         self._status_due, self._said = False, self._news
         self.catch_up.reported |= dict.fromkeys(streams)
+        self.catch_up.unfetched_epoch = self.recovery.doubted_epoch(now)
         self._settle(now)
 
     # Connections.
@@ -355,6 +358,7 @@ class Machine:
             self.order.give_back(stream)
             self.handover.on_given_back(stream)
             self.catch_up.reported[stream] = None
+        self.catch_up.unfetched_epoch = self.recovery.doubted_epoch(now)
         self.catch_up.tick(now)
         self.recovery.tick(now)
         self.recovery.ask_for_cut_lists(self.life)

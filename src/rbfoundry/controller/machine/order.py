@@ -13,6 +13,7 @@ it lags in only one.
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from rbfoundry.controller.machine.deferred import Deferred
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Kind, Log, cost
@@ -38,6 +39,7 @@ class Order:
         doubt: Doubt,
     ) -> None:
         self.delivering = False  # not before the peers have answered a member that has restarted
+        self.deferred = Deferred(store)
         # For the caller to collect.
         self.decided: dict[Stream, None] = {}  # streams that wait for `advance_decided`
         self.taken: dict[Stream, None] = {}  # streams whose `taken` has risen
@@ -102,7 +104,7 @@ class Order:
     def note_overtaken(self, stream: Stream) -> None:
         """A correct peer has pruned values that this member has not delivered, so they are stable."""
         stream.stable = max(stream.stable, stream.overtaken)
-        self._by_time[stream.flow] = self._world.monotonic()
+        self._by_time.setdefault(stream.flow, self._world.monotonic())
 
     def tick(self) -> None:
         held_back, self._held_back = self._held_back, {}
@@ -117,6 +119,8 @@ class Order:
         if not self._doubt.was_never_sent(stream, stream.taken):
             self._log.doubt_gap(stream.flow)
         for slot in [slot for slot in stream.instances if slot < floor]:
+            if stream.own and (own := stream.instances[slot].broadcast):
+                self.deferred.on_skipped(stream, own.value)
             self._drop(stream, slot, None)
         stream.floor = stream.base = stream.delivered = stream.taken = floor
         self._on_taken(stream)
@@ -244,7 +248,8 @@ class Order:
             for earlier, (_, count) in peer.reports.items():
                 if earlier < stream.id and flow_of(earlier) == stream.flow:
                     known = self._streams.by_id.get(earlier)
-                    claims[earlier] += count > (known.taken if known else 0)
+                    if known is None or known.delivered >= max(known.witnessed, known.taken):
+                        claims[earlier] += count > (known.taken if known else 0)
         return any(count and len(present) - count < epoch.roster.f + epoch.liars for count in claims.values())
 
     def _lagging_beside(self, stream: Stream) -> list[Stream]:
@@ -282,7 +287,9 @@ class Order:
             is_stale = stream.epoch is None and self._epochs.is_stale(stream.name)
             for slot in range(stream.delivered, stop):
                 candidate = _decided(stream.instances[slot])
-                if stream.name.lane == CARRY:
+                if stream.name.lane == CARRY or (
+                    stream.own and self.deferred.defers(stream, candidate.value)
+                ):
                     self._log.take(stream, slot, candidate.raw)
                 else:
                     kind = self._doubt.kind(stream, slot, candidate.value)

@@ -20,12 +20,13 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
+from rbfoundry.controller.machine.deferred import Deferred
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.receipts import own_value
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
 from rbfoundry.controller.machine.stranded import Stranded
-from rbfoundry.controller.machine.streams import Instance, Stream, Streams
+from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import (
     CARRY,
@@ -57,6 +58,7 @@ class _Pending:
     since: float
     sent: bool  # it may be in some slot already
     provisional: bool  # accepted before the member knew its highest version, so its own may have to rise
+    placed: Candidate | None = None  # in its latest slot
 
 
 @dataclass
@@ -88,6 +90,7 @@ class Origin:
         streams: Streams,
         payloads: Payloads,
         voting: Voting,
+        deferred: Deferred,
         life: bytes,
     ) -> None:
         self.ready = False  # the member has caught up with its own earlier broadcasts
@@ -95,6 +98,7 @@ class Origin:
         self.stranded = Stranded(limits.timing, store, epochs, streams)
         self._limits, self._store, self._commits, self._world = limits, store, commits, world
         self._epochs, self._streams, self._payloads, self._voting = epochs, streams, payloads, voting
+        self._deferred, deferred.is_pending = deferred, self.is_pending
         self._name, self._life = epochs.newest.config.name, life
         self._lanes = [
             _Lane(lane, flow_of(StreamName(0, 0, lane, self._name).id)) for lane in (*LANES, CARRY)
@@ -180,12 +184,15 @@ class Origin:
             lane.follow = True
         elif proposed is not None and proposed is not taken:
             lane.unplaced.append(proposed.value.id(lane.flow))
+        own_id = proposed.known_id if proposed else b""
+        if self._deferred.has(lane.flow, own_id) and lane.pending[own_id].placed is proposed:
+            self._deferred.unplaced.add(lane.flow)
         if taken is None:
             return None
         if lane.number != CARRY and TAG.unpack(taken.value.tag)[1] != self._life:
             self._rise_above(taken.value.time)
         value_id = taken.known_id or taken.value.id(lane.flow)
-        if (pending := lane.pending.pop(value_id, None)) is None:
+        if self._deferred.has(lane.flow, value_id) or (pending := lane.pending.pop(value_id, None)) is None:
             return None
         lane.pending_bytes -= len(pending.payload)
         self._store.put(pending_key(lane.number, pending.value.tag), None)
@@ -243,8 +250,18 @@ class Origin:
             if lane.pending and (stream is None or self._must_leave(lane, stream)):
                 self.stuck = False
                 self._enter(lane, self._first_choice(lane, self._epochs.open[0], own))
+            if lane.flow in self._deferred.unplaced:
+                self._place_deferred(lane)
             while lane.unplaced and lane.stream and self._place_one(lane, lane.stream):
                 pass
+
+    def _place_deferred(self, lane: _Lane) -> None:
+        self._deferred.unplaced.remove(lane.flow)
+        if (first := self._deferred.first(lane.flow)) is not None:
+            again = [value_id for value_id in lane.pending if value_id >= first]
+            lane.unplaced = deque(sorted({*lane.unplaced, *again}))
+            for value_id in again:
+                lane.pending[value_id].placed = None
 
     def _must_leave(self, lane: _Lane, stream: Stream) -> bool:
         """Without liars a stream is of this life alone, and nothing may follow a skip that was made up."""
@@ -290,6 +307,7 @@ class Origin:
         placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
         lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
         lane.next_slot, lane.greeted, lane.greet, lane.follow = 0, {}, True, True
+        self._deferred.unplaced.add(lane.flow)
 
     def _place_one(self, lane: _Lane, stream: Stream) -> bool:
         """Returns whether there was room."""
@@ -317,7 +335,7 @@ class Origin:
             value = replace(value, highest=self._time)
         pending.sent = True
         candidate = stream.instance(slot).candidate(own_value(stream, slot, value))
-        candidate.known_id = value_id
+        candidate.known_id, pending.placed = value_id, candidate
         self._payloads.hold(stream, slot, candidate, pending.payload, self._name)
         self._voting.propose(stream, slot, candidate)
         return True

@@ -32,7 +32,7 @@ class Recovery:
         self._timing, self._epochs, self._streams = timing, epochs, streams
         self._voting, self._doubt, self._first_start = voting, doubt, first_start
         self._store, self._world, self._started_at = store, world, world.monotonic()
-        self._born_at = self._started_at
+        self._born_at, self._first_epoch = self._started_at, epochs.newest
         self._marks = read_note(store, "marks", dict[str, bytes], {})  # by peer: the first of a connection
         for peer in (peer for epoch in epochs.open for peer in epoch.peers):
             peer.mark = self._marks.get(peer.name, b"")
@@ -44,6 +44,12 @@ class Recovery:
     @property
     def finished(self) -> bool:
         return self._voting.recovered and not (self._quiet or self._joining or self._history)
+
+    def doubted_epoch(self, now: float) -> int | None:
+        """A first start may be false, and the peer that could show it may be the last to connect."""
+        if not self._first_start or now > self._born_at + self._timing.recovery:
+            return None
+        return None if all(peer.life for peer in self._first_epoch.peers) else self._first_epoch.number
 
     def wants_answer(self, peer: Peer) -> bool:
         return not self._first_start and peer.answered < peer.epoch
