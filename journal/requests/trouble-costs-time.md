@@ -18,3 +18,16 @@ three runs, with their range, in seconds. The changes were not measured apart.
 
 So a settled cell takes about 20 ms longer, and a hopeless request beside a flood about 2 s. With fewer workers that second cost grows, since each hopeless
 search now gets 5 to 20 CPU-seconds. The mix's dearest loose answer was 2.7 to 3.1% over the record, against 0 to 2.1% before. Three runs cannot tell that from chance.
+
+## After the later fixes
+
+The first command ran again in the same way, against 82f33f6, on an idle AMD EPYC with 32 cores. This includes waiting for [cheaper finds](../bugs/cheaper-find-left-out.md) and drilling every placement. The mix was not run again.
+
+| Wait with default options | 0.4.0 | After |
+|---|---|---|
+| A settled cell, median | 0.25 (0.25 to 0.27) | 0.30 (0.29 to 0.31) |
+| An open cell, median | 1.94 (1.94 to 1.96) | 1.94 (1.94 to 1.96) |
+| A burst of 200, median | 1.16 (0.92 to 1.19) | 1.31 (1.23 to 1.34) |
+| The same, worst | 4.93 (4.52 to 5.00) | 5.67 (5.03 to 5.90) |
+
+So a settled cell takes about 50 ms longer, and a burst about 15% longer. In all six runs every answer was proved again, had a confirmed live run, and was no dearer than an earlier one.
