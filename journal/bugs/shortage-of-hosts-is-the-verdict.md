@@ -9,7 +9,7 @@ when two engineers asked at once.
 
 **Cause.** A full shard was the result if the check had had all the hosts that it could get at that moment, or had filled one four times.
 
-**Fix.** It is the result only if the check had the whole cluster, which is the most workers that there were in the last ten minutes. Otherwise the check waits, says so, and starts again: first with any more hosts, then with all.
+**Fix.** It is the result only if the check had the whole cluster, which is the most workers that there were in the last ten minutes. Otherwise the check waits, says so, and starts again: first with any more hosts, then with nine tenths or more.
 Such checks are served one after the other. The ledger holds the number. Each new coordinator counts the ten minutes afresh, and time with no worker at all does not count.
 
 **What was tried.** The first fix kept the number in the coordinators' memory, so a restart of both forgot the absent workers. It also took nine tenths of the hosts for all of them, so on ten workers one restart was still the result.

@@ -1,11 +1,13 @@
 """Which workers a sharded check gets, and what becomes of one that kills them."""
 
+import pytest
 from msgspec.structs import replace
 
-from rbfoundry.catalog.records import CheckJob
+from rbfoundry.catalog.records import CheckJob, ProveJob
 from rbfoundry.coordinator import retries
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
+from tests.catalog.bench import LIAR
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import World
 
@@ -83,6 +85,20 @@ def test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other(
     assert len(world.borrow("bob", firm=True)) == 4
     world.shards.clear()
     assert len(world.hold("ada", timing.LOAN + 1, firm=True)) == 4
+
+
+@pytest.mark.parametrize("proof_is_firm", [False, True])
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_filled_its_shards(
+    proof_is_firm, awaited
+):
+    world = lending(3, "ada")
+    scheduler, proof = world.scheduler, ProveJob("p", "", (LIAR,), False, None)
+    scheduler.backlog.derive([(proof, "bob" if awaited else None)])
+    ask = BorrowHosts("w1", 100, "p", "p", proof_is_firm)
+    assert len(scheduler.lend(ask, world.now)) == 3
+    lent = scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", True), world.now)
+    assert (len(lent) == 3) == (scheduler.lend(ask, world.now) == []) == (not awaited)
 
 
 def test_workers_that_have_left_are_counted_for_a_while():

@@ -4,6 +4,8 @@ import asyncio
 import os
 import signal
 import time
+from itertools import chain, repeat
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -14,6 +16,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import CountHosts, JobOrder
+from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import jobs, proving
 from rbfoundry.worker.jobs import _for_caller
@@ -132,6 +135,21 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
     assert outcome(Short([4], [2] * 20 + [4]), shards=4) == "verified"
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
+
+
+@pytest.mark.parametrize(("answer", "left"), [([], []), (Unreachable(), ["host"])])
+def test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to(monkeypatch, answer, left):
+    class Recalling(Shards):
+        call = AsyncMock(side_effect=chain([["host"]], repeat(answer)))
+
+        async def check(self, hosts, *arguments, **_):
+            while self.call.await_count < 3:
+                await asyncio.sleep(0)
+            assert hosts() == left
+            return await super().check(hosts, *arguments)
+
+    monkeypatch.setattr(proving.timing, "RENEW_LOAN", 0)
+    assert outcome(Recalling(), shards=1) == "verified"
 
 
 @pytest.mark.parametrize("hosts", [4, 20])

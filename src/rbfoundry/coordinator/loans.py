@@ -3,6 +3,7 @@
 A loan belongs to the check and not to its director, so the next director gets the same hosts. Hosts are dealt
 out in turn, engineer by engineer. A check that must give some up keeps those that it has had longest.
 Checks that have filled their shards need all that they can get, so they are served one after the other.
+A proof that nobody waits for is `spare`, and keeps no host from those.
 """
 
 import math
@@ -19,6 +20,7 @@ class _Loan(NamedTuple):
     ask: BorrowHosts
     engineer: str
     asked_at: float
+    spare: bool
 
 
 class Loans:
@@ -53,13 +55,15 @@ class Loans:
     def end(self, job: str) -> None:
         self._loans = {name: loan for name, loan in self._loans.items() if loan.ask.job != job}
 
-    def lend(self, ask: BorrowHosts, engineer: str, usable: Sequence[Seat], now: float) -> list[str]:
+    def lend(
+        self, ask: BorrowHosts, engineer: str, usable: Sequence[Seat], now: float, spare: bool
+    ) -> list[str]:
         """The addresses of its hosts, which may be none yet."""
         if not ask.most:
             return [seat.address for seat in usable if seat.shard == ask.subject]
         if (earlier := self._loans.get(ask.subject)) and ask.firm and not earlier.ask.firm:
             del self._loans[ask.subject]
-        self._loans[ask.subject] = _Loan(ask, engineer, now)
+        self._loans[ask.subject] = _Loan(ask, engineer, now, spare)
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
             self._deal_again(usable, now)
         return [seat.address for seat in usable if seat.lent_to == ask.subject]
@@ -89,11 +93,14 @@ class Loans:
                 shares[name] += 1
                 totals[self._loans[name].engineer] += 1
 
-        deal(len(usable), {name: 1 for name, loan in self._loans.items() if not loan.ask.firm})
         begun = {seat.shard for seat in usable}  # A new coordinator hears of them in any order.
-        for name in sorted(self._loans, key=lambda name: name not in begun):
-            if (ask := self._loans[name].ask).firm:
-                deal(len(usable), {name: ask.most})
+        loans = sorted(self._loans.items(), key=lambda item: item[0] not in begun)
+        for spare in False, True:
+            asks = {name: loan.ask for name, loan in loans if loan.spare == spare}
+            deal(len(usable), {name: 1 for name, ask in asks.items() if not ask.firm})
+            for name, ask in asks.items():
+                if ask.firm:
+                    deal(len(usable), {name: ask.most})
         deal(allowed, {name: loan.ask.most for name, loan in self._loans.items()})
         return shares
 

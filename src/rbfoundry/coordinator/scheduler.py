@@ -181,7 +181,8 @@ class Scheduler:
         job = self.backlog.get(ask.job)
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
         self._review_loans(now)
-        hosts = self._loans.lend(ask, engineer, usable := self._usable(), now)
+        spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
+        hosts = self._loans.lend(ask, engineer, usable := self._usable(), now, spare)
         if ask.most and not hosts and isinstance(job, ProveJob) and any(seat.lent_to for seat in usable):
             self.searches.refused_hosts(job)
         return hosts

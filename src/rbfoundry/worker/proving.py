@@ -45,6 +45,8 @@ QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
 LEAST_FILLS = 4
 """Hosts that are lent but do not stay are given up after this many fills, if `timing.AWAY` has passed too."""
+WORTH_A_TRY = 0.9
+"""With this share of the cluster, a check that has twice filled fewer hosts does not wait for the rest."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -230,12 +232,14 @@ class Prover:
         async def renew() -> None:
             while True:
                 await asyncio.sleep(timing.RENEW_LOAN)
-                hosts[:] = await self._ask(loan) or hosts
+                with contextlib.suppress(Unreachable):
+                    if loan.most:
+                        hosts[:] = await self._coordinator.call(loan, list[str], 2.0)
 
         renewing = asyncio.create_task(renew())
         try:
             filled_at: list[float] = []
-            pause = RETRY_SECONDS
+            pause, lent = RETRY_SECONDS, len(hosts)
             while True:
                 verdict = await self._host.check(
                     lambda: list(hosts),
@@ -250,8 +254,8 @@ class Prover:
                 if verdict.reason is Reason.MEMORY_LIMIT:
                     # That says something of the protocol only if it had all the hosts that it can have.
                     filled_at.append(time.monotonic())
-                    had = min(strengths, default=len(hosts))
-                    if len(filled_at) > 2 and had < len(hosts):
+                    had = min(strengths, default=lent)
+                    if len(filled_at) > 2 and had < min(lent, len(hosts)):
                         short = f"only {had} of {len(hosts)} workers stay in it"
                         if len(filled_at) >= LEAST_FILLS and filled_at[-1] >= filled_at[2] + timing.AWAY:
                             return replace(verdict, detail=f"{verdict.detail}, and {short}")
@@ -262,6 +266,7 @@ class Prover:
                     if not (more := await self._borrow_more(loan, had, hopeful=len(filled_at) == 1)):
                         return verdict
                     hosts[:] = more
+                    lent = len(more)
                     strengths.clear()
                 elif verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
@@ -283,7 +288,7 @@ class Prover:
         return hosts
 
     async def _borrow_more(self, loan: BorrowHosts, had: int, hopeful: bool) -> list[str]:
-        """Waits for all the cluster's hosts, or if `hopeful` for more than it `had`. None if it had all."""
+        """Waits for more hosts than it `had`, and unless `hopeful` for nearly all. None if it had all."""
         delay = "it waits for the coordinator"
         while True:
             with contextlib.suppress(Unreachable):
@@ -291,7 +296,7 @@ class Prover:
                 if had >= most > 0:
                     return []
                 hosts = await self._ask(loan)
-                if len(hosts) >= most > 0 or (hopeful and len(hosts) > had):
+                if len(hosts) > had and (hopeful or len(hosts) >= WORTH_A_TRY * most > 0):
                     pace.current().progress = {}
                     return hosts
                 delay = f"it needs {most} workers, and some are away or in other checks"
