@@ -12,7 +12,6 @@ from rbfoundry.core.errors import InputError
 from testbed.controller import health, shares
 from testbed.controller.groups import ANY_FAMILY
 from testbed.controller.judge import Violation, in_flight
-from testbed.controller.liar import Liar
 from testbed.controller.scenario import NAMES, Run, title
 from testbed.controller.themes import CHANGING_THEMES
 
@@ -102,7 +101,7 @@ class ChangingRun(Run):
         judge.on_turned(node)
         self.unwell.discard(node.name)
         node.reading = True
-        Liar.turn(node, self.coalition)
+        self.liar_class.turn(node, self.coalition)
         self.world.dial_soon(node.name)
         self.review()
 

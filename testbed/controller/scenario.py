@@ -32,7 +32,7 @@ def title(source):
 class Run:
     """Each step has a generator of its own, so that leaving one out changes the others little."""
 
-    themes, families = THEMES, FAMILIES
+    themes, families, liar_class, tricks_class = THEMES, FAMILIES, Liar, Tricks
 
     def __init__(self, seed, family=None, limits=None, liars=None, theme=None):
         self.seed, self.rng = seed, (rng := random.Random(f"{seed} group"))
@@ -46,7 +46,7 @@ class Run:
         self.timing = limits.timing if limits else BRISK if rng.random() < 0.95 else Timing()
         count = max(model.liars - (rng.random() < theme.spare), 0) if liars is None else liars
         liars, self.coalition = rng.sample(NAMES[:n], count), Coalition(seed)
-        makers = dict.fromkeys(liars, lambda world, name: Liar(world, name, self.coalition))
+        makers = dict.fromkeys(liars, lambda world, name: self.liar_class(world, name, self.coalition))
         faults, signs = self.family.faults, random.Random(f"{seed} signers").random() >= theme.unsigned
         self.world = world = World(
             seed, source, faults, NAMES[:n], limits or draw_limits(rng, self.timing, theme), makers, signs
@@ -55,7 +55,7 @@ class Run:
         if not limits and rng.random() < theme.unequal:
             for node in world.nodes:
                 node.limits = draw_limits(rng, self.timing, theme)
-        self.judge, self.tricks = Judge(world, liars), Tricks(world, self.coalition)
+        self.judge, self.tricks = Judge(world, liars), self.tricks_class(world, self.coalition)
         self.repertoire = theme.tricks or rng.sample(Tricks.ALL, rng.choice((3, 6, len(Tricks.ALL))))
         self.slow = {}  # seconds of delay, by (sender, receiver) and for disks by name
         world.delay = lambda *link: 0.0005 + 0.0025 * world.random.random() + self.slow.get(link[:2], 0)

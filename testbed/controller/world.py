@@ -350,9 +350,11 @@ class World:
     def signed(self, stream, slot, value):
         """`value`, which may be encoded, as the stream's origin would put it in that slot."""
         name, value = StreamName.read(stream), read_value(value) if isinstance(value, bytes) else value
-        _, group, secrets = self.epochs[name.epoch - 1]
-        key = _keys(name.origin, group.key_set, group.names, secrets).signing_key
-        return sign(key, stream, slot, value)
+        return sign(self.signing_key(name.origin, name.epoch), stream, slot, value)
+
+    def signing_key(self, name, epoch):
+        _, group, secrets = self.epochs[epoch - 1]
+        return _keys(name, group.key_set, group.names, secrets).signing_key
 
     def start(self):
         for node in self.nodes:
