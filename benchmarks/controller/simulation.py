@@ -11,10 +11,11 @@ from multiprocessing import Pool
 import click
 
 from testbed.controller.changes import ChangingRun
+from testbed.controller.cunning import CunningRun
 from testbed.controller.judge import Violation
 from testbed.controller.scenario import MOST_STEPS, Run, simulate
 
-KINDS = {"steady": Run, "changing": ChangingRun}
+KINDS = {"steady": Run, "changing": ChangingRun, "cunning": CunningRun}
 
 
 def attempt(
@@ -52,7 +53,7 @@ def shrink(kind: str, seed: int) -> None:
     type=click.Choice(list(KINDS)),
     default="steady",
     show_default=True,
-    help="With `changing`, the fault model and the size change too.",
+    help="With `changing`, the fault model and the size change too. `cunning` adds lies about pruning and changes.",
 )
 @click.option("--seeds", default=100_000, show_default=True)
 @click.option("--first", default=0, show_default=True)
