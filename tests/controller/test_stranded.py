@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
-from rbfoundry.controller.machine.wire import Hello
+from rbfoundry.controller.machine.wire import Hello, Report
 from testbed.controller.world import World
 from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change
 from tests.controller.test_catching_up import numbers, tamper
@@ -122,3 +122,23 @@ def test_its_lines_of_an_epoch_without_signers_arrive_though_that_epoch_has_not_
     node.broadcast(b"1")
     world.run(30)
     assert_all_have(world, 2)
+
+
+def test_a_liar_that_reports_nothing_makes_a_restarted_origin_repeat_nothing():
+    world = World(0, RING, "crash:1", "abcd", signs=False).start()
+    node, world.signs = world["a"], True
+    for number in range(3):
+        node.broadcast(b"%d" % number)
+    change(world, RING, "crash:1", "abcd")
+    change(world, BRACHA, ONE, "abcd")
+    tamper(
+        world, lambda sender, _, section: [] if sender == "d" and isinstance(section, Report) else [section]
+    )
+    for name in "ac":
+        world[name].crash()
+    node.start()
+    world.run(8)
+    world["c"].start()
+    world.run(30)
+    assert numbers(world["b"]) == [0, 1, 2]
+    assert not any(stream.taken for stream in world["b"].machine.streams if stream.name.epoch == 3)

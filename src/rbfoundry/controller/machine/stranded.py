@@ -32,7 +32,9 @@ class Stranded:
     def __init__(self, timing: Timing, store: Store, epochs: Epochs, streams: Streams) -> None:
         self._timing, self._store, self._epochs, self._streams = timing, store, epochs, streams
         self._repeats = read_note(store, "stranded", dict[bytes, _Repeat], {})  # by stream
-        self._shared: dict[Stream, int] = {}  # the most that some correct peer has been seen to have
+        # The most that some correct peer has been seen to have. It is saved, since a liar may deny it later.
+        saved = read_note(store, "shared", dict[bytes, int], {})
+        self._shared = {each: saved[each.id] for each in streams if each.id in saved}
         self._waits: dict[bytes, tuple[int, float]] = {}  # by flow: how many its peers lack, and since when
 
     def owed(self, stream: Stream, count: int) -> int:
@@ -102,6 +104,8 @@ class Stranded:
                 self._shared[stream] = max(self._shared.get(stream, 0), shared)
                 if self._shared[stream] < _confirmed(stream):
                     streams.append(stream)
+                else:
+                    write_note(self._store, "shared", {each.id: n for each, n in self._shared.items()})
         return streams
 
     def _is_at_risk(self, stream: Stream, closed: int) -> bool:
