@@ -1,11 +1,22 @@
 """One member is believed alone about what it carries or has pruned of a sealed epoch, within its share."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.streams import LONE_STREAMS
-from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report
+from rbfoundry.controller.machine.wire import (
+    CARRY,
+    GENERATIONS,
+    TAG,
+    Last,
+    Report,
+    StreamName,
+    Value,
+    read_value,
+)
 from testbed.controller.changes import ChangingRun
 from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import (
@@ -21,7 +32,7 @@ from tests.controller.epochs_rig import (
     warnings,
 )
 from tests.controller.test_handover import carry
-from tests.controller.test_scenarios import SEVEN, payloads, stream, value
+from tests.controller.test_scenarios import SEVEN, A, payloads, stream, value
 
 
 def claim_pruned(text, fault, streams, slots):
@@ -199,3 +210,45 @@ def test_a_liar_cannot_make_its_peers_skip_the_lines_of_an_origin_that_is_only_a
 
 def test_pruning_just_after_a_skip_keeps_the_signature_that_shows_how_far_it_went():
     assert simulate(400116, frozenset({3, 7, 8, 12, *range(16, 22)}), ChangingRun)["missed"]
+
+
+def tell_some_of_a_gap(fault, names, told):
+    """The last member lies, and has not handed over. Returns its claim to have pruned five slots."""
+    world = begin(BRACHA, fault, names)
+    liar, claimed = turn(world, names[-1], 1, 2), stream(names[-1])
+    change(world, BRACHA, fault, names)
+    last = Last(claimed, 4, world.signed(claimed, 4, value(1, b"x")))
+    liar.say(told, Report([(claimed, 5, 5)]), last)
+    return world, liar, last
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+@pytest.mark.parametrize(
+    ("fault", "names", "told"), [(ONE, "abcd", "a"), (TWO, SEVEN, "ab"), (TWO, SEVEN, "abc")]
+)
+def test_a_liar_that_tells_only_some_of_a_gap_splits_nothing(fault, names, told, is_carried):
+    world, liar, last = tell_some_of_a_gap(fault, names, told)
+    liar.say(told[0], replace(last, endorsed=5))
+    world.run(30)
+    following = replace(read_value(value(2, b"open")), after=((last.stream, 5),))
+    if is_carried:
+        raw = world.signed(last.stream, 5, following)
+        following = Value.of(bytes(TAG.size), 1, Parcel(last.stream, 5, raw, read_value(raw), b"").packed())
+    liar.vote(names[:-1], StreamName(2, 0, CARRY * is_carried, liar.name).id, 0, A, following)
+    world.run(30)
+    assert len({(missed(node), *payloads(node)) for node in world.nodes}) == 1
+
+
+def test_a_gap_that_one_has_skipped_is_skipped_by_all_though_its_other_endorser_restarts():
+    world, liar, last = tell_some_of_a_gap(ONE, "abcd", "")
+    world["c"].stop()
+    liar.say("a", Report([(last.stream, 5, 5)]))
+    liar.say("b", Report([(last.stream, 5, 5)]), last)
+    assert world.until(lambda: last.stream in world["b"].machine.streams.by_id, step=0.001)
+    world.reset("b", "d")
+    assert world.until(lambda: missed(world["a"]))
+    world["b"].crash()
+    for name in "bc":
+        world[name].start()
+    world.run(30)
+    assert [missed(node) for node in world.nodes] == [5] * 3

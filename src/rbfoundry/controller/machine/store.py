@@ -18,6 +18,7 @@ VALUE = b"v"  # stream, slot
 DIGEST = b"d"  # stream, slot: of a value that has been pruned
 SUMMARY = b"h"  # stream, block of slots: of digests that have been pruned
 LAST = b"z"  # stream: the slot and value that show how far it went, once the history has none of it
+ENDORSED = b"e"  # stream: the gap that this member has agreed to skip
 OPEN = b"o"  # stream, slot: an instance in which this member has acted
 PART = b"b"  # stream, slot, digest, number: part of a large payload
 ENTRY = b"l"  # position in the log

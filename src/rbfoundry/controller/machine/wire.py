@@ -254,6 +254,9 @@ class Last(Struct, array_like=True, tag=16):
     stream: StreamId
     slot: Count
     value: RawValue
+    endorsed: Count = (
+        0  # if not 0, the value may be another's: the sender agrees to skip the slots below this
+    )
 
 
 Section = (
