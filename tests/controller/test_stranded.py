@@ -1,12 +1,15 @@
 """A member is put back to an epoch in which it is a quorum, confirms lines there, and gets new files."""
 
+import msgspec
 import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
-from rbfoundry.controller.machine.wire import Hello, Report
+from rbfoundry.controller.machine.store import NOTE, STREAM
+from rbfoundry.controller.machine.streams import StreamRow
+from rbfoundry.controller.machine.wire import Hello, Report, encode
 from testbed.controller.world import World
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back
 from tests.controller.test_catching_up import numbers, tamper
 from tests.controller.test_scenarios import SEVEN, payloads
 
@@ -142,3 +145,33 @@ def test_a_liar_that_reports_nothing_makes_a_restarted_origin_repeat_nothing():
     world.run(30)
     assert numbers(world["b"]) == [0, 1, 2]
     assert not any(stream.taken for stream in world["b"].machine.streams if stream.name.epoch == 3)
+
+
+def as_of_release_3(rows, stream):
+    """The stream as `migration` leaves one of an earlier life: in epoch 0, and not known to be stable."""
+    converted = stream.name._replace(epoch=0).id
+    rows = {key.replace(stream.id, converted): row.replace(stream.id, converted) for key, row in rows.items()}
+    for note in b"epochs", b"rosters", b"seals":
+        del rows[NOTE + note]
+    counts = msgspec.msgpack.decode(rows[STREAM + converted], type=StreamRow)
+    return rows | {STREAM + converted: encode(msgspec.structs.replace(counts, stable=0))}
+
+
+def test_what_it_confirmed_alone_in_any_life_of_release_3_reaches_a_group_with_liars():
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world.run(1)
+    node, world.signs = world["a"], True
+    world.isolate("a")
+    node.broadcast(b"0")
+    world.run(3)
+    (stream,) = node.machine.streams
+    node.stop()
+    node.put_disk_back(as_of_release_3(node.copy_disk(), stream))
+    world.partition([])
+    change(world, RING, "crash:3", "abcd")
+    change(world, BRACHA, ONE, "abcd")
+    come_back(node)
+    world.run(5)
+    node.broadcast(b"1")
+    world.run(30)
+    assert [numbers(world[name]) for name in "bcd"] == [[0, 1]] * 3

@@ -127,4 +127,5 @@ def _closed_before(peer: Peer) -> int:
 
 
 def _confirmed(stream: Stream) -> int:
-    return min(stream.base, stream.stable)
+    """Release 0.3.0 did not save how far each of its streams was stable, only what was unconfirmed."""
+    return min(stream.base, stream.stable) if stream.name.epoch else stream.base
