@@ -1,4 +1,4 @@
-"""The rules for lives and epochs under Spin."""
+"""The rules for lives, epochs and gaps under Spin."""
 
 import re
 import shutil
@@ -11,7 +11,11 @@ from testbed.spin import run_spin
 pytestmark = pytest.mark.skipif(shutil.which("spin") is None, reason="Spin is not installed")
 
 MODEL = DATA.parent / "controller/lives.pml"
-PLANTS = sorted(set(re.findall(r"\bPLANT_[A-Z_]+", MODEL.read_text())))
+GAPS = MODEL.with_name("gaps.pml")
+
+
+def plants(model):
+    return sorted(set(re.findall(r"\bPLANT_[A-Z_]+", model.read_text())))
 
 
 @pytest.mark.parametrize(("macros", "states"), [([], 98_861), (["EPOCHS"], 2_568_291)])
@@ -19,6 +23,16 @@ def test_the_rules_hold(macros, states):
     assert run_spin(MODEL, macros) == ("holds", states)
 
 
-@pytest.mark.parametrize("plant", PLANTS)
+@pytest.mark.parametrize("plant", plants(MODEL))
 def test_each_rule_is_needed(plant):
     assert run_spin(MODEL, [plant, "EPOCHS"] if "SEALED" in plant else [plant]).outcome == "violated"
+
+
+@pytest.mark.parametrize(("macros", "states"), [([], 607), (["HOLDER"], 813)])
+def test_all_skip_a_gap_or_none_does(macros, states):
+    assert run_spin(GAPS, macros) == ("holds", states)
+
+
+@pytest.mark.parametrize("plant", plants(GAPS))
+def test_each_rule_for_gaps_is_needed(plant):
+    assert run_spin(GAPS, [plant]).outcome == "violated"
