@@ -421,3 +421,48 @@ def test_a_member_that_is_put_back_to_before_a_change_is_heard_again():
 
 def test_what_it_has_confirmed_alone_meanwhile_arrives_too():
     assert all(b"alone" in payloads(node) for node in put_back_to_before_a_change().nodes)
+
+
+def test_what_a_stolen_old_key_makes_a_sleeper_deliver_splits_no_set_and_stops_no_handover():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].stop()
+    change(world, BRACHA, ONE, "abcd")
+    raw = world.signed(stream("a"), 0, value(1, b"OPEN"))
+    owner, liar, thief = world["a"], turn(world, "d", 1), turn(world, "a", 1)
+    world.isolate("b")
+    world["c"].start()
+    world.run(5)
+    for kind in A, B, C:
+        for voter in thief, liar:
+            voter.vote("c", stream("a"), 0, kind, raw)
+    world.run(1)
+    assert payloads(world["c"]) == [b"OPEN"]
+    world.drop_connections("a")
+    world.parties["a"] = owner
+    owner.start()
+    world.partition([])
+    world["c"].move()
+    world.run(400)
+    assert [payloads(node) for node in world.nodes] == [[b"OPEN"]] * 3
+    assert world["b"].machine.health().members["c"] == "up"
+
+
+def test_what_a_liar_made_one_deliver_reaches_all_though_it_is_wiped_and_the_other_voter_lies():
+    world = begin(BRACHA, ONE, "abcd")
+    world["c"].crash()
+    reinstalled, liar = world["d"], turn(world, "d", 1)
+    world.run(1)
+    tip(world, liar, "a", "b", stream("d"), value(1, b"open"))
+    world["a"].stop()
+    world.drop_connections("d")
+    world.parties["d"] = reinstalled
+    reinstalled.put_disk_back()
+    change(world, BRACHA, ONE, "abcd", seconds=0)
+    for name in "cd":
+        come_back(world[name])
+    world.run(400)
+    assert is_sealed(world, "bcd")
+    turn(world, "b", 2)
+    come_back(world["a"])
+    world.run(400)
+    assert [payloads(node) for node in world.nodes] == [[b"open"]] * 3

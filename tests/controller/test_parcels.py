@@ -140,3 +140,27 @@ def test_a_trickle_of_parcels_shows_only_its_carrier_as_behind(disputes):
 def test_a_member_whose_own_parcels_have_too_few_holders_carries_them_on():
     left_out = frozenset({0, 1, 3, 5, 6, 7, 9, 10, 11, *range(13, 22)})
     assert simulate(300831, left_out, ChangingRun)["epochs"]
+
+
+@pytest.mark.parametrize(
+    "doubled",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the mark has no proof"))],
+)
+def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones(doubled):
+    world = begin(BRACHA, ONE, "abcd", history_bytes=3000)
+    world["c"].stop()
+    world["a"].broadcast(b"0")
+    world.run(1)
+    (source,) = world["a"].machine.streams
+    raw = world["a"].machine.streams.value(source, 0)
+    for number in range(1, 40):
+        world["a"].broadcast(b"%d" % number)
+        world.run(0.1)
+    world["c"].start()
+    world.run(30)
+    liar = turn(world, "d", 1, 2)
+    change(world, BRACHA, ONE, "abcd")
+    packed = Parcel(source.id, 0, raw, read_value(raw), b"", doubled=doubled).packed()
+    liar.vote("abc", lane(liar), 0, A, Value.of(bytes(TAG.size), 1, packed))
+    world.run(30)
+    assert payloads(world["c"]) == [b"%d" % number for number in range(missed(world["c"], "a"), 40)]
