@@ -41,9 +41,6 @@ from rbfoundry.controller.machine.wire import (
 )
 
 UNKNOWN_STREAMS = 4096  # that one peer may list beyond those that a correct member is known to have
-# The most slots of one stream that a member is believed alone to have pruned. No correct origin reaches that
-# many, and a liar's leave room for every count that follows from them.
-LONE_SLOTS = 1 << 44
 
 
 def reports(streams: list[Stream]) -> Job:
@@ -258,28 +255,12 @@ class CatchUp:
         for each in self._streams.by_origin[stream.name.origin]:
             self._order.advance(each)
 
-    def on_last(self, peer: Peer, last: Last, has_accepted: Callable[[bytes], bool]) -> None:
-        """An origin skips what only a lost disk of its own had, and its report then lets the others skip."""
-        name, stream = StreamName.read(last.stream), self._streams.by_id.get(last.stream)
-        slot, alone = stream.taken if stream else 0, min(peer.floor(last.stream), last.slot + 1)
-        is_lost = any(
-            each.name == name.origin and each.floor(last.stream) >= alone
-            for each in self._epochs.open[0].members()
-        )
-        if name.origin == self._name:
-            is_lost = not has_accepted(read_value(last.value).tag)
-        if last.slot >= LONE_SLOTS or not self._epochs.may_prune_alone(peer, name, slot, is_lost):
-            alone = 0
-        is_news = stream is not None and stream in self._lags and last.slot >= self._real_slots(stream)
-        if (alone or is_news) and is_authentic(
-            self._epochs, name, last.slot, last.value, read_value(last.value)
-        ):
-            if (stream := self._streams.open_on_word(peer.name, last.stream, self._ticked_at)) is None:
-                return
-            stream.last = last if last.slot >= self._real_slots(stream) else stream.last
-            if alone > stream.taken:
-                stream.witnessed, stream.pruned = max(stream.witnessed, alone), max(stream.pruned, alone)
-                self.reported[stream] = None
+    def on_last(self, last: Last) -> None:
+        stream = self._streams.by_id.get(last.stream)
+        if stream is None or stream not in self._lags or last.slot < self._real_slots(stream):
+            return
+        if is_authentic(self._epochs, stream.name, last.slot, last.value, read_value(last.value)):
+            stream.last = Last(last.stream, last.slot, last.value)
 
     def _is_coming(self, stream: Stream, slot: int) -> bool:
         """Whether the slot's value is proven, and its payload is here or on its way."""

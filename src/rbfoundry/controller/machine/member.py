@@ -40,6 +40,7 @@ from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.loans import Loans
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.lone_word import LoneWord
 from rbfoundry.controller.machine.old_ids import OldIds
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
@@ -115,6 +116,7 @@ class Machine:
         self.unsigned = Unsigned(limits.timing, store, epochs, streams, now)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
+        self._lone_word = LoneWord(limits.timing, store, commits, epochs, streams, now)
         self._rechecks = Rechecks(limits.timing, epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
@@ -157,6 +159,7 @@ class Machine:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
         peer.say(self._status(arrivals=True))
+        self._lone_word.on_connect(peer)
         self.payloads.on_connect()
         self._status_due = True
         return True
@@ -221,7 +224,8 @@ class Machine:
                 self.catch_up.on_vouch(peer, section)
                 self._rechecks.on_answer(peer, section)
             case wire.Last():
-                self.catch_up.on_last(peer, section, self.log.has_accepted)
+                self.catch_up.on_last(section)
+                self._lone_word.on_last(peer, section, self.log.has_accepted, self._world.monotonic())
             case wire.Summary():
                 self.catch_up.on_summary(peer, section)
             case wire.Hello() if self.doubt.refutes_first_start(section.mark):
@@ -354,6 +358,7 @@ class Machine:
                 "this is not a first start: a peer remembers an earlier one. Start without that option"
             )
         self.payloads.tick(now)
+        self.catch_up.reported |= dict.fromkeys(self._lone_word.tick(now))
         for stream in self._rechecks.tick(now):
             self.order.give_back(stream)
             self.handover.on_given_back(stream)
