@@ -53,7 +53,7 @@ def shrink(kind: str, seed: int) -> None:
     type=click.Choice(list(KINDS)),
     default="steady",
     show_default=True,
-    help="With `changing`, the fault model and the size change too. `cunning` adds lies about pruning and changes.",
+    help="With `changing`, the fault model and the size change too. `cunning` adds more kinds of lie.",
 )
 @click.option("--seeds", default=100_000, show_default=True)
 @click.option("--first", default=0, show_default=True)
