@@ -10,6 +10,7 @@ from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse
 from testbed.controller import shares
 from testbed.controller.changes import ChangingRun
+from testbed.controller.cunning import CunningRun
 from testbed.controller.groups import ANY_FAMILY, FAMILIES
 from testbed.controller.judge import Violation
 from testbed.controller.mutants import MUTANTS
@@ -30,6 +31,12 @@ def test_every_promise_holds(first):
 def test_every_promise_holds_through_any_change(first):
     counts = sum((simulate(seed, kind=ChangingRun) for seed in range(first, first + 25)), Counter())
     assert all(counts[kind] for kind in ("changes of model", "changes at once", "slept epochs", "turned"))
+
+
+@pytest.mark.parametrize("first", range(0, 50, 25))
+def test_every_promise_holds_against_lies_about_pruning_and_changes(first):
+    counts = sum((simulate(seed, kind=CunningRun) for seed in range(first, first + 25)), Counter())
+    assert all(counts[kind] for kind in ("from liars", "missed", "epochs", "turned"))
 
 
 @pytest.mark.parametrize(
