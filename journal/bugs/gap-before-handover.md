@@ -10,7 +10,7 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 **Cause.** A parcel lands only in the next slot of its stream, and the slots before it are gone. With liars, one peer's word is too little for a skip.
 
 **Fix.** A member that has not handed over is believed about what it has pruned, as far as the origin's signature goes. The others report that as
-`missed`, and it carries the rest. That holds for its own broadcasts, and for those of a removed member if none of n - f members offers the next slot.
+`missed`, [all or none](gap-told-to-one.md), and it carries the rest. That holds for its own broadcasts, and for those of a removed member if none of n - f members offers the next slot.
 So removing a dead origin closes the gap. Until then the holder warns. An origin that is back without its disk closes it too: it skips what that disk never
 accepted on the holder's word, and the others then follow its report (changing seed 219614; [test_void_slots.py](../../tests/controller/test_void_slots.py)).
 
@@ -26,5 +26,5 @@ An origin that has turned liar and stays silent looks like the one that is switc
 
 A liar that claims to hold the next slot also keeps the gap open, until it is replaced: it looks like a correct holder that is slow.
 
-**Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py). The last
-three of [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py) are the removal, the first run, which is expected to fail, and the second.
+**Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py). In
+[test_lone_pruner.py](../../tests/controller/test_lone_pruner.py), the three that follow `outlive_the_origin` are the removal, the first run, which is expected to fail, and the second.

@@ -28,5 +28,18 @@ worked out, and neither was built:
 | Voters carry what they voted for, and all parcels are ignored once n - f members have handed over | A liar keeps that from happening with a trickle of its own parcels. |
 | The same for each origin by itself, whatever lands | A slow correct member's parcel may be on its way at that moment. Its lane would then wait for ever, in a plain change with no key stolen. |
 
+A third was built, and not kept. At a seal each member saves the digests of what it has voted for. It votes for a parcel of another origin's value only once more members than can
+lie say that they voted for that value or hold it. This applied only where nobody had been removed and no more liars were allowed. It stopped the forgery from liars to liars, and
+passed 352 changing seeds, whose liars never steal a key and are never wiped. It split the set in two runs that hold today, both among four under `byzantine:1`, with new keys only:
+
+| Run | With that rule |
+|---|---|
+| c sleeps through the change, and wakes with its old files. The liar d and a's stolen file are enough votes to make it deliver a value. c then gets the new files, and carries it. | c alone has the value, for good. a and b hear the same as if c were the liar with a's file. |
+| No key is stolen. With c down, the liar d and b's vote make a deliver d's value, and a is switched off. d is wiped and gets new keys under its own name. After the seal b turns liar, and a returns. | a alone has the value, for good. Its two other voters have forgotten it and deny it. c and d hear the same as if a lied, with d's stolen file. |
+
+So the two runs that look alike exist from liars to liars too, and any rule that refuses the forgery splits one of them. The first needs a stolen file itself, and its forgery at c cannot be
+prevented. The second is at the edge of the model: d is wiped while a is away, so it is not yet level when b turns. The rule also kept a liar's second value from a member that had skipped the first
+(`test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_any_more`).
+
 **Tests.** In [test_handover.py](../../tests/controller/test_handover.py), `test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key` is the second run and is
-expected to fail. The test after it is the first.
+expected to fail. The test after it is the first. The file's last two tests are the runs in the second table.
