@@ -1,6 +1,6 @@
 # A liar marks a correct origin's line as doubled, and a member that missed it gets it out of order
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the simulator's [cunning liars](../testing/cunning-liars.md) (seed 100202). No release had it.
 
@@ -8,5 +8,9 @@ Rank 3. Found by the simulator's [cunning liars](../testing/cunning-liars.md) (s
 The member delivers it as `replayed`, after the later ones.
 
 **Cause.** [The mark](pruned-slot-hides-parcel.md) has no proof, and one carrier's was believed.
+
+**Fix.** It is believed once more members have carried it than can lie. A member that has the other value's digest now also answers a parcel that is marked already, until that many have.
+
+**Cost.** The marks are counted in memory, for 4,096 values in an epoch. If a member restarts between them, or too few still have the digest, its count of a liar's missed lines is one short.
 
 **Test.** `test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones` in [test_parcels.py](../../tests/controller/test_parcels.py).

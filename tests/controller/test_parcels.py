@@ -17,9 +17,9 @@ def lane(liar):
     return StreamName(2, 0, CARRY, liar.name).id
 
 
-def parcel(world, source, slot, raw, number=0):
+def parcel(world, source, slot, raw, number=0, doubled=False):
     raw = world.signed(source, slot, raw)
-    packed = Parcel(source, slot, raw, read_value(raw), b"").packed()
+    packed = Parcel(source, slot, raw, read_value(raw), b"", doubled=doubled).packed()
     return Value.of(TAG.pack(1, b"liarlife", number), 1, packed)
 
 
@@ -71,7 +71,8 @@ def test_it_reaches_members_that_have_pruned_even_the_digest_of_the_first():
     assert [payloads(node).count(b"other") for node in world.nodes] == [1] * 3
 
 
-def test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_any_more():
+@pytest.mark.parametrize("doubled", [False, True])
+def test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_any_more(doubled):
     world = begin(BRACHA, TWO, SEVEN, history_bytes=20_000)
     world["f"].stop()
     liar = turn(world, "g", 1, 2)
@@ -80,7 +81,7 @@ def test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_an
     world["f"].start()
     world.run(30)
     change(world, BRACHA, TWO, SEVEN)
-    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other"), 0, doubled))
     world.run(30)
     assert missed(world["f"], "g")
     assert [missed(node, "g") + len(payloads(node)) for node in world.nodes] == [101] * 6
@@ -142,10 +143,7 @@ def test_a_member_whose_own_parcels_have_too_few_holders_carries_them_on():
     assert simulate(300831, left_out, ChangingRun)["epochs"]
 
 
-@pytest.mark.parametrize(
-    "doubled",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the mark has no proof"))],
-)
+@pytest.mark.parametrize("doubled", [False, True])
 def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones(doubled):
     world = begin(BRACHA, ONE, "abcd", history_bytes=3000)
     world["c"].stop()

@@ -45,6 +45,7 @@ from rbfoundry.controller.machine.wire import (
 
 _VOTED, _DISPUTED, _ANSWERED = b"v", b"d", b"a"  # why a parcel is kept; it follows in the row
 _DIGEST_BYTES = len(digest(b""))
+_MOST_MARKED = 4096  # doubled values that are remembered in one epoch
 
 
 @dataclass
@@ -52,6 +53,10 @@ class _Kept:
     stream: Stream
     slot: int
     why: bytes
+
+
+def _key(parcel: Parcel) -> bytes:
+    return slot_key(tables.PARCEL, parcel.stream, parcel.slot) + digest(parcel.raw)
 
 
 class Handover:
@@ -75,6 +80,7 @@ class Handover:
         self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
         self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
+        self._marked: dict[bytes, set[str]] = {}  # by key: who has carried it as doubled
         # By peer: where the log was when it last said that the oldest epoch here was open.
         self._met = read_note(store, "met", dict[str, int], {})
         self._checked_at = self._spread_at = now
@@ -95,6 +101,7 @@ class Handover:
         if self._epoch is not self._epochs.open[0]:
             self._epoch, self._carried, self._on_the_way = self._epochs.open[0], {}, {}
             self._origin.forget_parcels()
+            self._marked = {}
         self._unheld, self._spread_at, self._lanes = {}, now, {}
         for stream in self._streams:
             self.on_taken(stream)
@@ -292,7 +299,7 @@ class Handover:
         return Parcel(stream.id, slot, raw, value, read_payload(self._store, stream.id, slot, value))
 
     def _keep(self, parcel: Parcel, why: bytes) -> None:
-        key = slot_key(tables.PARCEL, parcel.stream, parcel.slot) + digest(parcel.raw)
+        key = _key(parcel)
         if key not in self._kept or (self._kept[key].why, why) == (_VOTED, _DISPUTED):
             self._kept[key] = _Kept(self._streams.by_id[parcel.stream], parcel.slot, why)
             self._store.put(key, why + parcel.packed())
@@ -324,7 +331,7 @@ class Handover:
         if not all(map(may_land, layers)):
             self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
             return False
-        fits = [self._place(parcel) for parcel in reversed(layers)]
+        fits = [self._place(lane.name.origin, parcel) for parcel in reversed(layers)]
         self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
         self._count_landed()
         outer, carrier = layers[0], lane.name.origin
@@ -350,7 +357,7 @@ class Handover:
         # Only the parcel's own proof of a dispute counts, since the others may have nothing in the slot.
         return bool(parcel.rival) or not self._order.awaits(stream, parcel.slot, parcel.value)
 
-    def _place(self, parcel: Parcel) -> bool:
+    def _place(self, carrier: str, parcel: Parcel) -> bool:
         """Returns False if its slot holds another value, or may have."""
         stream, slot = self._streams.by_id[parcel.stream], parcel.slot
         if stream.taken == slot:
@@ -358,19 +365,31 @@ class Handover:
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
+        markers = self._markers(carrier, parcel)
+        is_doubled = len(markers) > self._epoch.liars
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
         else:  # if it was skipped, it has been counted as missed, unless the slot had two
-            fits = not (parcel.rival or parcel.doubled or summaries.is_folded(self._store, stream, slot))
+            fits = not (parcel.rival or is_doubled or summaries.is_folded(self._store, stream, slot))
+        is_known = is_doubled or self._epoch.config.name in markers
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             own = self._parcel(stream, slot, self._streams.value(stream, slot))
             self._keep(own._replace(rival=parcel.raw), _DISPUTED)
-        elif not fits and there and stream.name.lane != CARRY and not (parcel.rival or parcel.doubled):
+        elif not fits and there and stream.name.lane != CARRY and not (parcel.rival or is_known):
             self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that have skipped the slot
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits
+
+    def _markers(self, carrier: str, parcel: Parcel) -> set[str]:
+        """Who has carried its value as doubled. The mark has no proof, so the liars' word is too little."""
+        key = _key(parcel)
+        if parcel.doubled and not self._epochs.is_removed(carrier):
+            if key not in self._marked and len(self._marked) >= _MOST_MARKED:
+                return {self._epoch.config.name}  # so that it is not answered, and answered again, for ever
+            self._marked.setdefault(key, set()).add(carrier)
+        return self._marked.get(key, set())
 
     def _digest(self, stream: Stream, slot: int) -> bytes | None:
         """Of the value in the slot, if it is known."""
