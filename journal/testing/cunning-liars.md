@@ -5,7 +5,7 @@ The [simulator's](controller-simulator.md) liars never falsified `Last` or `Summ
 older seed gives the run that it did. Falsifying only what an honest member would send found nothing in 1,270 seeds, since few runs send a `Last`. These liars also send
 such sections unasked, with true signatures.
 
-About 3,000 seeds ran before the fix of the first row, and 2,400 after it.
+About 3,000 seeds ran before the fix of the first row, and 2,400 after it. With both fixes, 1,089 fresh ones passed, as did 628 changing ones.
 
 | Seeds | What they showed |
 |---|---|
