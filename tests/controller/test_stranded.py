@@ -175,3 +175,22 @@ def test_what_it_confirmed_alone_in_any_life_of_release_3_reaches_a_group_with_l
     node.broadcast(b"1")
     world.run(30)
     assert [numbers(world[name]) for name in "bcd"] == [[0, 1]] * 3
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, reason="it fetches what the others have closed")
+        ),
+    ],
+)
+def test_a_member_that_joins_later_holds_nobody_to_be_behind(count):
+    world, node = put_back(True, count)
+    node.move()
+    world.run(30)
+    change(world, RING, "crash:1", "abe")
+    world.run(30)
+    assert_all_have(world, count)
+    assert set(world["e"].machine.health().members.values()) == {"up"}
