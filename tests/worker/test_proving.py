@@ -49,6 +49,21 @@ def test_a_displaced_director_never_ends_a_check(monkeypatch):
     assert outcome(Shards(*[Reason.CANCELLED] * 5), shards=2) == "verified"
 
 
+def test_a_displaced_director_that_hears_no_coordinator_does_not_displace_its_successor(monkeypatch):
+    class CutOff(Shards):
+        """The coordinator lends hosts once, and is then out of reach for five calls."""
+
+        call = AsyncMock(side_effect=chain([["host"]], [Unreachable()] * 5, repeat(["host"])))
+
+        async def check(self, *arguments, **_):
+            assert self.endings or self.call.await_count > 6
+            return await super().check(*arguments)
+
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    assert outcome(CutOff(Reason.CANCELLED), shards=2) == "verified"
+
+
 def test_a_check_whose_shards_are_lost_is_handed_back():
     with pytest.raises(Unable, match="shards"):
         outcome(Shards(Reason.LOST), shards=2)
@@ -135,6 +150,16 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
     assert outcome(Short([4], [2] * 20 + [4]), shards=4) == "verified"
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
+
+
+def test_a_check_that_has_lost_most_shards_waits_while_another_has_the_hosts(monkeypatch):
+    class Ruined(Short):
+        async def check(self, hosts, protocol, model, progress, **_):
+            progress(Progress(shards=1, fenced=3))
+            return await super().check(hosts, protocol, model, progress)
+
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    assert outcome(Ruined([4], [1, 0, 0, 4]), shards=4) == "verified"
 
 
 @pytest.mark.parametrize(("answer", "left"), [([], []), (Unreachable(), ["host"])])

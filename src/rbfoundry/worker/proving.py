@@ -227,7 +227,7 @@ class Prover:
             its_pace.advance(PROGRESS_SECONDS * (progress.states > its_pace.progress.get("states", 0)))
             its_pace.progress = progress.to_json()
             if progress.shards:  # A lost shard's ranges stay with the others, even if its worker comes back.
-                strengths.add(progress.shards - progress.fenced)
+                strengths.add(max(progress.shards - progress.fenced, 1))
 
         async def renew() -> None:
             while True:
@@ -270,8 +270,9 @@ class Prover:
                     strengths.clear()
                 elif verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
-                    # no longer holds the job is told so meanwhile, and the other carries on.
+                    # no longer holds the job is told so meanwhile, or hears no coordinator and waits.
                     await asyncio.sleep(pause)
+                    hosts[:] = await self._borrow(loan)
                     pause = min(2 * pause, LONGEST_RETRY_SECONDS)
                 else:
                     return verdict

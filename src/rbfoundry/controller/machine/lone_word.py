@@ -37,7 +37,8 @@ class LoneWord:
         self._epochs, self._streams, self._weighed_at = epochs, streams, now
         saved = (_decode_last(row) for _, row in store.scan(tables.ENDORSED))
         self._own = {last.stream: last for last in saved}  # until this member's own floor says as much
-        self._unsent: dict[bytes, int] = {}  # by stream: the commit that holds the endorsement
+        self._saved = dict(self._own)  # as they are on disk, and as the peers are told
+        self._unsaved: dict[tuple[int, bytes], Last] = {}  # by commit and stream, oldest first
         self._heard: dict[Peer, dict[bytes, Last]] = {}  # by stream
 
     def on_connect(self, peer: Peer) -> None:
@@ -77,8 +78,10 @@ class LoneWord:
 
     def tick(self, now: float) -> Iterator[Stream]:
         """Yields the streams whose `overtaken` it has raised."""
-        for stream_id in [each for each, commit in self._unsent.items() if commit <= self._commits.durable]:
-            del self._unsent[stream_id]
+        for commit, stream_id in [each for each in self._unsaved if each[0] <= self._commits.durable]:
+            saved = self._unsaved.pop((commit, stream_id))
+            if stream_id in self._own:
+                self._saved[stream_id] = saved
             for peer in dict.fromkeys(peer for epoch in self._epochs.open for peer in epoch.peers):
                 self._tell(peer, stream_id)
         if now < self._weighed_at + self._timing.lag:
@@ -94,6 +97,7 @@ class LoneWord:
             )
             if stream.floor >= last.endorsed:
                 del self._own[stream_id]
+                self._saved.pop(stream_id, None)
                 self._store.put(stream_key(tables.ENDORSED, stream_id), None)
                 continue
             counts = sorted([last.endorsed, *claims])
@@ -114,12 +118,12 @@ class LoneWord:
         """Peers are told only once it is on disk, since one of them may skip on the strength of it."""
         self._own[last.stream] = last = replace(last, endorsed=count)
         self._store.put(stream_key(tables.ENDORSED, last.stream), encode(last))
-        self._unsent[last.stream] = self._commits.want()
+        self._unsaved[self._commits.want(), last.stream] = last
 
     def _tell(self, peer: Peer, stream_id: bytes) -> None:
         def job() -> Job:
-            if stream_id in self._own and stream_id not in self._unsent:
-                yield self._own[stream_id]
+            if stream_id in self._saved:
+                yield self._saved[stream_id]
 
         if peer.outbox is not None:
             peer.outbox.serve(flow_of(stream_id), (Last, stream_id), job())
