@@ -80,3 +80,27 @@ Of the bugs that are said to have no fix, these arguments fall short. The others
 | [stolen-old-key](../bugs/stolen-old-key.md) | The two runs need a crash model or a removal. From liars to liars, a fix is only unbuilt |
 | [restored-rollout](../bugs/restored-rollout.md) | A folder that was put back from files has other times of birth, by which `attest` already knows a copy |
 | [revoked-token-reads-status](../bugs/revoked-token-reads-status.md) | It is a choice of availability. Refusing `whoami` without a quorum would give no wrong answer |
+
+## From 47c6d38 to 3464c89
+
+A fourth reader, who wrote none of these changes, read what was changed in existing tests, in `testbed`, in `chaos` and in the bugs' scripts.
+The corrections for seeds 206183 and 224732 are upheld in the part above.
+
+| What changed | Verdict |
+|---|---|
+| `check_clocks` asks only of lives that over half of the group had answered | **Weaker.** It counts the answers at the moment that the member chooses to settle its versions. With a plant that settles them before any answer, its old form fails 31 of 285 seeds and its new form none. Other checks fail 3 of those seeds |
+| The rule that it follows | **It leaves more of [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md) open.** With three of seven or eight members down, the older setting wins, though the first clock was true and every running peer has answered. The earlier rule got that right, and [spread a wrong clock](../bugs/one-wrong-clock-spreads.md). The manual allows it, and no test shows it |
+| Settings while some members are away (seed 247680) | Upheld. Sets were already compared that way, and both are compared again once all are back |
+| Planted runs of `chaos` stop at their symptom | Upheld. Each symptom needs the final reading or a lost verdict that is taken for new, so a history that is cut short cannot fake one. A run that stops early no longer shows that `chaos` itself ends on a broken cluster |
+| A partial cut's patience starts again | Upheld. Only the end of a job that the cut met restarts it, once for each, so a stranded job still fails the run. It is laxer on time: each such job may add one patience |
+| The other judges and faults of `chaos` | Stricter, or the same. No test runs it without `--only`, and `chaos controllers` no longer has the tested model in a group's first epoch |
+| `too_large_check_never_ends` waits 750 s, not 150 | **Laxer on time.** It still catches a check that never ends. The ten minutes are in the manual, and are a cost of the fix |
+| The test of 5 GB a day | **Slightly weaker.** It covers short searches again, but counts only the second day. Each worker may sample 512 KiB ahead, so the bound for a first day is 4.6 GB with 500 workers and 5.4 GB with 2,000 |
+| `replication.pml` | Upheld. Without invitations its assertions and state counts are the same. With them, a view may be used again only if no disk holds its entry |
+| Hosts that do not stay; the count of workers; CPU time before shards; a peer's wrong clock; an origin's own lines | Upheld, or stricter |
+| `shortage_of_hosts_is_the_verdict` asks a larger check | Its verdict is the same. It was not run |
+
+At 3464c89, `machine/lone_word.py` lets two liars among seven split the group for as long as one keeps sending. That liar raises its claim at one
+endorser during every sync. The endorser then tells nobody, not even what it has saved before, so members that missed its first word never follow one that has skipped.
+In a simulated run one member delivered a line that four lacked for a minute, with no warning at the one that was asked. The run passes if the endorser
+tells the last endorsement that it has saved. `gaps.pml` cannot show this, since its claims never rise.
