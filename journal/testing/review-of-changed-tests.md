@@ -100,7 +100,6 @@ The corrections for seeds 206183 and 224732 are upheld in the part above.
 | Hosts that do not stay; the count of workers; CPU time before shards; a peer's wrong clock; an origin's own lines | Upheld, or stricter |
 | `shortage_of_hosts_is_the_verdict` asks a larger check | Its verdict is the same. It was not run |
 
-At 3464c89, `machine/lone_word.py` lets two liars among seven split the group for as long as one keeps sending. That liar raises its claim at one
-endorser during every sync. The endorser then tells nobody, not even what it has saved before, so members that missed its first word never follow one that has skipped.
-In a simulated run one member delivered a line that four lacked for a minute, with no warning at the one that was asked. The run passes if the endorser
-tells the last endorsement that it has saved. `gaps.pml` cannot show this, since its claims never rise.
+At 3464c89, `machine/lone_word.py` let two liars among seven split the group for as long as one kept raising its claim at one endorser during
+every sync. That endorser then told nobody, not even what it had saved before. `gaps.pml` cannot show this, since its claims never rise.
+Commit 0901375 fixes it, and was read too. It changes no existing test, and [the test of the split](../../tests/controller/test_rising_gap.py) fails without it.
