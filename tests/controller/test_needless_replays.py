@@ -199,3 +199,20 @@ def test_only_so_many_ids_outlast_their_values():
     world = group("ring", "crash:1", "abc", SMALL)
     send(world, "a", range(2400))
     assert 2048 < len(world["b"].disk.scan(SEEN)) < 2100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred line comes as a repeat")
+def test_an_origin_that_skips_its_own_slots_gets_its_new_line_as_a_delivery():
+    world = group("bracha", ONE, "abcd", **dict.fromkeys("bcd", SMALL))
+    confirm_unheard(world)
+    tamper(world, lambda _, to, section: [section] * (not isinstance(section, Vouch)))
+    world["a"].start()
+    world["a"].broadcast(b"100")
+    world.until(lambda: any(isinstance(event, Missed) for event in world["a"].events), 60)
+    del world.send
+    world.run(30)
+    kinds = [
+        [type(each) for each in world[name].events if getattr(each, "payload", b"") == b"100"]
+        for name in "ba"
+    ]
+    assert kinds == [[Delivery], [Delivery]]
