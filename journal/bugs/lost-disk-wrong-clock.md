@@ -1,6 +1,6 @@
 # An older setting wins after a lost disk and a clock that went back
 
-Status: fixed where the first clock was not ahead of the group's; no fix is possible for the rest
+Status: partly fixed
 
 Rank 2. Found by the simulator, on release 0.4.0.
 
@@ -25,7 +25,11 @@ From 12:15 on, every disk, clock and message is the same in both, so x gets the 
 of them ends wrong. The only way out is to accept nothing while cut off, and `accepted` promises the opposite. All members still agree on the result. The same holds for
 a line that a life with a clock set back accepts while cut off, if it restarts before that many have answered. A pair cannot tell which of its two clocks is wrong, so neither follows the other.
 
+**Also open.** With so many members down that the peers in reach are no majority of all, as with 3 of 7, the start follows no clock, and the older setting wins
+though the first clock was true. Following fewer got that right, but [spread one wrong clock](one-wrong-clock-spreads.md). The simulator's `check_clocks` counts answers
+when the member itself settles its versions, so it would not notice one that settles too early.
+
 **Cost.** If more than half of all clocks are ahead, a member's versions are too, from its next start until its own clock gets there.
 
 **Test.** `test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back` in
-[test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail.
+[test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail, and so is the file's test with three members down.

@@ -148,3 +148,30 @@ def test_nor_is_one_that_only_the_lost_disk_had():
     liar.vote("abcdef", stream("g", epoch=2), 0, A, replace(pulse, greets=(node.machine.life,)))
     world.run(5)
     assert pulses(node) != [True, True]
+
+
+@pytest.mark.parametrize(
+    "down",
+    ["fg", pytest.param("efg", marks=pytest.mark.xfail(strict=True, reason="too few clocks are in reach"))],
+)
+def test_a_setting_from_an_old_disk_does_not_win_while_members_are_down(down):
+    world = group(RING, "crash:3", names="abcdefg")
+    origin = world["a"]
+    for name in down:
+        world[name].crash()
+    world.isolate("a")
+    origin.broadcast(b"k=old")
+    world.run(1)
+    copy, origin.clock_offset = origin.copy_disk(), -300
+    origin.crash()
+    world.partition([])
+    origin.put_disk_back()
+    origin.start()
+    world.run(20)
+    origin.broadcast(b"k=new")
+    world.run(5)
+    origin.crash()
+    origin.put_disk_back(copy)
+    origin.start()
+    world.run(30)
+    assert list(settings_of(world["b"].events).values()) == [b"new"]
