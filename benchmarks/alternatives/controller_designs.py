@@ -40,8 +40,8 @@ def always_stable():
 
     def report_at_once(self):
         synced(self)
-        if self._unreported:
-            self._report(self._world.monotonic())
+        if self._reporter._unreported:
+            self._reporter.report(self._world.monotonic())
 
     Order._deliverable = lambda self, stream: min(deliverable(self, stream), stream.stable)
     Machine.synced = report_at_once

@@ -24,6 +24,7 @@ from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.recovery import Recovery
+from rbfoundry.controller.machine.reporter import Reporter
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.skipping import Skipping
 from rbfoundry.controller.machine.store import ENTRY, VALUE
@@ -292,9 +293,9 @@ def too_few_witnesses(patch):
 def new_member_seals(patch):
     """A member that never had the old epoch says that it has sealed it."""
 
-    @_wrap(patch, Machine, "_status")
-    def _(original, machine, arrivals):
-        status = original(machine, arrivals)
+    @_wrap(patch, Reporter, "status")
+    def _(original, reporter, arrivals):
+        status = original(reporter, arrivals)
         return structs.replace(status, oldest_open=max(status.oldest_open, status.oldest))
 
 

@@ -365,13 +365,16 @@ class Handover:
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
-        markers = self._markers(carrier, parcel)
-        is_doubled = len(markers) > self._epoch.liars
+        has_room = self._note_mark(carrier, parcel)
+        markers = self._marked.get(_key(parcel), set())
+        # A mark has no proof, so the liars' word is too little. Where nobody lies, one needs no count.
+        is_doubled = len(markers) > self._epoch.liars or not (has_room or self._epoch.liars)
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
         else:  # if it was skipped, it has been counted as missed, unless the slot had two
             fits = not (parcel.rival or is_doubled or summaries.is_folded(self._store, stream, slot))
-        is_known = is_doubled or self._epoch.config.name in markers
+        # A mark that is not remembered would be answered, and answered again, for ever.
+        is_known = is_doubled or self._epoch.config.name in markers or not has_room
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             own = self._parcel(stream, slot, self._streams.value(stream, slot))
@@ -382,14 +385,14 @@ class Handover:
             self._order.deliver_next(stream, None)
         return fits
 
-    def _markers(self, carrier: str, parcel: Parcel) -> set[str]:
-        """Who has carried its value as doubled. The mark has no proof, so the liars' word is too little."""
+    def _note_mark(self, carrier: str, parcel: Parcel) -> bool:
+        """Remember who has carried its value as doubled. Returns False if there is no room for that."""
         key = _key(parcel)
         if parcel.doubled and not self._epochs.is_removed(carrier):
             if key not in self._marked and len(self._marked) >= _MOST_MARKED:
-                return {self._epoch.config.name}  # so that it is not answered, and answered again, for ever
+                return False
             self._marked.setdefault(key, set()).add(carrier)
-        return self._marked.get(key, set())
+        return True
 
     def _digest(self, stream: Stream, slot: int) -> bytes | None:
         """Of the value in the slot, if it is known."""

@@ -24,53 +24,19 @@ counted by peer and flow, payloads by flow, the history by origin, and each link
 """
 
 import re
-from collections import deque
-from dataclasses import dataclass, field
-
-from msgspec import Raw
+from dataclasses import dataclass
 
 from rbfoundry.controller.config import Config, check_payload
 from rbfoundry.controller.events import Event, Health, Missed
 from rbfoundry.controller.machine import wire
-from rbfoundry.controller.machine.bookmark import Bookmark
-from rbfoundry.controller.machine.catchup import CatchUp, reports
-from rbfoundry.controller.machine.doubt import Doubt
-from rbfoundry.controller.machine.epochs import Epochs
-from rbfoundry.controller.machine.handover import Handover
-from rbfoundry.controller.machine.health import Watch
-from rbfoundry.controller.machine.loans import Loans
-from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.lone_word import LoneWord
-from rbfoundry.controller.machine.old_ids import OldIds
-from rbfoundry.controller.machine.order import Order
-from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Outbox
-from rbfoundry.controller.machine.pace import Pace
-from rbfoundry.controller.machine.payloads import Payloads
-from rbfoundry.controller.machine.peers import Peer, Peers
-from rbfoundry.controller.machine.rechecks import Rechecks
-from rbfoundry.controller.machine.recovery import Recovery
-from rbfoundry.controller.machine.sealing import Sealing
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings
-from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.unsigned import Unsigned
-from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.parts import Effects, Parts
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Store, Surroundings
+from rbfoundry.controller.machine.streams import Stream
 from rbfoundry.core.errors import InputError
 
-_KEPT_ALARMS = 32
-
-
-@dataclass
-class Effects:
-    """For the caller to carry out."""
-
-    frames: dict[str, list[bytes]] = field(default_factory=dict)  # by peer
-    served: dict[str, float] = field(default_factory=dict)  # by peer: seconds of work done at its request
-    hang_up: list[str] = field(default_factory=list)  # the machine has already forgotten these connections
-    sync: bool = False  # the store has been committed: sync it, and then call `synced`
-    accepted: list[str] = field(default_factory=list)  # ids that are now on this member's disk
-    confirmed: list[str] = field(default_factory=list)  # ids that are now on n - f members' disks
-    alarms: list[str] = field(default_factory=list)
+__all__ = ["Effects", "Machine"]
 
 
 @dataclass
@@ -85,54 +51,18 @@ class _Commit:
     newest: int
 
 
-class Machine:
+class Machine(Parts):
     """If any method raises, other than with InputError, the member must stop."""
 
-    voting_class = Voting
-    catch_up_class = CatchUp
-
     def __init__(self, config: Config, store: Store, world: Surroundings, *, first_start: bool) -> None:
-        self.name, self.limits, self.life = config.name, config.limits, world.random_bytes(wire.LIFE_BYTES)
-        name, limits, now = self.name, self.limits, world.monotonic()
-        self._store, self._world, self._commits = store, world, (commits := Commits())
-        self.peers = peers = Peers()
-        self.epochs = epochs = Epochs(config, store, peers)
-        self.streams = streams = Streams(store, epochs)
-        self.log = log = Log(store, streams, limits.history_bytes)
-        self.doubt = doubt = Doubt(store, commits, epochs, log, self.life, first_start)
-        self.bookmark = Bookmark(store, commits, doubt, log, self.life)
-        self._old_ids, self._converted = OldIds(epochs, log), streams.unconfirmed_converted()
-        self.payloads = payloads = Payloads(limits, store, world, peers, streams)
-        self.order = order = Order(store, commits, world, epochs, streams, payloads, log, doubt)
-        self.voting = self.voting_class(name, limits, commits, peers, streams, payloads, order, first_start)
-        self.catch_up = self.catch_up_class(name, limits, store, epochs, streams, payloads, order)
-        self.origin = Origin(
-            limits, store, commits, world, epochs, streams, payloads, self.voting, order.deferred, self.life
-        )
-        self.recovery = Recovery(
-            limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
-        )
-        self.sealing = Sealing(limits, epochs, streams, world)
-        self.unsigned = Unsigned(limits.timing, store, epochs, streams, now)
-        self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
-        self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
-        self._lone_word = LoneWord(limits.timing, store, commits, epochs, streams, now)
-        self._rechecks = Rechecks(limits.timing, epochs, streams, now)
-        self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
-        self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
-        self._seal_due = False  # something has been said that may let an epoch be sealed
+        super().__init__(config, store, world, first_start)
         self.may_commit = True  # a caller may put a commit off until it is about to sync
         self._crowding_told = 0
         self._refuted_in: int | None = None  # the commit that records that this was no first start
         self._accepted: list[str] = []  # since the last commit
         self._syncing: _Commit | None = None
-        self._committed_at, self._reported_at = now, now - limits.timing.report
-        self._unreported: dict[Stream, int] = {}  # how many slots each has gained
-        self._oldest_open = self.saved_epoch = 0  # the oldest open epoch and the newest, as they are on disk
-        self._status_due, self._said = False, self._news
-        self.catch_up.reported |= dict.fromkeys(streams)
-        self.catch_up.unfetched_epoch = self.recovery.doubted_epoch(now)
-        self._settle(now)
+        self._committed_at = world.monotonic()
+        self.saved_epoch = 0  # the newest that is on disk
 
     # Connections.
 
@@ -158,17 +88,11 @@ class Machine:
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
-        peer.say(self._status(arrivals=True))
+        peer.say(self._reporter.status(arrivals=True))
         self._lone_word.on_connect(peer)
         self.payloads.on_connect()
-        self._status_due = True
+        self._reporter.is_due = True
         return True
-
-    def disconnect(self, name: str) -> None:
-        if (peer := self.peers.get(name)) is not None and peer.outbox is not None:
-            peer.outbox, self._status_due = None, True
-            self.payloads.on_disconnect(peer)
-            self.recovery.on_disconnect(peer)
 
     def refuse(self, name: str, reason: str) -> None:
         """A connection in this name has failed its handshake, which proves nothing about the peer."""
@@ -202,7 +126,7 @@ class Machine:
                 self.handover.on_status(peer, section, self.log.position)
                 self._seal_due = True
                 if self.unsigned.on_arrivals(section.arrivals):
-                    self._report(self._world.monotonic(), arrivals=True)
+                    self._reporter.report(self._world.monotonic(), arrivals=True)
                     self.catch_up.reconsider()
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
@@ -254,11 +178,6 @@ class Machine:
     def say(self, name: str, section: wire.Section) -> None:
         self.peers[name].say(section)
 
-    def _hang_up(self, peer: Peer) -> None:
-        if peer.outbox is not None:
-            self.disconnect(peer.name)
-            self._effects.hang_up.append(peer.name)
-
     # The program.
 
     def has_room(self, urgent: bool = False) -> bool:
@@ -304,18 +223,10 @@ class Machine:
                     peer.epoch = peer.answered = 0
             self._on_epochs_changed(self._world.monotonic())
 
-    def alarm(self, text: str) -> None:
-        self._alarms.append(text)
-        self._effects.alarms.append(text)
-
     def take_alarms(self) -> list[str]:
         """Those that the next flush would report. They depend on no sync."""
         alarms, self._effects.alarms = self._effects.alarms, []
         return alarms
-
-    @property
-    def recovering(self) -> bool:
-        return not self.origin.ready or not self.recovery.finished or self.voting.awaits_own_payload
 
     def health(self) -> Health:
         config, members = self.epochs.newest.config, self._watch.members(self.recovering)
@@ -338,7 +249,7 @@ class Machine:
     def busy(self) -> bool:
         """Whether the member has anything left to do without being sent more, heartbeats aside."""
         saving = self._commits.wanted or self._syncing is not None or self.log.too_large
-        telling = bool(self._unreported) or self._status_due
+        telling = self._reporter.busy
         fetching = self.payloads.busy or self.catch_up.busy or self.recovering
         queued = any(peer.outbox and peer.outbox.queues for peer in self.peers.values())
         return saving or telling or fetching or queued or self.sealing.busy or bool(self._pace.held_back)
@@ -376,7 +287,7 @@ class Machine:
         self.log.tick(now)
         self.log.lend(self.limits.payload_bytes if self._loans.are_open() else 0)
         for stream in self.log.prune():
-            self._unreported.setdefault(stream, 0)
+            self._reporter.note(stream, 0)
         self.order.forget_own(self.origin.is_pending)
         self._seal_due = True
         self.sealing.tick(now)
@@ -396,10 +307,7 @@ class Machine:
             self.alarm(text)
         if now >= self._committed_at + timing.save and (self._store.changed or self.streams.changed):
             self._commits.want()
-        heartbeat = min(timing.heartbeat, self.limits.silence_seconds / 4)
-        pause = timing.report if self._unreported or self._status_due else heartbeat
-        if now >= self._reported_at + pause:
-            self._report(now)
+        self._reporter.tick(now)
 
     def synced(self) -> None:
         commit, self._syncing, self._watch.syncing_since = self._syncing, None, None
@@ -407,17 +315,17 @@ class Machine:
             raise RuntimeError("a sync has ended that was never begun")
         self._commits.durable, self.log.durable = commit.number, commit.position
         self._effects.accepted += commit.accepted
-        self._status_due |= commit.oldest_open != self._oldest_open
-        self._oldest_open, self.saved_epoch = commit.oldest_open, commit.newest
+        self._reporter.on_saved(commit.oldest_open)
+        self.saved_epoch = commit.newest
         for stream, taken in commit.taken:
-            self._unreported[stream] = self._unreported.get(stream, 0) + taken - stream.saved
+            self._reporter.note(stream, taken - stream.saved)
             stream.saved = taken
             self.catch_up.weigh_if_stable(stream)
         self.voting.on_synced()
         # A delivery may wait for this report, and so may an origin that has no room.
         is_awaited = any(stream.epoch and not stream.epoch.delivers_at_once for stream, _ in commit.taken)
-        if is_awaited or max(self._unreported.values(), default=0) > self.limits.slots // 8:
-            self._report(self._world.monotonic())
+        if is_awaited or self._reporter.lags:
+            self._reporter.report(self._world.monotonic())
 
     @property
     def wants_commit(self) -> bool:
@@ -440,73 +348,6 @@ class Machine:
             effects.sync = True
         return effects
 
-    def _settle(self, now: float) -> None:
-        """Pass on what each part has left for the others, until none has more."""
-        order, payloads, catch_up = self.order, self.payloads, self.catch_up
-        if self._seal_due:
-            self._seal_if_due(now)
-        while True:
-            while payloads.arrived:
-                stream, slot, candidate = payloads.arrived.pop()
-                if (instance := stream.instances.get(slot)) is not None:
-                    self.voting.on_payload(stream, slot, instance, candidate)
-                if (instance := stream.instances.get(slot)) is not None:
-                    catch_up.consider(stream, slot, instance, candidate)
-            order.advance_decided()
-            if catch_up.reported:
-                catch_up.weigh_reports(now)
-            if not self.voting.recovered and self.recovery.may_vote(now):
-                self._on_recovered(now)
-            while order.advanced:
-                stream, _ = order.advanced.popitem()
-                self.voting.resume(stream)
-                if stream.epoch is None or stream.name.lane == wire.CARRY:
-                    self.handover.on_taken(stream)
-            if order.parcels:
-                self.handover.land()
-            while order.moved:
-                stream, _ = order.moved.popitem()
-                self.voting.on_moved(stream)
-                self.recovery.on_moved(stream)
-                catch_up.step(stream, now)
-                payloads.stirred[stream] = None
-            closed, order.closed = order.closed, []
-            for stream, instance in closed:
-                if (confirmed := self.origin.on_closed(stream, instance)) is None:
-                    continue
-                if stream.name.lane == wire.CARRY:
-                    self.handover.on_confirmed(confirmed)
-                else:
-                    accepted_in = self._converted.pop(confirmed, stream.name)
-                    self._effects.confirmed.append(wire.shown_id(accepted_in, confirmed))
-            self.origin.propose()
-            if not (order.moved or order.closed or order.advanced or order.decided or order.parcels):
-                break
-        if payloads.stirred:
-            payloads.start_transfers(now)
-        while catch_up.missed:
-            origin, count = catch_up.missed.pop()
-            self._watch.missed = True
-            self.alarm(f"{count:,} broadcasts of {origin} are missed: the peers no longer have them")
-        self._status_due |= self._said != self._news
-
-    def _on_recovered(self, now: float) -> None:
-        self._seal_if_due(now)  # an old disk may have opened one again
-        if not self.recovery.may_vote(now):
-            return
-        self.doubt.on_recovered()
-        self.bookmark.on_recovered()
-        if self.doubt.blinded:
-            self._old_ids.doubt()
-        self.catch_up.reported |= dict.fromkeys(self.streams)
-        self.catch_up.weigh_reports(now)
-        self.recovery.begin_catching_up(now)
-        self.voting.recovered = self.order.delivering = True
-        for stream in self.streams:
-            self.order.advance(stream)
-        self.voting.resume_all()
-        self.catch_up.tick(now)
-
     def _commit(self, now: float) -> None:
         commits, taken = self._commits, [(stream, stream.taken) for stream in self.order.taken]
         oldest_open, newest = self.epochs.seals.open_from, self.epochs.newest.number
@@ -518,70 +359,3 @@ class Machine:
         self.log.write()
         self.voting.on_commit()
         self._store.commit()
-
-    def _status(self, arrivals: bool) -> wire.Status:
-        unreachable = [peer.name for peer in self.epochs.newest.peers if peer.outbox is None]
-        recovering, ready, handed_over = self._news
-        oldest, mark = self.epochs.open[0].number, self.doubt.mark()
-        return wire.Status(
-            self._oldest_open,
-            recovering,
-            unreachable,
-            mark,
-            oldest,
-            ready,
-            handed_over,
-            self.epochs.seals.level_before,
-            self.epochs.seals.paused_before,
-            self.unsigned.arrivals() if arrivals else [],
-        )
-
-    @property
-    def _news(self) -> tuple[bool, int, int | None]:
-        """What the peers must be told of when it changes."""
-        return self.recovering, self.sealing.ready, self.handover.finished
-
-    def _report(self, now: float, arrivals: bool = False) -> None:
-        sections = *reports(list(self._unreported)), self._status(arrivals)
-        pieces = [Raw(wire.encode(section)) for section in sections]
-        for peer in self.peers.values():
-            if peer.outbox is not None:
-                peer.outbox.pieces += pieces
-        self._unreported, self._status_due, self._reported_at = {}, False, now
-        self._said = self._news
-
-    # Epochs.
-
-    def _seal_if_due(self, now: float) -> None:
-        self._seal_due = False
-        if self.sealing.is_due:
-            while self.epochs.build_bridges():
-                self.catch_up.reconsider()
-            self.catch_up.weigh_reports(now)
-            oldest = self.epochs.open[0]
-            if self.sealing.step(now):
-                self._on_epochs_changed(now)
-                if self.epochs.open[0] is not oldest and self.sealing.ready < self.epochs.open[0].number:
-                    self.handover.on_overslept()
-
-    def _on_epochs_changed(self, now: float) -> None:
-        epochs = self.epochs
-        for peer in list(self.peers.values()):
-            if epochs.find(peer.epoch) is None:
-                self._hang_up(peer)
-            if not any(peer in epoch.peers for epoch in epochs.open):
-                self._hang_up(peer)
-                del self.peers[peer.name]
-        for stream in self.streams:
-            was, is_sealed = stream.epoch, stream.name.epoch < epochs.seals.open_from
-            if was is not None and is_sealed and was.config.uniform and was.roster.signers:
-                self.handover.keep_votes(stream)
-            if (epoch := self.streams.epoch_of(stream.name)) is not was:
-                stream.attach(epoch)
-            if is_sealed if epoch is was else was is not None:
-                self.order.shed(stream, keeps_own=is_sealed)
-        self.catch_up.reconsider()
-        self.sealing.on_epochs_changed()
-        self.handover.on_sealed(now)
-        self._commits.want()
-        self._status_due = True
