@@ -1,6 +1,6 @@
 # An older setting wins after a lost disk and a clock that went back
 
-Status: partly fixed
+Status: fixed, unless the first clock was ahead, or too few members answer to outvote one wrong clock
 
 Rank 2. Found by the simulator, on release 0.4.0.
 
@@ -9,8 +9,8 @@ comes back, and its setting wins.
 
 **Cause.** The two share no disk and no peer, so only the origin's clock ordered them.
 
-**Fix.** Each peer's answer to a start holds its clock. A life gives out no version below the time at which it began by the clocks of more than half of all members. So a machine that comes up
-with its clock unset, or set back, still outranks all that it accepted under a true one. Neither f liars nor a minority of wrong clocks can raise a version.
+**Fix.** Each peer's answer to a start holds its clock. A life gives out no version below the time at which it began by the clocks of most members in reach, who must be two more than can lie. So a machine that comes up
+with its clock unset, or set back, still outranks all that it accepted under a true one. Neither half of the clocks in reach can raise a version, nor f liars with one wrong clock.
 
 **What stays, and why.** Take two runs, in which a member's disk B is cut off whenever it is in use, until the end.
 
@@ -25,11 +25,10 @@ From 12:15 on, every disk, clock and message is the same in both, so x gets the 
 of them ends wrong. The only way out is to accept nothing while cut off, and `accepted` promises the opposite. All members still agree on the result. The same holds for
 a line that a life with a clock set back accepts while cut off, if it restarts before that many have answered. A pair cannot tell which of its two clocks is wrong, so neither follows the other.
 
-**Also open.** With so many members down that the peers in reach are no majority of all, as with 3 of 7, the start follows no clock, and the older setting wins
-though the first clock was true. Following fewer got that right, but [spread one wrong clock](one-wrong-clock-spreads.md). The simulator's `check_clocks` counts answers
-when the member itself settles its versions, so it would not notice one that settles too early.
+**What was tried.** Following the median of the peers that answered [spread one wrong clock](one-wrong-clock-spreads.md). Asking for more than half of all members
+let the older setting win with 3 of 7 down. A member cannot tell its own clock being behind from all of its peers' being ahead, so it now believes whichever takes fewer wrong clocks.
 
-**Cost.** If more than half of all clocks are ahead, a member's versions are too, from its next start until its own clock gets there.
+**Cost.** If most clocks in reach are ahead, a member's versions are too, from its next start until its own clock gets there. With 2 of 5 down, that takes two wrong clocks.
 
 **Test.** `test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back` in
-[test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail, and so is the file's test with three members down.
+[test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail.

@@ -9,6 +9,6 @@ outrank every other origin's for ten years. The same happened in a pair.
 
 **Cause.** A start followed the median clock of the peers that had answered, which can be one.
 
-**Fix.** It takes more than half of all members. Those that are away count as not ahead, as does the member itself.
+**Fix.** It takes most of the members in reach, of which the member itself counts as not ahead, and two more than can lie.
 
 **Test.** `test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer` in [test_open_limits.py](../../tests/controller/test_open_limits.py).

@@ -15,8 +15,8 @@ about 200,000 short lines.
 and it may drop none. With room for N bytes, it sees the same of a writer whose next line after N bytes is urgent as of one whose ordinary lines never end. It must stop
 reading for the second, and so it does for the first. A program that embeds `Controller` is not affected.
 
-**Cost.** A writer is held back 32 MiB later. A node that stops drops the lines that it has read and not `accepted`, which were at most 64 KiB before. `accepted`
-is in line order only within each lane, so a program that goes on after the highest accepted line would lose those (`scripts/core3/accepted_out_of_line_order.py`).
+**Cost.** A writer is held back 32 MiB later. A node that stops drops the lines that it has read and not `accepted`, which were at most 64 KiB before. At first this also
+[broke the order of `accepted`](accepted-out-of-line-order.md).
 
-**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in [test_output.py](../../tests/controller/test_output.py). The one after it goes past the bound, and
+**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in [test_output.py](../../tests/controller/test_output.py). The one for any amount goes past the bound, and
 is expected to fail.

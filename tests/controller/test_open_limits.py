@@ -87,6 +87,31 @@ def test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer(tex
     assert int(world["b"].events[0].version[:16], 16) == accepted_at
 
 
+@pytest.mark.parametrize(
+    ("text", "fault", "names", "down", "wrong"),
+    [
+        (RING, "crash:3", "abcdefg", "", "bcd"),
+        (RING, "crash:3", "abcdefg", "efg", "bc"),
+        (BRACHA, ONE, "abcd", "d", "bc"),
+        (BRACHA, TWO, "abcdefg", "fg", "bcd"),
+    ],
+    ids=["three of seven", "two of four", "a liar and one", "two liars and one"],
+)
+def test_nor_do_half_of_the_clocks_in_reach_or_the_liars_with_one_more(text, fault, names, down, wrong):
+    world = group(text, fault, names=names)
+    for name in down:
+        world[name].crash()
+    for name in wrong:
+        world[name].clock_offset = 10**6
+    world["a"].crash()
+    world["a"].start()
+    world.run(20)
+    accepted_at = int(world.now * 1e9)
+    world["a"].broadcast(b"k=v")
+    world.run(5)
+    assert int(world["b"].events[0].version[:16], 16) == accepted_at
+
+
 def pulses(node):
     return [
         isinstance(event, Delivery)
@@ -150,10 +175,7 @@ def test_nor_is_one_that_only_the_lost_disk_had():
     assert pulses(node) != [True, True]
 
 
-@pytest.mark.parametrize(
-    "down",
-    ["fg", pytest.param("efg", marks=pytest.mark.xfail(strict=True, reason="too few clocks are in reach"))],
-)
+@pytest.mark.parametrize("down", ["fg", "efg"])
 def test_a_setting_from_an_old_disk_does_not_win_while_members_are_down(down):
     world = group(RING, "crash:3", names="abcdefg")
     origin = world["a"]

@@ -13,6 +13,7 @@ import pytest
 
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.group import Group, Keys, Member, make_group, save_group
+from rbfoundry.controller.intake import Intake
 from testbed.known import DATA
 from tests.controller.rig import bundle_of, numbered, until
 
@@ -240,6 +241,10 @@ async def test_health_is_printed_when_only_the_unconfirmed_count_changes(tmp_pat
         assert not any("confirmed" in warning for warning in last_health()["warnings"])
 
 
+def answers(data):
+    return [event["line"] for event in events(data) if "line" in event]
+
+
 async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
     async with Pair(tmp_path) as pair:
         pair.a.links.blocked.add("b")
@@ -249,10 +254,27 @@ async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
         node.stdin.write(b"\n".join([*lines, b"ALARM", b"last\n"]))
         node.stdin.flush()
         await read_until(node.stdout.fileno(), data, lambda: b'"line":2101,' in data)
-        assert b'"line":2049,' not in data
+        assert answers(data) == list(range(1, 2102))
         pair.a.links.blocked.clear()
         await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == 2102)
         assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines, b"last"]
+        assert pair.got.index(b"ALARM") < 2048
+
+
+async def test_a_stop_answers_every_line_before_an_urgent_one_that_was_sent(tmp_path):
+    lines, replies = [*numbered(2100, "line"), bytes(1 << 20) + b" too long", b"ALARM", b"last"], []
+    async with Pair(tmp_path) as pair:
+        intake = Intake(pair.a, replies.append, lambda: asyncio.sleep(0), binary=False, urgent=b"ALARM")
+        await intake.take(lines)  # and nothing submits the lines that wait
+        with open(tmp_path / "events", "wb") as file:
+            await pair.start("--first-start", stdout=file)
+        await until(lambda: len(pair.got) == 2049 and not pair.a.health().unconfirmed)
+        assert b"ALARM" in pair.got
+        intake.close()
+    await asyncio.sleep(0)
+    assert [reply["line"] for reply in replies if "line" in reply] == list(range(1, 2103))
+    alarm = [reply["event"] for reply in replies if reply.get("id") == replies[-1]["id"]]
+    assert alarm == ["accepted", "confirmed"]
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a node can keep only so much of one pipe")

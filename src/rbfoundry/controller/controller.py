@@ -293,10 +293,14 @@ class Controller:
             while self._running and not self.machine.has_room(urgent):
                 self._room.clear()
                 await self._room.wait()
-            self._check_running()
-            saved = self._unaccepted[self.machine.accept(payload, urgent)] = self._loop.create_future()
-            self.wake()
-            return saved
+            return self.submit_now(payload, urgent=urgent)
+
+    def submit_now(self, payload: bytes, *, urgent: bool = False) -> asyncio.Future[str]:
+        """Like `submit`, but also into a full window. The caller must bound how far it goes."""
+        self._check_running()
+        saved = self._unaccepted[self.machine.accept(payload, urgent)] = self._loop.create_future()
+        self.wake()
+        return saved
 
     async def confirmed(self, broadcast_id: str) -> None:
         """Wait until n - f members have this node's broadcast on disk, so that it outlasts this node."""

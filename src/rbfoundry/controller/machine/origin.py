@@ -136,6 +136,11 @@ class Origin:
         lane = self._lanes[number]
         return len(lane.pending) < self._limits.window and lane.pending_bytes < self._limits.window_bytes
 
+    def beyond_window(self) -> tuple[int, int]:
+        """By how many broadcasts and bytes the ordinary lane is over its limits."""
+        lane, limits = self._lanes[ORDINARY], self._limits
+        return max(len(lane.pending) - limits.window, 0), max(lane.pending_bytes - limits.window_bytes, 0)
+
     def accept(self, payload: bytes, urgent: bool) -> bytes:
         lane = self._lanes[urgent]
         self._number += 1
@@ -370,10 +375,10 @@ class Origin:
             self._save(lane, pending)
 
     def _clock_at_start(self) -> int:
-        """When this life began, by the clocks of more than half of all members. Fewer may lie or be wrong."""
+        """When this life began, by most clocks in reach, and more than the liars and one that is wrong."""
         epoch = self._epochs.newest
         clocks = sorted(peer.clock_at_start for peer in epoch.peers if peer.past is not None)
-        rank = max(epoch.config.n // 2, epoch.config.liars)
+        rank = max((1 + len(clocks)) // 2, epoch.config.liars + 1)
         return clocks[-1 - rank] if rank < len(clocks) else 0
 
     def _raise(self, lane: _Lane, pending: _Pending) -> None:
