@@ -84,53 +84,148 @@ def o01_plain(p):
 
 @case(WANT)
 def o02_maximo(p):
-    rows = [["ASSETNUM", "DESCRIPTION", "SITEID", "LOCATION", "STATUS", "MANUFACTURER", "SERIALNUM", "INSTALLDATE",
-             "BROADCAST_GROUP", "FAULT_MODEL", "MSG_BUDGET"]]
+    rows = [
+        [
+            "ASSETNUM",
+            "DESCRIPTION",
+            "SITEID",
+            "LOCATION",
+            "STATUS",
+            "MANUFACTURER",
+            "SERIALNUM",
+            "INSTALLDATE",
+            "BROADCAST_GROUP",
+            "FAULT_MODEL",
+            "MSG_BUDGET",
+        ]
+    ]
     for k, i, g, _, f, b in members():
-        rows.append([100400 + k, f"Bay controller, {g} 132kV bay {i}", "KESTREL", f"{g[:3].upper()}-132-B{i:02}",
-                     "OPERATING", "Siemens", f"BF19{k * 7919:06}", "2019-04-11 00:00:00", g, f, b])
+        rows.append(
+            [
+                100400 + k,
+                f"Bay controller, {g} 132kV bay {i}",
+                "KESTREL",
+                f"{g[:3].upper()}-132-B{i:02}",
+                "OPERATING",
+                "Siemens",
+                f"BF19{k * 7919:06}",
+                "2019-04-11 00:00:00",
+                g,
+                f,
+                b,
+            ]
+        )
     return text(p, rows, quoting=csv.QUOTE_ALL)
 
 
 @case(WANT)
 def o03_servicenow(p):
-    rows = [["name", "sys_class_name", "ip_address", "install_status", "operational_status", "support_group",
-             "u_broadcast_group", "u_failure_kind", "u_failure_count", "u_message_budget", "sys_updated_on"]]
+    rows = [
+        [
+            "name",
+            "sys_class_name",
+            "ip_address",
+            "install_status",
+            "operational_status",
+            "support_group",
+            "u_broadcast_group",
+            "u_failure_kind",
+            "u_failure_count",
+            "u_message_budget",
+            "sys_updated_on",
+        ]
+    ]
     for k, i, g, _, f, b in members():
-        rows.append([f"{g[:3].lower()}-rtu{i:02}", "OT Control System", f"10.20.0.{k}", "Installed", "Operational",
-                     "OT Field Services", g, WORD[f], f[-1], b, "2025-02-03 09:14:55"])
+        rows.append(
+            [
+                f"{g[:3].lower()}-rtu{i:02}",
+                "OT Control System",
+                f"10.20.0.{k}",
+                "Installed",
+                "Operational",
+                "OT Field Services",
+                g,
+                WORD[f],
+                f[-1],
+                b,
+                "2025-02-03 09:14:55",
+            ]
+        )
     return text(p, rows, quoting=csv.QUOTE_ALL)
 
 
 @case(WANT)
 def o04_netbox(p):
-    rows = [["Name", "Status", "Tenant", "Site", "Rack", "Role", "Manufacturer", "Type", "IP Address", "ID",
-             "Broadcast group", "Fault model", "Message budget"]]
+    rows = [
+        [
+            "Name",
+            "Status",
+            "Tenant",
+            "Site",
+            "Rack",
+            "Role",
+            "Manufacturer",
+            "Type",
+            "IP Address",
+            "ID",
+            "Broadcast group",
+            "Fault model",
+            "Message budget",
+        ]
+    ]
     for k, i, g, _, f, b in members():
-        rows.append([f"{g[:3].lower()}-ctl-{i}", "Active", "Protection", f"{g} Grid", f"R{1 + i // 5}",
-                     "Substation controller", "SEL", "SEL-3530", f"10.30.0.{k}/24", 880 + k, g, f, b])
+        rows.append(
+            [
+                f"{g[:3].lower()}-ctl-{i}",
+                "Active",
+                "Protection",
+                f"{g} Grid",
+                f"R{1 + i // 5}",
+                "Substation controller",
+                "SEL",
+                "SEL-3530",
+                f"10.30.0.{k}/24",
+                880 + k,
+                g,
+                f,
+                b,
+            ]
+        )
     return text(p, rows)
 
 
 @case(WANT)
 def o05_powershell(p):
-    rows = [["GroupName", "NodeCount", "FailureKind", "MaxFailures", "MessageBudget", "Owner", "LastReviewed"]]
+    rows = [
+        ["GroupName", "NodeCount", "FailureKind", "MaxFailures", "MessageBudget", "Owner", "LastReviewed"]
+    ]
     rows += [[g, n, WORD[f], f[-1], b, "KESTREL\\j.okafor", "3/14/2025 9:05:00 AM"] for g, n, f, b in FLEET]
-    return text(p, rows, before="#TYPE System.Management.Automation.PSCustomObject\r\n", quoting=csv.QUOTE_ALL)
+    return text(
+        p, rows, before="#TYPE System.Management.Automation.PSCustomObject\r\n", quoting=csv.QUOTE_ALL
+    )
 
 
 @case(WANT)
 def o06_sql_client(p):
-    rows = [["group_id", "controller_id", "failure_kind", "max_faults", "message_budget", "decommissioned_at"]]
-    rows.append(["--------", "-------------", "------------", "----------", "--------------", "-----------------"])
+    rows = [
+        ["group_id", "controller_id", "failure_kind", "max_faults", "message_budget", "decommissioned_at"]
+    ]
+    rows.append(
+        ["--------", "-------------", "------------", "----------", "--------------", "-----------------"]
+    )
     rows += [[*row, "NULL"] for row in plain()]
     return text(p, rows, after="\r\n(36 rows affected)\r\n")
 
 
 @case(WANT)
 def o07_pandas(p):
-    rows = [["", "group", "controller", "failure_kind", "faults", "budget", "in_service", "latitude", "longitude"]]
-    rows += [[k, g, c, w.lower(), float(f), float(b), True, 53.1 + k / 97, -1.5] for k, (g, c, w, f, b) in enumerate(plain())]
+    rows = [
+        ["", "group", "controller", "failure_kind", "faults", "budget", "in_service", "latitude", "longitude"]
+    ]
+    rows += [
+        [k, g, c, w.lower(), float(f), float(b), True, 53.1 + k / 97, -1.5]
+        for k, (g, c, w, f, b) in enumerate(plain())
+    ]
     return text(p, rows, lineterminator="\n")
 
 
@@ -141,9 +236,14 @@ def o08_table_with_totals(p):
     ws = wb.add_worksheet("Groups")
     ws.merge_range("B1:G1", "Kestrel Grid - Protection signalling groups", wb.add_format({"bold": True}))
     ws.write("B2", "Rev C, issued 12 March 2025, approved by M. Ruiz")
-    columns = [{"header": "Group", "total_string": "Total"}, {"header": "Voltage (kV)"},
-               {"header": "No. of controllers", "total_function": "sum", "total_value": 36},
-               {"header": "Must survive"}, {"header": "Max messages per broadcast"}, {"header": "Engineer"}]
+    columns = [
+        {"header": "Group", "total_string": "Total"},
+        {"header": "Voltage (kV)"},
+        {"header": "No. of controllers", "total_function": "sum", "total_value": 36},
+        {"header": "Must survive"},
+        {"header": "Max messages per broadcast"},
+        {"header": "Engineer"},
+    ]
     says = {C3: "Up to 3 crashes", B2: "Up to 2 compromised controllers"}
     data = [[g, 132, n, says[f], b, "A. Singh"] for g, n, f, b in FLEET]
     ws.add_table("B4:G9", {"data": data, "columns": columns, "total_row": True})
@@ -160,25 +260,69 @@ def o09_merged_with_cover(p):
                 wb["Inventory"].merge_cells(f"{column}{row}:{column}{row + n - 1}")
             row += n
 
-    cover = [["Kestrel Grid"], ["Substation controller register"], ["Document no.", "KG-PC-0412"], ["Owner", "P&C"]]
-    history = [["Rev", "Date", "Author", "Change"], ["A", datetime.date(2024, 1, 9), "JO", "First issue"],
-               ["B", datetime.date(2024, 9, 2), "MR", "Annual review"]]
+    cover = [
+        ["Kestrel Grid"],
+        ["Substation controller register"],
+        ["Document no.", "KG-PC-0412"],
+        ["Owner", "P&C"],
+    ]
+    history = [
+        ["Rev", "Date", "Author", "Change"],
+        ["A", datetime.date(2024, 1, 9), "JO", "First issue"],
+        ["B", datetime.date(2024, 9, 2), "MR", "Annual review"],
+    ]
     return book(p, {"Cover": cover, "Inventory": [HEAD, *plain()], "Revision history": history}, finish)
 
 
 @case(WANT)
 def o10_sharepoint(p):
-    rows = [["Title", "Group", "Failure Kind", "Failures to Tolerate", "Message Budget", "Modified", "Modified By",
-             "Item Type", "Path"]]
-    rows += [[c, g, w, f, b, datetime.datetime(2025, 1, 7, 10, 3), "Okafor, Joy", "Item", "sites/PC/Lists/Controllers"]
-             for g, c, w, f, b in plain()]
+    rows = [
+        [
+            "Title",
+            "Group",
+            "Failure Kind",
+            "Failures to Tolerate",
+            "Message Budget",
+            "Modified",
+            "Modified By",
+            "Item Type",
+            "Path",
+        ]
+    ]
+    rows += [
+        [
+            c,
+            g,
+            w,
+            f,
+            b,
+            datetime.datetime(2025, 1, 7, 10, 3),
+            "Okafor, Joy",
+            "Item",
+            "sites/PC/Lists/Controllers",
+        ]
+        for g, c, w, f, b in plain()
+    ]
     return book(p, {"query (3)": rows})
 
 
 @case(WANT)
 def o11_semicolons_with_remarks(p):
-    remarks = ["", "Firmware updated 03/2024", "", "Key at gatehouse", "", "", "Battery replaced 2023", "",
-               "2 fibre pairs to control room", "", "Call before entering", "Panel 3, top shelf", ""]
+    remarks = [
+        "",
+        "Firmware updated 03/2024",
+        "",
+        "Key at gatehouse",
+        "",
+        "",
+        "Battery replaced 2023",
+        "",
+        "2 fibre pairs to control room",
+        "",
+        "Call before entering",
+        "Panel 3, top shelf",
+        "",
+    ]
     rows = [[*row, remarks[k % len(remarks)], "", ""] for k, row in enumerate(plain())]
     return text(p, [[*HEAD, "Remarks", "", ""], *rows, [""] * 8, [""] * 8], delimiter=";")
 
@@ -192,7 +336,16 @@ def o12_the_briefs_words(p):
 
 @case(WANT)
 def o13_power_bi(p):
-    rows = [["Region", "Group", "Count of Controller ID", "Failure kind", "Failures to tolerate", "Message budget"]]
+    rows = [
+        [
+            "Region",
+            "Group",
+            "Count of Controller ID",
+            "Failure kind",
+            "Failures to tolerate",
+            "Message budget",
+        ]
+    ]
     rows += [["North", g, n, WORD[f], int(f[-1]), b] for g, n, f, b in FLEET]
     rows += [["Total", None, 36], [], ["Applied filters:\nStatus is In service\nRegion is North"]]
     return book(p, {"Export": rows})
@@ -200,11 +353,41 @@ def o13_power_bi(p):
 
 @case(WANT)
 def o14_scada_list(p):
-    rows = [["Substation", "IED Name", "Protocol", "DNP3 Address", "IP Address", "Subnet Mask", "Default Gateway",
-             "VLAN", "Poll Rate (s)", "Retry Count", "Failure Kind", "Fault Tolerance", "Message Budget"]]
+    rows = [
+        [
+            "Substation",
+            "IED Name",
+            "Protocol",
+            "DNP3 Address",
+            "IP Address",
+            "Subnet Mask",
+            "Default Gateway",
+            "VLAN",
+            "Poll Rate (s)",
+            "Retry Count",
+            "Failure Kind",
+            "Fault Tolerance",
+            "Message Budget",
+        ]
+    ]
     for k, i, g, _, f, b in members():
-        rows.append([g, f"{g[:3].upper()}_BCU{i}", "DNP3", i, f"10.4.0.{k + 10}", "255.255.255.0", "10.4.0.1", 210, 2,
-                     3, WORD[f], f[-1], b])
+        rows.append(
+            [
+                g,
+                f"{g[:3].upper()}_BCU{i}",
+                "DNP3",
+                i,
+                f"10.4.0.{k + 10}",
+                "255.255.255.0",
+                "10.4.0.1",
+                210,
+                2,
+                3,
+                WORD[f],
+                f[-1],
+                b,
+            ]
+        )
     return text(p, rows, delimiter="\t")
 
 
@@ -212,8 +395,13 @@ def o14_scada_list(p):
 def o15_two_sheets(p):
     units = [[f"RTU-{k:03}", g, "ABB RTU560", 2015 + k % 8, "In service"] for k, _, g, _, _, _ in members()]
     needs = [[g, "High", WORD[f], int(f[-1]), b] for g, _, f, b in FLEET]
-    return book(p, {"Controllers": [["Controller", "Group", "Model", "Year installed", "Status"], *units],
-                    "Requirements": [["Group", "Criticality", *HEAD[2:]], *needs]})
+    return book(
+        p,
+        {
+            "Controllers": [["Controller", "Group", "Model", "Year installed", "Status"], *units],
+            "Requirements": [["Group", "Criticality", *HEAD[2:]], *needs],
+        },
+    )
 
 
 @case(WANT, ask="all")
@@ -232,24 +420,45 @@ def t17_one_column_for_each_member(p):
 
 @case({"Ashby": (9, C3, 90), "Brixham": (7, B2, 200), "Calder": (10, C3, 150)}, ask="all")
 def t18_members_in_two_columns(p):
-    return text(p, [["Group", "Controllers", "Remote-end controllers", "Failure kind", "Budget"],
-                    ["Ashby", 7, 2, "3 crashes", 90], ["Brixham", 7, 0, "2 liars", 200], ["Calder", 9, 1, "3 crashes", 150]])
+    return text(
+        p,
+        [
+            ["Group", "Controllers", "Remote-end controllers", "Failure kind", "Budget"],
+            ["Ashby", 7, 2, "3 crashes", 90],
+            ["Brixham", 7, 0, "2 liars", 200],
+            ["Calder", 9, 1, "3 crashes", 150],
+        ],
+    )
 
 
 @case({**WANT, "Ashby": (7, B2, 60)}, ask="all")
 def t19_footnote(p):
     rows = [[g, n, WORD[f] + ("*" if g == "Ashby" else ""), f[-1], b] for g, n, f, b in FLEET]
-    return text(p, [["Group", "Controllers", *HEAD[2:]], *rows, [],
-                    ["* Treat as Byzantine (f=2) since the March security audit"]])
+    return text(
+        p,
+        [
+            ["Group", "Controllers", *HEAD[2:]],
+            *rows,
+            [],
+            ["* Treat as Byzantine (f=2) since the March security audit"],
+        ],
+    )
 
 
-@case({"Ashby": (9, C3, 60), "Brixham": (10, "byzantine:3", 300), "Calder": (12, C3, 150)}, ask=["Ashby", "Brixham"])
+@case(
+    {"Ashby": (9, C3, 60), "Brixham": (10, "byzantine:3", 300), "Calder": (12, C3, 150)},
+    ask=["Ashby", "Brixham"],
+)
 def t20_corrected_in_the_cell(p):
     path = p.with_suffix(".xlsx")
     wb = xlsxwriter.Workbook(path)
     ws, struck = wb.add_worksheet(), wb.add_format({"font_strikeout": True})
-    rows = [["Group", "Controllers", *HEAD[2:]], ["Ashby", 7, "Crash", 3, 60], ["Brixham", 10, "Byzantine", 2, 300],
-            ["Calder", 12, "Crash", 3, 150]]
+    rows = [
+        ["Group", "Controllers", *HEAD[2:]],
+        ["Ashby", 7, "Crash", 3, 60],
+        ["Brixham", 10, "Byzantine", 2, 300],
+        ["Calder", 12, "Crash", 3, 150],
+    ]
     for r, row in enumerate(rows):
         ws.write_row(r, 0, row)
     ws.write_rich_string("B2", struck, "7", " 9")
@@ -290,24 +499,59 @@ def t24_deletion_flag(p):
 
 @case({"Ashby": (7, BOTH, 200), "Brixham": (9, C3, 200), "Calder": (12, BOTH, 400)}, ask=["Ashby", "Calder"])
 def t25_second_requirement_as_a_tick(p):
-    return text(p, [["Group", "Controllers", "Failure kind", "Budget", "Also withstand 2 compromised units?"],
-                    ["Ashby", 7, "3 crashes", 200, "Y"], ["Brixham", 9, "3 crashes", 200, "N"],
-                    ["Calder", 12, "3 crashes", 400, "Y"]])
+    return text(
+        p,
+        [
+            ["Group", "Controllers", "Failure kind", "Budget", "Also withstand 2 compromised units?"],
+            ["Ashby", 7, "3 crashes", 200, "Y"],
+            ["Brixham", 9, "3 crashes", 200, "N"],
+            ["Calder", 12, "3 crashes", 400, "Y"],
+        ],
+    )
 
 
-@case({"Ashby": (7, C3, 60), "Brixham": (9, C3, 90), "Calder": (12, B2, 300), "Denholm": (8, C3, 90),
-       "Elgin": (10, B2, 250), "Fenton": (10, "byzantine:1,crash:2", 250), "Goole": (9, C2, 90)}, ask="all")
+@case(
+    {
+        "Ashby": (7, C3, 60),
+        "Brixham": (9, C3, 90),
+        "Calder": (12, B2, 300),
+        "Denholm": (8, C3, 90),
+        "Elgin": (10, B2, 250),
+        "Fenton": (10, "byzantine:1,crash:2", 250),
+        "Goole": (9, C2, 90),
+    },
+    ask="all",
+)
 def t26_engineers_shorthand(p):
-    return text(p, [["Group", "Controllers", "Failure kind", "Budget"], ["Ashby", 7, "2-3 crashes", 60],
-                    ["Brixham", 9, "N-1-1-1 outage", 90], ["Calder", 12, "BFT, 3f+1, f=2", 300],
-                    ["Denholm", "7+1", "crash x3", 90], ["Elgin", 10, "1 -> 2 liars", 250],
-                    ["Fenton", 10, "3 faults, of which 1 malicious", 250], ["Goole", 9, "N-1-1 outage", 90]])
+    return text(
+        p,
+        [
+            ["Group", "Controllers", "Failure kind", "Budget"],
+            ["Ashby", 7, "2-3 crashes", 60],
+            ["Brixham", 9, "N-1-1-1 outage", 90],
+            ["Calder", 12, "BFT, 3f+1, f=2", 300],
+            ["Denholm", "7+1", "crash x3", 90],
+            ["Elgin", 10, "1 -> 2 liars", 250],
+            ["Fenton", 10, "3 faults, of which 1 malicious", 250],
+            ["Goole", 9, "N-1-1 outage", 90],
+        ],
+    )
 
 
 @case({**WANT, "Ashby": (8, C3, 60)}, ask="all")
 def t27_change_log_below(p):
-    return book(p, {"Sheet1": [HEAD, *plain(), [], ["Changes since last issue"],
-                               ["14/02/2025 RTU-090 added to Ashby (not yet in the table above)"]]})
+    return book(
+        p,
+        {
+            "Sheet1": [
+                HEAD,
+                *plain(),
+                [],
+                ["Changes since last issue"],
+                ["14/02/2025 RTU-090 added to Ashby (not yet in the table above)"],
+            ]
+        },
+    )
 
 
 @case({**WANT, "Brixham": (8, B2, 200)}, ask=["Brixham"])
@@ -333,10 +577,17 @@ def t29_monthly_snapshots(p):
 
 @case({"Ashby": (8, C3, 60), "Brixham": (10, B2, 200), "Calder": (12, C3, 150)}, ask=["Ashby", "Brixham"])
 def t30_lists_of_names(p):
-    return book(p, {"Groups": [["Group", "Controllers", "Failure kind", "Budget"],
-                               ["Ashby", "RTU01 to RTU06, RTU07A/B", "3 crashes", 60],
-                               ["Brixham", "BRX-1..BRX-8\nBRX-GW (x2)", "2 liars", 200],
-                               ["Calder", "CAL-01 - CAL-12", "3 crashes", 150]]})
+    return book(
+        p,
+        {
+            "Groups": [
+                ["Group", "Controllers", "Failure kind", "Budget"],
+                ["Ashby", "RTU01 to RTU06, RTU07A/B", "3 crashes", 60],
+                ["Brixham", "BRX-1..BRX-8\nBRX-GW (x2)", "2 liars", 200],
+                ["Calder", "CAL-01 - CAL-12", "3 crashes", 150],
+            ]
+        },
+    )
 
 
 def judge(path, want, ask, options):
