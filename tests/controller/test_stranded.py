@@ -9,9 +9,9 @@ from rbfoundry.controller.machine.store import NOTE, STREAM
 from rbfoundry.controller.machine.streams import StreamRow
 from rbfoundry.controller.machine.wire import Hello, Report, encode
 from testbed.controller.world import World
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back
-from tests.controller.test_catching_up import numbers, tamper
-from tests.controller.test_scenarios import SEVEN, payloads
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, turn
+from tests.controller.test_catching_up import numbers, send, tamper
+from tests.controller.test_scenarios import SEVEN, payloads, stream, value
 
 GROUPS = pytest.mark.parametrize("upgraded", [False, True])
 
@@ -177,15 +177,7 @@ def test_what_it_confirmed_alone_in_any_life_of_release_3_reaches_a_group_with_l
     assert [numbers(world[name]) for name in "bcd"] == [[0, 1]] * 3
 
 
-@pytest.mark.parametrize(
-    "count",
-    [
-        0,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, reason="it fetches what the others have closed")
-        ),
-    ],
-)
+@pytest.mark.parametrize("count", [0, 1])
 def test_a_member_that_joins_later_holds_nobody_to_be_behind(count):
     world, node = put_back(True, count)
     node.move()
@@ -194,3 +186,57 @@ def test_a_member_that_joins_later_holds_nobody_to_be_behind(count):
     world.run(30)
     assert_all_have(world, count)
     assert set(world["e"].machine.health().members.values()) == {"up"}
+
+
+def test_nor_does_it_once_the_stranded_lines_are_pruned():
+    world, node = put_back(True, 3, history_bytes=20_000)
+    node.move()
+    world.run(30)
+    send(world, "a", range(3, 100))
+    change(world, RING, "crash:1", "abe", seconds=30)
+    assert all(set(each.machine.health().members.values()) == {"up"} for each in world.nodes)
+
+
+def strand_beside_a_joiner():
+    """b has closed the epoch without signers, and is off. e has never met it, and fetches a's line there."""
+    world, node = put_back(True, 1)
+    world["b"].stop()
+    change(world, RING, "crash:1", "abe")
+    assert numbers(world["e"]) == [0]
+    return world, node
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them(restart):
+    world, node = strand_beside_a_joiner()
+    if restart:
+        node.stop()
+        node.start()
+    come_back(world["b"])
+    world.run(30)
+    node.broadcast(b"1")
+    world.run(30)
+    assert [numbers(each) for each in world.nodes] == [[0, 1]] * 3
+    assert all(set(each.machine.health().members.values()) == {"up"} for each in world.nodes)
+
+
+def test_a_member_is_behind_until_such_a_line_has_come_again():
+    world, node = strand_beside_a_joiner()
+    node.crash()
+    come_back(world["b"])
+    world.run(30)
+    assert (numbers(world["b"]), world["e"].machine.health().members["b"]) == ([], "behind")
+
+
+@pytest.mark.parametrize("sleeper", "ae")
+def test_those_that_hold_stranded_lines_still_close_their_epoch_to_forgeries(sleeper):
+    world, node = put_back(True, 1)
+    node.move()
+    world.run(30)
+    change(world, RING, "crash:3", "abef", seconds=30)
+    world[sleeper].stop()
+    change(world, RING, "crash:2", "aef")
+    turn(world, "b", 3).claims[stream("a", 5)] = value(1, b"OPEN")
+    world[sleeper].start()
+    world.run(30)
+    assert payloads(world[sleeper]) == [b"0"]

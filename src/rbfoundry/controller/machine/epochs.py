@@ -170,8 +170,16 @@ class Epochs:
 
     def is_closed(self, number: int) -> bool:
         """Whether the epoch has no signers, and the witnesses' word can add nothing to it any more."""
-        is_signed = number in self.rosters and self.rosters[number].signers
-        return not is_signed and number < max(self.seals.level_before, self.seals.paused_before)
+        return not self.is_signed(number) and number < max(self.seals.level_before, self.seals.paused_before)
+
+    def is_closed_at(self, peer: Peer, number: int) -> bool:
+        """The same, by a peer's word. Its reports of that epoch are then complete."""
+        status = peer.status if peer.listed else None
+        before = max(status.level_before, status.paused_before) if status else 0
+        return number < before and not self.is_signed(number)
+
+    def is_signed(self, number: int) -> bool:
+        return number in self.rosters and bool(self.rosters[number].signers)
 
     def may_gain(self, name: StreamName) -> bool:
         return self.may_exist(name) and not self.is_closed(name.epoch)

@@ -163,16 +163,23 @@ class Watch:
             for each, (delivered, _) in earlier
             if peer.taken(each.id) < self._origin.stranded.owed(each, delivered)
             and (peer.taken(each.id) < each.stable or self._is_unshared(each, delivered))
-            and not self._was_stranded(each, peer.taken(each.id))
+            and not self._was_stranded(each, peer)
         )
         return not all(map(self._streams.is_doubted, lacking))
 
-    def _was_stranded(self, stream: Stream, slot: int) -> bool:
-        """Whether too few have the slot to spread it, and its origin has sent it again in a later epoch."""
-        if stream.epoch is not None or stream.name.lane == CARRY or slot < stream.floor:
+    def _was_stranded(self, stream: Stream, peer: Peer) -> bool:
+        """Whether the peer cannot take its next slot, and the origin has sent that again in a later epoch.
+
+        Either too few have it to spread it, or the peer has closed its epoch. It then cannot skip it either.
+        """
+        slot, is_closed = peer.taken(stream.id), self._epochs.is_closed_at(peer, stream.name.epoch)
+        if stream.epoch is not None or stream.name.lane == CARRY:
             return False
-        is_alone = self._epochs.newest.vouched(lambda peer: peer.taken(stream.id)) <= slot
-        return is_alone and self._log.came_again(stream.flow, read_value(self._streams.value(stream, slot)))
+        if slot < stream.floor:
+            return is_closed
+        is_alone = self._epochs.newest.vouched(lambda each: each.taken(stream.id)) <= slot
+        value = read_value(self._streams.value(stream, slot))
+        return (is_alone or is_closed) and self._log.came_again(stream.flow, value)
 
     def _note_lacking(self) -> None:
         """A parcel that is not stable may be one that members ignore."""

@@ -90,15 +90,21 @@ class Stranded:
 
     def _unshared(self, flow: bytes) -> list[Stream]:
         epoch, seals, streams = self._epochs.open[0], self._epochs.seals, []
-        closed = epoch.vouched(_closed_before)
         for stream in self._streams.by_origin.get(epoch.config.name, ()):
             if (
-                stream.flow == flow
-                and stream.name.lane != CARRY  # which names nothing, and is itself what spreads the rest
-                and stream.name.epoch < seals.open_from
-                and self._shared.get(stream, 0) < _confirmed(stream)
-                and self._is_at_risk(stream, closed)
-                and not (stream.id in self._repeats or self._streams.ends_in_a_skip(stream))
+                stream.flow != flow
+                or stream.name.lane == CARRY  # which names nothing, and is itself what spreads the rest
+                or stream.name.epoch >= seals.open_from
+                or stream.id in self._repeats
+            ):
+                continue
+            if (refused := self._refused(stream)) and not self._streams.ends_in_a_skip(stream):
+                self._shared[stream] = _confirmed(stream) - refused
+                streams.append(stream)
+            elif (
+                self._shared.get(stream, 0) < _confirmed(stream)
+                and self._is_at_risk(stream)
+                and not self._streams.ends_in_a_skip(stream)
             ):
                 shared = epoch.vouched(partial(Peer.taken, stream=stream.id))
                 self._shared[stream] = max(self._shared.get(stream, 0), shared)
@@ -108,22 +114,25 @@ class Stranded:
                     write_note(self._store, "shared", {each.id: n for each, n in self._shared.items()})
         return streams
 
-    def _is_at_risk(self, stream: Stream, closed: int) -> bool:
+    def _refused(self, stream: Stream) -> int:
+        """How many of its slots a correct peer lacks that has closed the epoch, whoever else has them."""
+        count, number = _confirmed(stream), stream.name.epoch
+
+        def lacks(peer: Peer) -> int:
+            lacking = count - peer.taken(stream.id)
+            return lacking if lacking > 0 and self._epochs.is_closed_at(peer, number) else 0
+
+        return 0 if self.is_signed(stream) else self._epochs.open[0].vouched(lacks)
+
+    def _is_at_risk(self, stream: Stream) -> bool:
         """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
         epoch, number = self._epochs.open[0], stream.name.epoch
         if self.is_signed(stream):  # `recount` lasts until `handover` has seen all of those spread
             return bool(epoch.liars) and self._epochs.seals.recount
-        return number < closed or (
-            bool(epoch.liars) and not self._epochs.keeps_holders(number or 1, epoch.number)
-        )
+        return bool(epoch.liars) and not self._epochs.keeps_holders(number or 1, epoch.number)
 
     def is_signed(self, stream: Stream) -> bool:
-        roster = self._epochs.rosters.get(stream.name.epoch)
-        return bool(roster and roster.signers)
-
-
-def _closed_before(peer: Peer) -> int:
-    return max(peer.status.level_before, peer.status.paused_before) if peer.status and peer.listed else 0
+        return self._epochs.is_signed(stream.name.epoch)
 
 
 def _confirmed(stream: Stream) -> int:

@@ -6,6 +6,7 @@ on before anything that it has fetched since. So the news reaches whoever is off
 other member can make it up.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 
 from rbfoundry.controller.config import Timing
@@ -59,36 +60,33 @@ class Unsigned:
         self._compared_at = now
         if seals.open_from < newest.number or not newest.roster.signers:
             return False
-        level, said = self._level_peers(), claim(lambda status: status.level_before)
+        own = self._counts((stream.id, stream.taken) for stream in self._streams)
+        theirs, said = self._peers_counts(), claim(lambda status: status.level_before)
+        level = [peer for peer, counts in theirs.items() if counts == own]
         absent = self._veterans() - self._arrived.keys()
         before = seals.level_before, seals.paused_before
         if level == newest.peers:
             seals.level_before = newest.number
         elif all(peer in level or (peer.name in absent and peer.outbox is None) for peer in newest.peers):
             seals.paused_before = newest.number
-        # A member that comes later need only be level with a correct one that has closed them.
-        closed = newest.vouched(lambda peer: said(peer) if peer in level else 0)
+        # A member that comes later need only have all that a correct one has closed. The rest is stranded.
+        closed = newest.vouched(lambda peer: said(peer) if peer in theirs and theirs[peer] <= own else 0)
         seals.level_before = max(seals.level_before, closed)
         if changed := (seals.level_before, seals.paused_before) != before:
             epochs.save()
         return changed
 
-    def _level_peers(self) -> list[Peer]:
-        epochs, newest = self._epochs, self._epochs.newest
-        signed = {epoch_prefix(number) for number, roster in epochs.rosters.items() if roster.signers}
-        first = epoch_prefix(newest.number)
+    def _counts(self, counts: Iterable[tuple[bytes, int]]) -> Counter[bytes]:
+        """Those of the streams without signers."""
+        signed = {epoch_prefix(number) for number, roster in self._epochs.rosters.items() if roster.signers}
+        first = epoch_prefix(self._epochs.newest.number)
+        return Counter({each: count for each, count in counts if each < first and each[:4] not in signed})
 
-        def unsigned(counts: Iterable[tuple[bytes, int]]) -> dict[bytes, int]:
-            return {
-                each: count for each, count in counts if count and each < first and each[:4] not in signed
-            }
-
-        own = unsigned((stream.id, stream.taken) for stream in self._streams)
-        # A peer's reports come before its word that it has sealed. After that it gains only what another has.
-        sealed = claim(lambda status: status.oldest_open)
-        return [
-            peer
+    def _peers_counts(self) -> dict[Peer, Counter[bytes]]:
+        """A peer's reports precede its word that it has sealed. After that it gains only what another has."""
+        newest, sealed = self._epochs.newest, claim(lambda status: status.oldest_open)
+        return {
+            peer: self._counts((each, peer.taken(each)) for each in peer.reports)
             for peer in newest.present()
-            if sealed(peer) >= newest.number
-            if peer.cut_at is None and own == unsigned((each, peer.taken(each)) for each in peer.reports)
-        ]
+            if sealed(peer) >= newest.number and peer.cut_at is None
+        }
