@@ -29,8 +29,7 @@ cannot win. Only losers are cut, so no key changes.
 | 3,000 random files of such cycles, with up to 10 roles and 7 types | The same keys as the release, and none refused |
 | 60 more with up to 31 roles and 15 types | 49 get a key, and 11 are refused, each within 0.7 s |
 
-The count of steps depends on how a file is spelled, so a file close to the bound could get a key while another spelling is
-refused. Both then get a clear error or the same key, never different ones.
+That count of steps depended on how a file is spelled. [Two searches](../bugs/key-depends-on-spelling.md) now count the same for every spelling.
 
 `floodable` had the same kind of fault: it solves a covering problem, which 13 liars and 8 overlapping tests make long. It got a
 count of tries too.

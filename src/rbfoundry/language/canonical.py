@@ -10,7 +10,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import MAX_RULES, ORIGIN, Action, Protocol, Role, Rule, Test, mask, ranks, split
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
-from rbfoundry.language.labelling import Colours, canonical_labels, numbered
+from rbfoundry.language.labelling import Colours, TooManyPasses, canonical_labels, numbered
 from rbfoundry.language.normal import normal_rules
 from rbfoundry.language.parse import MAX_SOURCE
 from rbfoundry.language.printer import render
@@ -53,9 +53,15 @@ class KeyTooHard(InputError):
 
 
 def canonical(protocol: Protocol) -> Canonical:
-    """Raises KeyTooHard if that takes more than MAX_WORK."""
+    """Raises KeyTooHard if that takes more than MAX_WORK. Files with one key are all refused, or none is."""
     graph = _Graph(protocol.n, normal_rules(protocol))
-    labels = canonical_labels(graph)
+    try:
+        labels = canonical_labels(graph, MAX_WORK // graph.steps_a_pass - 1)  # The last writes the form.
+    except TooManyPasses:
+        raise KeyTooHard(
+            f"finding this protocol's key takes more than the limit of {MAX_WORK:,} steps, because too "
+            "many of its roles or message types are almost interchangeable: use fewer of them"
+        ) from None
     order = sorted(range(len(labels)), key=labels.__getitem__)
     parts = [graph.parts[vertex] for vertex in order[: len(graph.parts)]]
     kinds = [graph.kinds[vertex - len(parts)] for vertex in order[len(parts) :]]
@@ -93,18 +99,11 @@ class _Graph:
             for rule in rules
             for test in rule.tests
         }
-        self.work = 0
-        self.size = sum(
-            _STEPS_A_RULE + len(self.inside[rule.at]) + len(self.inside[rule.to]) for rule in rules
-        ) + sum(len(self.tests[test]) for rule in rules for test in rule.tests)
-
-    def _count_a_pass(self) -> None:
-        self.work += self.size + _STEPS_A_RULE * (len(self.parts) + len(self.kinds))
-        if self.work > MAX_WORK:
-            raise KeyTooHard(
-                f"finding this protocol's key takes more than the limit of {MAX_WORK:,} steps, because too "
-                "many of its roles or message types are almost interchangeable: use fewer of them"
-            )
+        self.steps_a_pass = (
+            _STEPS_A_RULE * (len(rules) + len(self.parts) + len(self.kinds))
+            + sum(len(self.inside[rule.at]) + len(self.inside[rule.to]) for rule in rules)
+            + sum(len(self.tests[test]) for rule in rules for test in rule.tests)
+        )
 
     def first_colours(self) -> list[tuple[int, int]]:
         """The origin, then parts by size, then types in the order in which a broadcast can reach them."""
@@ -124,7 +123,6 @@ class _Graph:
 
     def signatures(self, colours: Colours) -> list[tuple[int, ...]]:
         """For each vertex, the rules that it appears in, and where. Numbers stand in for nested tuples."""
-        self._count_a_pass()
         shades = numbered([tuple(sorted([colours[v] for v in inside])) for inside in self.inside.values()])
         seen = dict(zip(self.inside, shades, strict=True))
         shades = numbered(
@@ -161,7 +159,6 @@ class _Graph:
         Where colours are tied, each rule is written at its lowest, and the list ends before the first rule
         that could be otherwise. Breaking the ties only moves such rules further back.
         """
-        self._count_a_pass()
         cells: dict[int, list[int]] = {}  # by colour: the ranks of its first part, of its first two, ...
         rank = 0
         for vertex in sorted(range(len(self.parts)), key=colours.__getitem__):

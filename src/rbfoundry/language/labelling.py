@@ -2,12 +2,23 @@
 
 Knows nothing of protocols. Keys depend on the labelling chosen, so it is ours and not a library's, whose
 choice could change with its version.
+
+The ways of breaking ties form a tree, whose leaves are labellings. One search of it finds the structure's
+symmetries, and a second the least leaf. Each counts its passes over the structure in a way that the order of
+the vertices cannot affect, so isomorphic structures are all labelled or all refused.
 """
 
+import heapq
+import itertools
+from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
+
+from rbfoundry.language.symmetry import Permutation, orbits, permutation, stabiliser
 
 Colours = list[int]
+SYMMETRY_SHARE = 4
+"""The first search may count this many times the passes of the second, which skips every mirror image."""
 
 
 class Structure(Protocol):
@@ -15,55 +26,103 @@ class Structure(Protocol):
         """A sortable colour for each vertex. The labels keep that order."""
 
     def signatures(self, colours: Colours) -> Sequence[Any]:
-        """Each vertex, described in terms of colours alone."""
+        """Each vertex, described in terms of colours alone. This is one pass."""
 
     def certificate(self, colours: Colours) -> tuple[Any, ...]:
-        """The whole structure, written under a labelling.
+        """The whole structure, written under a labelling. This is one pass.
 
         While colours are tied, only its beginning: as much as is the same however the ties are broken.
         """
 
 
-def canonical_labels(structure: Structure) -> Colours:
-    """The labelling with the least certificate, which is the same for isomorphic structures.
+class TooManyPasses(Exception):
+    pass
 
-    The search skips a branch that mirrors a finished one, and one whose certificates all begin too high.
+
+class _Node(NamedTuple):
+    colours: Colours
+    certificate: tuple[Any, ...]
+    passes: int
+    """What it took to make it from its parent."""
+
+    @property
+    def tied(self) -> list[int]:
+        """The vertices of the lowest colour that is shared. A leaf has none."""
+        shared = min((colour for colour in self.colours if self.colours.count(colour) > 1), default=None)
+        return [vertex for vertex, colour in enumerate(self.colours) if colour == shared]
+
+
+def canonical_labels(structure: Structure, limit: int) -> Colours:
+    """The labelling with the least certificate. Raises TooManyPasses if it takes more than `limit`."""
+    colours, passes = _refine(numbered(structure.first_colours()), structure, limit)
+    if max(colours) == len(colours) - 1:  # The usual case: no ties, so nothing to compare.
+        _require_within(passes, limit)
+        return colours
+    root = _Node(colours, (), passes)
+    return _least_leaf(structure, root, _symmetries(structure, root, SYMMETRY_SHARE * limit), limit)
+
+
+def _symmetries(structure: Structure, root: _Node, limit: int) -> list[Permutation]:
+    """Generators of all automorphisms. Each maps a leaf to another with the same certificate.
+
+    Of a node's children, it follows only those that look alike and are fewest, which every automorphism
+    respects. A node costs the passes of all its children, and mirror images count once between them. A branch
+    that mirrors a finished one is known by its first leaf, and is left there.
     """
-    refined = _refine(numbered(structure.first_colours()), structure)
-    if max(refined) == len(refined) - 1:  # The usual case: no ties, so nothing to compare.
-        return refined
     leaves: dict[Any, tuple[list[int], Colours]] = {}
-    automorphisms: list[list[int]] = []
-    least: tuple[Any, ...] = ()
+    found: list[Permutation] = []
+    counted: dict[tuple[int, ...], int] = {}  # by path
 
-    def visit(colours: Colours, path: list[int]) -> int:
-        """Returns the depth at which the search goes on."""
-        nonlocal least
-        colours = _refine(colours, structure)
-        certificate = structure.certificate(colours)
-        if max(colours) == len(colours) - 1:
-            least = min(least, certificate) if leaves else certificate
-            earlier_path, earlier = leaves.setdefault(certificate, (path, colours))
-            if earlier_path == path:
-                return len(path)
-            automorphisms.append([earlier.index(colour) for colour in colours])
-            # This branch mirrors one that is finished, from where the two paths part.
-            return next(depth for depth, vertex in enumerate(path) if vertex != earlier_path[depth])
-        if leaves and certificate > least[: len(certificate)]:
+    def fixing(path: list[int]) -> list[Permutation]:
+        return [image for image in found if all(image[vertex] == vertex for vertex in path)]
+
+    def visit(node: _Node, path: list[int], costs: list[int]) -> int:
+        """`costs` are those of the nodes above. Returns the depth at which the search goes on."""
+        if not (tied := node.tied):
+            earlier_path, earlier = leaves.setdefault(node.certificate, (path, node.colours))
+            if earlier_path != path:
+                found.append(permutation([earlier.index(colour) for colour in node.colours]))
+                return next(depth for depth, vertex in enumerate(path) if vertex != earlier_path[depth])
+            counted.update((tuple(path[:depth]), cost) for depth, cost in enumerate(costs))
+            _require_within(sum(counted.values()), limit)
             return len(path)
-        tied = min(colour for colour in colours if colours.count(colour) > 1)
-        tried: set[int] = set()
-        for vertex, colour in enumerate(colours):
-            if colour != tied or vertex in _orbit(tried, automorphisms, path):
+        alike: dict[Any, dict[int, _Node | None]] = defaultdict(dict)
+        cost = 0
+        for orbit in orbits(tied, fixing(path)):
+            child = _child(structure, node, orbit[0], limit)
+            cost += child.passes * len(orbit)
+            _require_within(sum(costs) + cost, limit)  # It will be counted, or a mirror image has been.
+            look = child.certificate, tuple(sorted(child.colours)), child.passes
+            alike[look] |= {**dict.fromkeys(orbit), orbit[0]: child}
+        tried: list[int] = []
+        for vertex, follow in alike[min(alike, key=lambda look: (len(alike[look]), look))].items():
+            if follow is None or any(vertex in orbit for orbit in orbits(tried, fixing(path))):
                 continue
-            tried.add(vertex)
-            depth = visit(numbered([(c, v != vertex) for v, c in enumerate(colours)]), [*path, vertex])
-            if depth < len(path):
+            tried.append(vertex)
+            if (depth := visit(follow, [*path, vertex], [*costs, cost])) < len(path):
                 return depth
         return len(path)
 
-    visit(refined, [])
-    return leaves[least][1]
+    visit(root, [], [])
+    return found
+
+
+def _least_leaf(structure: Structure, root: _Node, group: list[Permutation], limit: int) -> Colours:
+    """It opens the node with the lowest certificate first, and one child of each orbit.
+
+    So it makes one of each set of mirror images, for just those nodes that no search could skip.
+    """
+    order, passes = itertools.count(), root.passes
+    waiting: list[tuple[tuple[Any, ...], bool, int, _Node, int, list[Permutation]]] = []
+    node = root
+    while tied := node.tied:
+        for vertex, *_ in orbits(tied, group):
+            child = _child(structure, node, vertex, limit)
+            _require_within(passes := passes + child.passes, limit)
+            heapq.heappush(waiting, (child.certificate, not child.tied, next(order), child, vertex, group))
+        *_, node, vertex, group = heapq.heappop(waiting)
+        group = stabiliser(vertex, group)
+    return node.colours
 
 
 def numbered(colours: Sequence[Any]) -> Colours:
@@ -72,19 +131,24 @@ def numbered(colours: Sequence[Any]) -> Colours:
     return [numbers[colour] for colour in colours]
 
 
-def _refine(colours: Colours, structure: Structure) -> Colours:
+def _child(structure: Structure, node: _Node, vertex: int, limit: int) -> _Node:
+    apart = numbered([(colour, other != vertex) for other, colour in enumerate(node.colours)])
+    colours, passes = _refine(apart, structure, limit)
+    return _Node(colours, structure.certificate(colours), passes + 1)
+
+
+def _refine(colours: Colours, structure: Structure, limit: int) -> tuple[Colours, int]:
+    """Also returns how many passes it took."""
+    passes = 0
     while max(colours) < len(colours) - 1:
+        _require_within(passes := passes + 1, limit)
         finer = numbered(list(zip(colours, structure.signatures(colours), strict=True)))
         if finer == colours:
             break
         colours = finer
-    return colours
+    return colours, passes
 
 
-def _orbit(vertices: set[int], automorphisms: list[list[int]], fixed: list[int]) -> set[int]:
-    """Where the known automorphisms that leave `fixed` alone can take `vertices`."""
-    usable = [image for image in automorphisms if all(image[vertex] == vertex for vertex in fixed)]
-    orbit = set(vertices)
-    while more := {image[vertex] for image in usable for vertex in orbit} - orbit:
-        orbit |= more
-    return orbit
+def _require_within(passes: int, limit: int) -> None:
+    if passes > limit:
+        raise TooManyPasses
