@@ -13,7 +13,8 @@ from typing import Any
 
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
-from rbfoundry.ledger.machine import Lag, Machine, Readmitted
+from rbfoundry.ledger.eras import Readmitted
+from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade

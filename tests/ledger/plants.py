@@ -9,7 +9,7 @@ def acknowledge_at_two(patch):
 
 
 def skip_fsync(patch):
-    patch.setattr(machine.Machine, "held", property(lambda self: self._matched or self.log.synced))
+    patch.setattr(machine.Machine, "held", property(lambda self: self._following.matched or self.log.synced))
 
 
 def vote_before_recovery(patch):

@@ -39,8 +39,9 @@ view's leader, and once anything is committed, every later leader has that basis
 A leader opens its view with an empty entry, and commits nothing until that entry is committed. It answers a
 query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
 
-Who owns what: `election.py` counts reports and votes, `leadership.py` tracks the followers during one view,
-`claims.py` keeps an earlier life that still runs from counting, and `timing.py` holds the timeouts.
+Who owns what: `election.py` counts reports and votes, `leadership.py` and `following.py` are the two sides of
+one view, `claims.py` keeps an earlier life that still runs from counting, `eras.py` attests and fences disks,
+and `patience.py` and `timing.py` hold the timeouts. This file decides when a life changes view or standing.
 `replica/life.py` performs the effects. The simulator in `testbed/ledger` runs this same class under faults,
 and `replication.pml` beside it is a model of these rules.
 """
@@ -51,19 +52,19 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger import election
 from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, DiskUnusable, Entry, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, Entry, Identity, Position
+from rbfoundry.ledger.eras import Membership
+from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
+from rbfoundry.ledger.patience import Patience
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
     GIVE_UP_TICKS,
     HEARTBEAT_TICKS,
     IN_TOUCH_TICKS,
-    LEAST_PATIENCE_TICKS,
-    LEFT_TICKS,
     PATIENCE_TICKS,
-    SILENCE_KEPT,
 )
 
 
@@ -77,10 +78,6 @@ class Lag(enum.IntEnum):
     """It tells the leader, which holds bulk back if three say so."""
     HOPELESS = enum.auto()
     """Copying the leader's state would be quicker."""
-
-
-class Readmitted(Exception):
-    """The disk has moved to a new era. This life ends, and the next recovers there as after any restart."""
 
 
 class Machine:
@@ -107,30 +104,19 @@ class Machine:
 
         self._register = Register(index, life, born)
         self._outbox: list[tuple[int, Message]] = []
-        self._now = 0
-        self._search_at = 0
-        """The tick from which this replica counts itself leaderless."""
-        self._silence = 0.0
-        """The longest recent silence of a leader, in ticks."""
+        self._membership = Membership(disk)
+        self._patience = Patience()
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
-        self._left_at: int | None = None
-        self._invited: Identity | None = None
         self._durable = self.log.base
         """What the log had synced when messages last left."""
         # These belong to the current view.
         self._voted_for: int | None = None
         """The life of the candidate that has this replica's vote."""
-        self._heard_at: int | None = None
-        self._leaders_basis: bytes | None = None
-        self._matched = applied
-        """The log is known to equal the leader's up to this op."""
+        self._following = Following(self.log, applied)
         self._target: int | None = None
         """Having synced this op, a life that is catching up has recovered."""
-        self._beat = 0
-        """The leader's latest beat, which acknowledgements repeat."""
-        self._acknowledged = 0
         self._probe_all()
 
     @property
@@ -140,7 +126,7 @@ class Machine:
     @property
     def held(self) -> int:
         """The last op that is synced here and known to be in the leader's log."""
-        return min(self._matched, self.log.synced) if self.leadership is None else self.log.synced
+        return min(self._following.matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
     def serving(self) -> Leadership | None:
@@ -150,7 +136,7 @@ class Machine:
     @property
     def diverged(self) -> bool:
         """This view's leader has another basis, so this state must be replaced by a copy of its."""
-        return self._leaders_basis not in (None, self.basis)
+        return self._following.basis not in (None, self.basis)
 
     @property
     def quorum_room(self) -> Room:
@@ -196,19 +182,18 @@ class Machine:
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
 
     def tick(self) -> None:
-        self._now += 1
-        self._silence *= SILENCE_KEPT
+        self._patience.tick()
         if self.leadership is not None:
             self.leadership.tick()
-            if self._now % HEARTBEAT_TICKS == 0:
+            if self._patience.now % HEARTBEAT_TICKS == 0:
                 self.leadership.call_roll()
             self.leadership.caretaker &= self.lag > Lag.LITTLE
             relieved = self.leadership.caretaker and self.leadership.has_heir(IN_TOUCH_TICKS)
             if relieved or not self.leadership.has_support(GIVE_UP_TICKS):
                 self._give_up()
         elif self._leaderless():
-            if self.leader is not None:  # If leaders keep falling silent, it may be that they are only slow.
-                self._note_silence(max(self._silence, HEARTBEAT_TICKS) + HEARTBEAT_TICKS)
+            if self.leader is not None:
+                self._patience.leader_lost()
                 self._reports.clear()  # They may be from before that leader.
             self.leader = None
             if self._campaign is not None:  # A voter's disk may be slow, so a late vote still counts.
@@ -234,33 +219,26 @@ class Machine:
         return self.log.last.op
 
     def accepts_snapshot(self, identity: Identity, op: int, applied: int, basis: bytes) -> bool:
-        useful = op > applied if basis == self.basis else op >= applied and basis == self._leaders_basis
+        useful = op > applied if basis == self.basis else op >= applied and basis == self._following.basis
         return self.leadership is None and identity == self.disk.meta.identity and useful
 
     def restored(self, op: int, basis: bytes) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
         self.commit = max(self.commit, op)
-        self._matched = max(self._matched, op)
+        self._following.matched = max(self._following.matched, op)
         self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis
 
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
-        self.invite(identity)
-        self._move_to(identity)
+        self._membership.invite(identity)
+        self._membership.move_to(identity)
         self._enter(self.view)
         self.standing = Standing.RECOVERED
         self._give_up()
 
     def invite(self, identity: Identity) -> None:
         """Spare this disk when three others are attested into that era. It then recovers from them."""
-        meta = self.disk.meta
-        if meta.blank or (current := meta.identity) is None or not _supersedes(identity, current):
-            raise ValueError(f"cannot attest a blank disk, or move a disk from {meta.identity} to {identity}")
-        self._invited = identity
-
-    def _move_to(self, era: Identity) -> None:
-        meta, last = self.disk.meta, self.log.last
-        self.disk.save(replace(meta, identity=era, attested_at=last, oldest_era=meta.oldest_era_at(last)))
+        self._membership.invite(identity)
 
     # Output
 
@@ -272,12 +250,12 @@ class Machine:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.standing = Standing.RECOVERED
-            self._acknowledged = -1
+            self._following.acknowledged = -1
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
             self._outbox.extend(self.leadership.appends(self._header(), self.commit, self.basis))
-        elif self._beat and synced > self._acknowledged:
-            self._acknowledge(self._beat)
+        elif self._following.beat and synced > self._following.acknowledged:
+            self._acknowledge(self._following.beat)
         messages, self._outbox = self._outbox, []
         return messages
 
@@ -295,9 +273,8 @@ class Machine:
         if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
             raise Superseded(f"another process has taken its place as replica {self.index + 1}")
         if isinstance(message, Report) and message.to_life == self.life:
-            if (
-                outranked or unclaimed
-            ):  # Only now, or a stray process that nobody answers would take the number.
+            # Only now, or a stray process that nobody answers would take the number.
+            if outranked or unclaimed:
                 register.claim_above(heard[self.index])
                 self._reports.clear()
                 self._probe_all()
@@ -315,13 +292,13 @@ class Machine:
 
     def _on_report(self, report: Report) -> None:
         if report.to_life == self.life:
-            self._reports[report.header.sender] = self._now, report
+            self._reports[report.header.sender] = self._patience.now, report
             self._consider_reports()
 
     def _consider_reports(self) -> None:
-        reports = [report for at, report in self._reports.values() if self._now - at < PATIENCE_TICKS]
-        self._follow_identity(election.agreed_identity(reports))
-        self._notice_being_left(reports)
+        now = self._patience.now
+        reports = [report for at, report in self._reports.values() if now - at < PATIENCE_TICKS]
+        self._membership.consider(reports, now)
         own = self._report(self.life)
         witnesses = election.recovered_witnesses(own, reports)
         if self.standing is Standing.DOUBTFUL and len(witnesses) >= QUORUM:
@@ -333,21 +310,11 @@ class Machine:
         elif own.leaderless:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
                 return
-            defer = self._now - self._search_at < DEFER_TICKS
+            defer = self._patience.overdue < DEFER_TICKS
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
             elif election.should_start_cold(own, reports):
                 self._stand(reports, cold=True)
-
-    def _notice_being_left(self, reports: list[Report]) -> None:
-        """An attestation that reached too few disks leaves them in an era that nobody else will enter."""
-        meta = self.disk.meta
-        if meta.attested_at != self.log.last or not election.runs_without(meta.identity, reports):
-            self._left_at = None
-        elif self._left_at is None:
-            self._left_at = self._now
-        elif self._now - self._left_at > LEFT_TICKS:
-            raise DiskUnusable("its attestation was cut short, and the ledger went on without it")
 
     def _awaits_votes(self, campaign: election.Campaign, reports: list[Report]) -> bool:
         """A new campaign would cost every voter another save, so this one goes on while it could be won."""
@@ -357,27 +324,13 @@ class Machine:
             for voter in voters
         )
 
-    def _follow_identity(self, agreed: Identity | None) -> None:
-        own = self.disk.meta.identity
-        if agreed is None or agreed == own:
-            return
-        if own is None:
-            self.disk.save(replace(self.disk.meta, identity=agreed))
-        elif agreed.origin != own.origin:
-            raise DiskUnusable(f"it belongs to ledger {own.origin}, and three others to {agreed.origin}")
-        elif agreed == self._invited and _supersedes(agreed, own):
-            self._move_to(agreed)
-            raise Readmitted
-        elif agreed.era >= own.era:
-            raise DiskUnusable(f"it was fenced when an operator attested the others (era {agreed.era})")
-
     # Electing a leader
 
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         self._enter(election.next_view(self.index, max([self.view, *views])))
         self._campaign = election.Campaign(cold=cold, blank=self.disk.meta.blank)
-        self._search_at = self._now + GIVE_UP_TICKS
+        self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
 
@@ -389,13 +342,13 @@ class Machine:
         if not elect.cold and self.standing is not Standing.RECOVERED:
             return
         if self.disk.meta.identity is None:
-            self._follow_identity(candidate.identity)
+            self._membership.follow(candidate.identity)
         if candidate.identity != self.disk.meta.identity:
             return
         if candidate.view > self.view:
             self._enter(candidate.view)
             self._voted_for = candidate.life if elect.last >= self.log.last else None
-            self._search_at = self._now + (DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
+            self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.life
         vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
         self._outbox.append((candidate.sender, vote))
@@ -427,7 +380,7 @@ class Machine:
         if self.leadership is not None:
             self._target = None
         self.leadership = self._campaign = self.leader = None
-        self._search_at = self._now
+        self._patience.wait(0)
         self._reports.clear()
         self._probe_all()
 
@@ -435,7 +388,7 @@ class Machine:
         """It does not enter that view on hearsay, since it could then not vote for the view's candidate."""
         if self.leadership is not None or self._campaign is not None:
             self._give_up()
-            self._search_at = self._now + DEFER_TICKS
+            self._patience.wait(DEFER_TICKS)
 
     def _enter(self, view: int) -> None:
         if view > self.view:
@@ -443,11 +396,11 @@ class Machine:
             # The save may have taken long, and a report that still says "leaderless" would start a campaign.
             self._outbox = [sent for sent in self._outbox if not isinstance(sent[1], Report)]
         if self.leadership is not None or self._campaign is not None:
-            self._search_at = self._now
+            self._patience.wait(0)
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
-        self._voted_for = self._target = self._heard_at = self._leaders_basis = None
-        self._matched = self.commit
-        self._beat = self._acknowledged = 0
+        self._voted_for = self._target = None
+        self._following = Following(self.log, self.commit)
+        self._patience.view_changed()
 
     # Following a leader
 
@@ -458,8 +411,9 @@ class Machine:
             return
         if leader.view > self.view:
             self._enter(leader.view)
-        self.leader, self._leaders_basis = leader.sender, append.basis
-        self._renew_patience()
+        following = self._following
+        self.leader, following.basis = leader.sender, append.basis
+        self._patience.leader_heard()
         if append.to_life == self.life and append.vouched:
             self.standing = max(self.standing, Standing.CATCHING_UP)
         if self.standing is Standing.DOUBTFUL:
@@ -468,57 +422,30 @@ class Machine:
         if append.to_life == self.life and self._target is None:
             # The leader had heard of this life, so its log held all that an earlier life acknowledged.
             self._target = append.head
-        self._beat = max(self._beat, append.beat)
+        following.beat = max(following.beat, append.beat)
         if self.diverged:
             self.snapshot_source = leader.sender
             self._acknowledge(append.beat)
-            return
-
-        previous = append.previous
-        if previous.op > self.commit and self.log.view_at(previous.op) != previous.view:
+        elif (missing := following.missing_before(append, self.commit)) is not None:
             self.snapshot_source = leader.sender if append.trimmed else None
-            missing = self.log.last.op + 1 if previous.op > self.log.last.op else self._matched + 1
             self._acknowledge(append.beat, resend_from=missing)
-            return
-        self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
-        grew = self._take(previous.op + 1, append.entries)
-        self._matched = max(self._matched, previous.op + len(append.entries))
-        self.commit = max(self.commit, min(append.commit, self._matched))
-        if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
-            self._acknowledge(append.beat)
-
-    def _renew_patience(self) -> None:
-        if self._heard_at is not None:
-            self._note_silence(self._now - self._heard_at)
-        patience = LEAST_PATIENCE_TICKS + 2 * max(round(self._silence), HEARTBEAT_TICKS)
-        self._heard_at, self._search_at = self._now, self._now + min(patience, PATIENCE_TICKS)
-
-    def _note_silence(self, ticks: float) -> None:
-        self._silence = max(self._silence, min(ticks, PATIENCE_TICKS / 2))
-
-    def _take(self, first: int, entries: list[Entry]) -> bool:
-        """Make the log hold these entries. Returns whether it lacked any."""
-        for op, entry in enumerate(entries, first):
-            if op <= self.log.base.op or self.log.view_at(op) == entry.view:
-                continue
-            if op <= self.commit:
-                raise DiskUnusable(f"its saved entry {op} differs from the leader's")
-            if op <= self.log.last.op:
-                self.log.truncate(op - 1)
-            self.log.append(entries[op - first :])
-            return True
-        return False
+        else:
+            self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
+            grew = following.take(append, self.commit)
+            self.commit = max(self.commit, min(append.commit, following.matched))
+            if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
+                self._acknowledge(append.beat)
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
-        self._acknowledged = self.held
+        held = self._following.acknowledged = self.held
         condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
-        ack = Ack(self._header(), beat, self._acknowledged, resend_from, *condition, self.lag is Lag.LITTLE)
+        ack = Ack(self._header(), beat, held, resend_from, *condition, self.lag is Lag.LITTLE)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages
 
     def _leaderless(self) -> bool:
-        return self.leadership is None and self._now >= self._search_at
+        return self.leadership is None and self._patience.overdue >= 0
 
     def _header(self) -> Header:
         return Header(
@@ -534,7 +461,3 @@ class Machine:
 
     def _broadcast(self, message: Message) -> None:
         self._outbox.extend((other, message) for other in range(REPLICAS) if other != self.index)
-
-
-def _supersedes(later: Identity, earlier: Identity) -> bool:
-    return later.origin == earlier.origin and later.era > earlier.era

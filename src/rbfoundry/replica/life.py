@@ -80,6 +80,8 @@ class Life:
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._syncing = self._fetching = self._downloading = False
+        self._settle_due = True
+        """A recovered replica's folder is the original. Noted often, as a chmod can look like a copy."""
         self._leader: int | None = None
         self.leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._short_of_room: str | None = None
@@ -253,7 +255,8 @@ class Life:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
             self._volume.note_commit(machine.commit)
-            if self._volume.copied and machine.standing is Standing.RECOVERED:
+            if self._settle_due and machine.standing is Standing.RECOVERED:
+                self._settle_due = False
                 self._volume.settle()
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
             if messages:
@@ -317,8 +320,7 @@ class Life:
                 self.machine.lag = self._lag()
                 self.machine.tick()
                 if ticks % 4 == 0:
-                    if self.machine.standing is Standing.RECOVERED:
-                        self._volume.settle()  # A chmod that changes nothing would look like a copy.
+                    self._settle_due = True
                     self._measure_space()
                 # Replicas that share a disk take turns.
                 if (ticks + self.machine.index * CHECKPOINT_TICKS // REPLICAS) % CHECKPOINT_TICKS == 0:

@@ -26,8 +26,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
+from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
-from rbfoundry.ledger.machine import Machine, Readmitted
+from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Standing
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
