@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from rbfoundry.chaos import history as h
 from rbfoundry.chaos.judge import judge
+from testbed.ports import reserved_ports
 from tests.chaos.runs import breaches, rbfoundry_command
 
 BRACHA = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp"
@@ -94,12 +94,8 @@ def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> Non
             heard(f'"origin":"{name}"', 20)
 
     with contextlib.ExitStack() as cleanup:
-        roster = []
-        for name in names:
-            holder = cleanup.enter_context(socket.socket())
-            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            holder.bind(("127.0.0.1", 0))
-            roster.append(f"{name}=127.0.0.1:{holder.getsockname()[1]}")
+        ports = cleanup.enter_context(reserved_ports(len(names)))
+        roster = [f"{name}=127.0.0.1:{port}" for name, port in zip(names, ports, strict=True)]
         assert rbfoundry_command("keys", tmp_path / "now", *roster, "--fault", "byzantine:1").returncode == 0
         for name in names:
             start(name, "new")

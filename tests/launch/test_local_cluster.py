@@ -28,6 +28,7 @@ from rbfoundry.net.layout import Address
 from rbfoundry.proof.prove import prove
 from rbfoundry.system.processes import FILES_A_WORKER, LEAST_FILES, allow_many_files
 from testbed.known import source
+from testbed.ports import reserved_ports
 
 EASY = "--n", 5, "--fault", "crash:1", "--budget", 12
 HOPELESS = "--n", 9, "--fault", "byzantine:2", "--budget", 40
@@ -271,11 +272,13 @@ def test_every_role_has_metrics_and_json_logs(site):
         assert {json.loads(line)["process"] for line in lines} == {name}
 
 
-def test_each_role_starts_by_its_own_command_in_any_order(site):
-    with contextlib.ExitStack() as held:
-        ports = [
-            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(8)
-        ]
+@pytest.fixture
+def ports():
+    with reserved_ports(8) as reserved:
+        yield reserved
+
+
+def test_each_role_starts_by_its_own_command_in_any_order(site, ports):
     *replicas, first, second, web = (f"127.0.0.1:{port}" for port in ports)
     credentials = site.root / "credentials"
     site.run("credentials", credentials)

@@ -2,7 +2,6 @@
 
 import json
 import signal
-import socket
 import stat
 import subprocess
 import sys
@@ -14,6 +13,7 @@ from click.testing import CliRunner
 from rbfoundry.cli.main import cli
 from rbfoundry.live import Group, Keys
 from testbed.known import DATA, source
+from testbed.ports import reserved_ports
 
 BRACHA = DATA / "protocols/bracha.rbp"
 MODEL = ("--n", 4, "--fault", "byzantine:1")
@@ -122,11 +122,9 @@ class Node:
 
 
 def test_a_group_of_node_processes(tmp_path):
-    with ExitStack() as stack:
-        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in "abcd"]
-    provision([f"{name}=127.0.0.1:{port}" for name, port in zip("abcd", ports, strict=True)])
-    (tmp_path / "now").symlink_to("one")
-    with ExitStack() as stack:
+    with reserved_ports(4) as ports, ExitStack() as stack:
+        provision([f"{name}=127.0.0.1:{port}" for name, port in zip("abcd", ports, strict=True)])
+        (tmp_path / "now").symlink_to("one")
         nodes = {name: Node(stack, name, "--first-start") for name in "abcd"}
         nodes["a"].say("breaker 7 \x1b[2J open é\n".encode() + b"x" * 3_000_000 + b"\n\xff\n")
         assert nodes["a"].next("refused")["line"] == 2
