@@ -26,7 +26,7 @@ the slots that those peers have, and health counts nobody as `behind` for the re
 closed unsigned epoch.
 
 **Cost.** After a removal or more liars, an origin's next line waits until its last old one has spread. A member that was put back is silent for three seconds, or
-ten if too few peers say that it has handed over. Its lines are `confirmed` twice. What it has pruned alone is lost with no `missed`, as a faulty member's may be.
+ten if too few peers say that it has handed over. Its lines are `confirmed` twice. What it has pruned alone is [`missed`](sleeper-prunes-its-lines.md) if its epoch had no signers, and else lost, as a faulty member's may be.
 
 **Tried.** Naming only what some peer reports left the confirmed line lost, raced with the news that the member had handed over, and [let a liar
 choose](liar-mutes-restored-member.md). Letting a member always carry its own lines was rejected: each parcel that lands lets every member carry again, so a later

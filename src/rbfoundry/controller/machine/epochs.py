@@ -160,13 +160,17 @@ class Epochs:
         Members close an unsigned epoch at different times. Where it had liars, all that a correct origin can
         name was taken before, so that must not decide whether a liar's value is delivered.
         """
-        roster, first = self.rosters.get(name.epoch), self.rosters[min(self.rosters)]
-        if roster is None:
-            began_signed = not name.epoch and first.epoch == 1 and first.signers
-            exists = name.epoch < self.newest.number and not began_signed
-        else:
-            exists = name.origin in roster.names
-        return exists and (bool((roster or first).liars) or not self.is_closed(name.epoch))
+        roster = self.rosters.get(name.epoch) or self.rosters[min(self.rosters)]
+        return self._fits_roster(name) and (bool(roster.liars) or not self.is_closed(name.epoch))
+
+    def may_be_unsigned(self, name: StreamName) -> bool:
+        return self._fits_roster(name) and not self.is_signed(name.epoch)
+
+    def _fits_roster(self, name: StreamName) -> bool:
+        if (roster := self.rosters.get(name.epoch)) is not None:
+            return name.origin in roster.names
+        began_signed = not name.epoch and self.is_signed(1)
+        return name.epoch < self.newest.number and not began_signed
 
     def is_closed(self, number: int) -> bool:
         """Whether the epoch has no signers, and the witnesses' word can add nothing to it any more."""

@@ -2,13 +2,14 @@
 
 Knows nothing of peers or of the protocol. An id gets one entry, however many slots hold it. When the history
 is too large, the origin that holds the most of it loses its oldest values, so each is sure of an equal share.
-Parcels are no part of their carrier's share, since a liar can make it carry them.
+Parcels are no part of their carrier's share, since a liar can make it carry them. What a change of epoch has
+left with too few members is spared for a while, or the newer history would push it out before it has spread.
 """
 
 import heapq
 from bisect import insort
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from enum import IntEnum
 from itertools import islice, takewhile
 from operator import attrgetter
@@ -44,6 +45,7 @@ _KEPT_MISSES = 64  # entries of one flow that outlast its history; the counts of
 _SPARE_IDS = 2048  # of one flow's pruned values: an origin that lags may send its whole window again
 _KEPT_LIVES = 1024
 _PARCELS = 8  # they are sure of this fraction of the history's limit, beyond it
+_SPARED = 1.25  # times the limit: the most that origins may hold together because their values are scarce
 _AGAIN = b"+"  # follows the time in the row of an id that has been in more than one slot
 _READ_BYTES, _READ_ENTRIES = 1 << 20, 1024  # at a time
 _READ_SECONDS = 0.25  # for which an entry that has not been read is safe from pruning
@@ -111,6 +113,7 @@ class Log:
         self._store, self._streams, self._keep_bytes = store, streams, keep_bytes
         self.position = self._written = read_note(store, "position", int, 0)
         self.durable = self.position
+        self.first_scarce: Callable[[Stream], int] = attrgetter("taken")  # the slot from which to spare
         self._offered = self.position  # the program has read the entries up to here, or has had its chance
         self._last_look = 0.0, self.position  # when, and what was durable then
         self.unsure_replayed = read_note(store, "unsure", int, 0)  # UNSURE entries up to here are replayed
@@ -225,6 +228,11 @@ class Log:
         self.take(stream, stop - 1, b"", has_entry=True)
         self.count(stream, cost(stream.name, b"", None))
 
+    def miss_unseen(self, stream: Stream, count: int) -> None:
+        """For values of that stream's flow that have no slots here."""
+        self._append(Entry(Kind.MISSED, stream.id, count))
+        self._keep_miss(stream.flow, self.position)
+
     def _append(self, entry: Entry) -> None:
         self.position += 1
         self._store.put(tables.ENTRY + self.position.to_bytes(8), encode(entry))
@@ -305,6 +313,7 @@ class Log:
     def tick(self, now: float) -> None:
         if now > self._last_look[0] + _READ_SECONDS:
             self._offered, self._last_look = max(self._offered, self._last_look[1]), (now, self.durable)
+            self._prunable = True  # what was scarce may have spread
 
     def prune(self) -> list[Stream]:
         """Drop some values if the history is too large. Returns the streams whose floor may have risen."""
@@ -313,17 +322,21 @@ class Log:
             return []
         largest, has_spare = self._sizes.most_common(), self._parcel_bytes > self._keep_bytes // _PARCELS
         share = self._keep_bytes // max(sum(not is_carrier for _, is_carrier in +self._sizes), 1)
+        room = int(self._keep_bytes * _SPARED)
         for (account, size), next_size in zip(largest, [*(size for _, size in largest[1:]), 0], strict=True):
-            # Never far below the next origin, which would be past this one's share.
-            excess = min(self._excess, size - next_size) + min(_PRUNE_BYTES, size // 8)
+            # Never far below its share, though a larger origin may have had nothing to give.
+            least = next_size if account[1] else max(next_size, share)
+            excess = min(self._excess, size - least) + min(_PRUNE_BYTES, size // 8)
             is_over = has_spare if account[1] else size > share
-            if is_over and (streams := self._prune_account(account, max(excess, 1))):
+            if is_over and (streams := self._prune_account(account, max(excess, 1), room)):
                 self._repaying = self.too_large
                 return streams
+            streams = [each for each in self._streams.by_origin[account[0]] if _account(each) == account]
+            room -= size if is_over and any(self.first_scarce(each) < each.base for each in streams) else 0
         self._prunable, self._repaying = self._offered < self.position, False
         return []
 
-    def _prune_account(self, account: tuple[str, bool], excess: int) -> list[Stream]:
+    def _prune_account(self, account: tuple[str, bool], excess: int, room: int) -> list[Stream]:
         """Each lane's newest value stays, so an origin that loses its disk can learn its highest version."""
         streams = [each for each in self._streams.by_origin[account[0]] if _account(each) == account]
         streams.sort(key=lambda stream: (stream.latest, stream.id))
@@ -332,15 +345,16 @@ class Log:
         firsts = [row for stream, stop in stops.items() for row in self._spare(stream, stop, 1)]
         streams = [row.stream for row in sorted(firsts, key=attrgetter("time"))[:_PRUNE_STREAMS]]
         rows = (self._spare(stream, stops[stream], _PRUNE_ROWS) for stream in streams)
+        scarce, size = {stream: self.first_scarce(stream) for stream in streams}, self._sizes[account]
         for row in islice(heapq.merge(*rows, key=attrgetter("time")), _PRUNE_ROWS):
-            if excess <= 0:
+            if excess <= 0 or (row.slot >= scarce[row.stream] and self._sizes[account] <= room):
                 break
             excess -= self._remove(row.stream, row.slot, row.data)
         for stream in streams:
             summaries.fold(self._store, stream)
         for flow in self._changed:
             self._forget_ids(flow)
-        return streams
+        return streams if self._sizes[account] < size else []
 
     def _forget_ids(self, flow: bytes) -> None:
         """The lowest go first. None is above `pruned`, so whatever comes again under one is replayed."""

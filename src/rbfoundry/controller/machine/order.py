@@ -17,6 +17,7 @@ from rbfoundry.controller.machine.deferred import Deferred
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Kind, Log, cost
+from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.payloads import Payloads, read_payload
 from rbfoundry.controller.machine.signatures import is_authentic, is_sound
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
@@ -49,6 +50,7 @@ class Order:
         self.parcels: dict[Stream, None] = {}  # carry lanes that may have a parcel to land
         self._store, self._commits, self._world, self._epochs = store, commits, world, epochs
         self._streams, self._payloads, self._log, self._doubt = streams, payloads, log, doubt
+        self._losses = Losses(store, epochs, streams, log)
         self._ended = {
             each: None for each in streams if each.own and each.epoch is None
         }  # may hold own values
@@ -292,6 +294,8 @@ class Order:
                 ):
                     self._log.take(stream, slot, candidate.raw)
                 else:
+                    if candidate.value.after:
+                        self._losses.report(stream, candidate.value)
                     kind = self._doubt.kind(stream, slot, candidate.value)
                     self._log.deliver(stream, slot, candidate, Kind.REPLAYED if is_stale else kind)
             stream.delivered, self._streams.changed[stream], self._commits.wanted = stop, None, True

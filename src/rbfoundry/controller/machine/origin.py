@@ -73,6 +73,7 @@ class _Lane:
     next_slot: int = 0
     last_repeat: bytes = b""  # the highest id that this life has taken from `stranded`
     greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
+    told: set[tuple[bytes, int]] = field(default_factory=set)  # the notices of losses that are in the stream
     greet: bool = True  # some may be missing there
     follow: bool = True  # the next value must say what comes before it
     waiting: tuple[Instance, bool] | None = None  # the lowest open instance, and whether it is disputed
@@ -312,6 +313,7 @@ class Origin:
         placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
         lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
         lane.next_slot, lane.greeted, lane.greet, lane.follow = 0, {}, True, True
+        lane.told = set()
         self._deferred.unplaced.add(lane.flow)
 
     def _place_one(self, lane: _Lane, stream: Stream) -> bool:
@@ -333,9 +335,10 @@ class Origin:
         value_id = lane.unplaced.popleft()
         if not pending.sent and pending.value.time <= self._earlier_time:
             self._raise(lane, pending)
-        value = pending.value
-        if pending.sent or lane.greet or lane.follow:
-            value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=self._after(lane))
+        value, notices = pending.value, self._notices(lane)
+        if pending.sent or lane.greet or lane.follow or notices:
+            after = (*self._after(lane), *notices)[-MAX_AFTER:]
+            value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=after)
         if pending.sent:
             value = replace(value, highest=self._time)
         pending.sent = True
@@ -397,6 +400,11 @@ class Origin:
         lane.greeted, lane.greet = lives, False
         return news
 
+    def _notices(self, lane: _Lane) -> list[tuple[bytes, int]]:
+        untold = [each for each in self.stranded.notices(lane.flow) if each not in lane.told]
+        lane.told.update(notices := untold[: 1 if lane.follow else MAX_AFTER])
+        return notices
+
     def _after(self, lane: _Lane) -> tuple[tuple[bytes, int], ...]:
         if not lane.follow or lane.number == CARRY:
             return ()
@@ -406,4 +414,4 @@ class Origin:
         earlier = [each for each in earlier if not self._streams.ends_in_a_skip(each)]  # which may be made up
         earlier.sort(key=lambda stream: stream.latest)
         counts = ((each.id, self.stranded.owed(each, min(each.base, each.stable))) for each in earlier)
-        return tuple((stream, count) for stream, count in counts if count)[-MAX_AFTER:]
+        return tuple((stream, count) for stream, count in counts if count)

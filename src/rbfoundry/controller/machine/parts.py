@@ -67,6 +67,7 @@ class Parts:
         self.origin = Origin(
             limits, store, commits, world, epochs, streams, payloads, self.voting, order.deferred, self.life
         )
+        log.first_scarce = self.origin.stranded.first_scarce
         self.recovery = Recovery(
             limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
         )

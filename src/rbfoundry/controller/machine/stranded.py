@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.losses import notice
 from rbfoundry.controller.machine.payloads import read_payload
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_note, write_note
@@ -26,6 +27,7 @@ class _Repeat(Struct, array_like=True):
     first: int
     next: int
     stop: int
+    passed: int = 0  # how many of those were pruned first
 
 
 class Stranded:
@@ -47,6 +49,26 @@ class Stranded:
 
     def has_more(self, flow: bytes) -> bool:
         return bool(self._repeats) and any(self._rests(flow))
+
+    def first_scarce(self, stream: Stream) -> int:
+        """From which slot on any origin's stream may have too few other holders since a change."""
+        epochs, newest, number = self._epochs, self._epochs.newest, stream.name.epoch
+        if (repeat := self._repeats.get(stream.id)) is not None:
+            return repeat.next if repeat.next < repeat.stop else stream.taken
+        if stream.own and stream in self._unshared(stream.flow):
+            return self._shared[stream]
+        is_safe = epochs.keeps_holders(number or 1, newest.number)
+        return stream.taken if is_safe else newest.held(stream.id, stream.saved)
+
+    def notices(self, flow: bytes) -> list[tuple[bytes, int]]:
+        """Of what was pruned before it could be sent again, in streams without signers."""
+        notices = []
+        for stream_id, repeat in self._repeats.items():
+            stream = self._streams.by_id[stream_id]
+            lost = repeat.passed + max(min(stream.floor, repeat.stop) - repeat.next, 0)
+            if lost and stream.flow == flow and not self.is_signed(stream):
+                notices.append(notice(stream, repeat.first + lost))
+        return notices
 
     def tick(self, flow: bytes, now: float) -> None:
         epoch = self._epochs.open[0]
@@ -73,7 +95,8 @@ class Stranded:
         rests = (self._values(stream, slots) for stream, slots in self._rests(flow))
         for value, stream, slot in heapq.merge(*rests, key=lambda each: each[0].tag):
             taken.append((value, payload := read_payload(self._store, stream.id, slot, value)))
-            self._repeats[stream.id].next, size = slot + 1, size - len(payload)
+            repeat, size = self._repeats[stream.id], size - len(payload)
+            repeat.passed, repeat.next = repeat.passed + slot - repeat.next, slot + 1
             if len(taken) >= count or size <= 0:
                 break
         write_note(self._store, "stranded", self._repeats)

@@ -98,7 +98,7 @@ class Value(Struct, array_like=True, frozen=True, gc=False, forbid_unknown_field
     greets: Annotated[tuple[Life, ...], Meta(max_length=MAX_NODES)] = ()  # lives that began before it
     after: Annotated[
         tuple[tuple[StreamId, Count], ...], Meta(max_length=MAX_AFTER)
-    ] = ()  # deliver these first
+    ] = ()  # deliver these first; see also `losses`
     highest: Annotated[int, Meta(ge=0, le=LAST_TIME)] = 0  # in a repeat: the origin's highest time before it
     # The origin's signature on it in its slot. In an epoch without signers, only the origin can check it.
     seal: Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)] = b""
