@@ -201,7 +201,6 @@ def test_only_so_many_ids_outlast_their_values():
     assert 2048 < len(world["b"].disk.scan(SEEN)) < 2100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred line comes as a repeat")
 def test_an_origin_that_skips_its_own_slots_gets_its_new_line_as_a_delivery():
     world = group("bracha", ONE, "abcd", **dict.fromkeys("bcd", SMALL))
     confirm_unheard(world)

@@ -163,9 +163,9 @@ class Log:
         if value_id <= highest.doubted:
             kind = Kind.REPLAYED
         late = (value.time, value_id) < highest.version
-        if highest.skipped and (value.repeat or late):  # a skip may have passed another slot that held it
+        if highest.skipped and late:  # a skip may have passed another slot that held it
             kind = Kind.REPLAYED
-        elif highest.skipped:
+        elif highest.skipped and not value.repeat:
             highest.pruned, highest.skipped = max(highest.pruned, value_id), False
         if not late:
             highest.version = value.time, value_id
