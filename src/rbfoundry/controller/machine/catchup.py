@@ -16,7 +16,6 @@ from functools import partial
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epochs
-from rbfoundry.controller.machine.log import cost
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.outbox import Job
 from rbfoundry.controller.machine.payloads import Payloads
@@ -83,7 +82,7 @@ class CatchUp:
         self.unfetched_epoch: int | None = None  # nothing of it may be fetched yet
         self._name, self._limits, self._epochs = name, limits, epochs
         self._streams, self._payloads, self._order = streams, payloads, order
-        self._store, self._skipping = store, Skipping(limits.timing, epochs, payloads)
+        self._store, self._skipping = store, Skipping(limits, epochs, payloads)
         self._lags: dict[Stream, _Lag] = {}
         self._ticked_at = 0.0
 
@@ -362,7 +361,7 @@ class CatchUp:
         if instance.decided is None and self._is_proven(stream, instance, candidate):
             if candidate.held:
                 self.fetched += 1
-                self._skipping.on_fetched(stream, cost(stream.name, candidate.raw, candidate.value))
+                self._skipping.on_fetched(stream, candidate)
                 self._order.decide(stream, slot, instance, candidate)
             else:
                 self._payloads.want(stream, slot, candidate)

@@ -45,7 +45,7 @@ class Outbox:
         # Counts of paced bytes: read <= pinged <= sent.
         self._read = self._pinged = self._sent = 0
         self._pings: deque[tuple[bytes, int, float]] = deque()  # token, the count that it follows, when
-        self._path_seconds = _LONGEST_PATH
+        self.path_seconds = _LONGEST_PATH  # the shortest round trip
         self._queue_seconds = self._shared_queue_seconds = 0.0  # in the last round trip; in the uplink
         self._measured = world.monotonic(), 0  # when the window's use was last looked at, and the count then
         self._next_at = 0.0  # when the next turn may be taken
@@ -57,6 +57,11 @@ class Outbox:
     @property
     def queued_bytes(self) -> int:
         return sum(len(item) for queue in self.queues.values() for item in queue if isinstance(item, Raw))
+
+    @property
+    def round_trip(self) -> float:
+        """The last one, which the peer can lengthen at will."""
+        return self.path_seconds + self._queue_seconds
 
     def say(self, section: Section) -> None:
         """For the small sections that steer the rest: they are never held back."""
@@ -101,11 +106,11 @@ class Outbox:
         _, count, pinged_at = self._pings.popleft()
         read, self._read, self.heard_until = count - self._read, count, pinged_at
         round_trip = self._world.monotonic() - pinged_at
-        self._path_seconds = min(self._path_seconds, round_trip)
-        self._queue_seconds = round_trip - self._path_seconds
+        self.path_seconds = min(self.path_seconds, round_trip)
+        self._queue_seconds = round_trip - self.path_seconds
         queue_seconds = max(self._queue_seconds, self._shared_queue_seconds)
         if queue_seconds < _SHORT_QUEUE:
-            gain = read // 2 if self._path_seconds > _SHORT_QUEUE else read  # bad news takes longer there
+            gain = read // 2 if self.path_seconds > _SHORT_QUEUE else read  # bad news takes longer there
             self.window = min(self.window + gain, _LARGEST_WINDOW)
         elif queue_seconds > _LONG_QUEUE:
             self.window = max(self.window - read // 2, self._smallest_window)
@@ -113,7 +118,7 @@ class Outbox:
     @staticmethod
     def share_uplink(outboxes: list["Outbox"], now: float) -> None:
         """Call it at each tick, with every connection's outbox."""
-        distant = [each for each in outboxes if each.queues and each._path_seconds > _SHORT_QUEUE]
+        distant = [each for each in outboxes if each.queues and each.path_seconds > _SHORT_QUEUE]
         shared = median_low(each._probe(now) for each in outboxes) if distant else 0.0
         for each in outboxes:
             each._shared_queue_seconds = shared if each in distant else 0.0
@@ -123,25 +128,25 @@ class Outbox:
     def _probe(self, now: float) -> float:
         """Returns the delay that a queue causes on this link, as far as it is known."""
         if self._pings:
-            return max(self._queue_seconds, now - self._pings[0][2] - self._path_seconds)
+            return max(self._queue_seconds, now - self._pings[0][2] - self.path_seconds)
         if now > self._pinged_at + _PROBE_SECONDS:
             self._ping()
         return self._queue_seconds
 
     def frames(self, now: float) -> list[bytes]:
-        if now > self._measured[0] + _MEMORY_SECONDS + self._path_seconds:
-            share = (_MEMORY_SECONDS + self._path_seconds) / (now - self._measured[0])
+        if now > self._measured[0] + _MEMORY_SECONDS + self.path_seconds:
+            share = (_MEMORY_SECONDS + self.path_seconds) / (now - self._measured[0])
             used = int(2 * share * (self._sent - self._measured[1]))
             self.window, self._measured = (
                 max(min(self.window, used), self._smallest_window),
                 (now, self._sent),
             )
         # On a long path a window is spread over the round trip, since all at once it would be a queue itself.
-        spread = self._path_seconds > _SHORT_QUEUE and self.window > self._smallest_window
+        spread = self.path_seconds > _SHORT_QUEUE and self.window > self._smallest_window
         while self.queues and self._sent - self._read < self.window and not (spread and now < self._next_at):
             before = self._sent
             self._take_a_turn()
-            seconds = spread * self._path_seconds * (self._sent - before) / self.window
+            seconds = spread * self.path_seconds * (self._sent - before) / self.window
             self._next_at = max(self._next_at, now - _SHORT_QUEUE) + seconds
         if self._sent - self._pinged >= self.window // (8 if spread else 2):
             self._ping()

@@ -104,6 +104,10 @@ class Payloads:
         """Bytes of the stream's transfers that are under way."""
         return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values())
 
+    def at_once(self, stream: Stream, source: Peer) -> int:
+        """How many of the stream's payloads this member asks of that source in one round trip."""
+        return max(min(self._room(stream, source), self._limits.slots), 1)
+
     def want(self, stream: Stream, slot: int, candidate: Candidate) -> None:
         wanted = self._wanted.setdefault(stream, {})
         if candidate not in wanted:
@@ -247,9 +251,12 @@ class Payloads:
         recallers = [vote[0] for vote in fetch.stream.instances[fetch.slot].recalled]
         named = (self._peers.get(name) for name in (origin, *candidate.witnesses, *voters, *recallers))
         sources = [peer for peer in named if peer and peer.outbox and peer.name not in fetch.tried]
+        pruners = [peer for peer in sources if peer.floor(fetch.stream.id) > fetch.slot]
+        sources = [peer for peer in sources if peer not in pruners]
         if not sources and candidate.witnesses:  # its other witnesses may have only a digest
             others = (peer for peer in self._peers.connected() if peer.name not in fetch.tried)
             sources = [peer for peer in others if _holds(peer, fetch)]
+        sources = sources or pruners  # one that has skipped later slots may still have it
         if not sources:
             fetch.tried, fetch.deadline = set(), now + self._limits.timing.ask_again
             candidate.unobtainable, fetch.origin_rate = True, 0.0

@@ -5,6 +5,9 @@ that is away may not come back, so each peer has only so much time, and earns mo
 runs only while the group answers this member's pings, so its own silence or slowness costs nothing. Without
 liars a connected peer's word is true, and it is waited for without end.
 
+A liar could also serve steadily, but less than the origin sends. So what only makes up for a gap's growth
+earns nothing. A pause or a burst makes a gap grow too, which is why a peer is forgiven that a few times.
+
 A skip is one jump, to where a peer that still has time holds values again. `loans` keeps those in place.
 """
 
@@ -12,14 +15,17 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from rbfoundry.controller.config import Timing
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.log import cost
 from rbfoundry.controller.machine.payloads import USUAL_BYTES_A_SECOND, Payloads
 from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.streams import Stream
+from rbfoundry.controller.machine.streams import Candidate, Stream
+from rbfoundry.controller.machine.summaries import BLOCK
 
 _STOPS = 3  # how often a peer that may lie can cut the skips in one gap short
 _SLOW_LINK = 8  # by this factor less must arrive while a correct peer is among the holders
+_PARDONS = 6  # how often a peer gets the time that it has earned while the gaps grew, until all are closed
 _RECOVERY = 0.1  # seconds that each peer gets back for a second in which nobody is waited for
 
 
@@ -34,10 +40,13 @@ class _Gap:
 
 
 class Skipping:
-    def __init__(self, timing: Timing, epochs: Epochs, payloads: Payloads) -> None:
-        self._timing, self._epochs, self._payloads = timing, epochs, payloads
+    def __init__(self, limits: Limits, epochs: Epochs, payloads: Payloads) -> None:
+        self._timing, self._epochs, self._payloads = limits.timing, epochs, payloads
+        self._slots_at_once = min(limits.slots, BLOCK)
         self._gaps: dict[Stream, _Gap] = {}  # until the member is level in that stream
         self._spent: defaultdict[Peer, float] = defaultdict(float)  # seconds
+        self._withheld: defaultdict[Peer, float] = defaultdict(float)  # seconds, since its last pardon
+        self._pardons: Counter[Peer] = Counter()
         self._ticked_at = self._pinged_at = 0.0
 
     def note(self, stream: Stream, now: float) -> None:
@@ -51,18 +60,34 @@ class Skipping:
     def is_waiting(self, stream: Stream) -> bool:
         return stream in self._gaps and stream.delivered == stream.taken < stream.overtaken
 
-    def on_fetched(self, stream: Stream, cost: int) -> None:
-        """Where all holders may lie, they earn time only by supplying more than is being pruned."""
+    def on_fetched(self, stream: Stream, candidate: Candidate) -> None:
+        """A holder earns time for the bytes, and for the round trips that this member's limits impose."""
         if (gap := self._gaps.get(stream)) is None or stream.taken >= stream.overtaken:
             return
         gap.waited = 0.0
-        if gap.growth and not self._has_correct_holder(stream):
-            gap.growth -= 1
-            return
-        seconds = self._seconds_for(stream, cost)
+        is_outrun = gap.growth > 0 and not self._has_correct_holder(stream)
+        gap.growth -= is_outrun
+        for_bytes = self._seconds_for(stream, cost(stream.name, candidate.raw, candidate.value))
+        usual_trip = self._round_trip(stream)
         for peer in self._holders(stream):
             if peer.outbox is not None:
-                self._spent[peer] = max(self._spent[peer] - seconds, 0.0)
+                trips = 1 / self._slots_at_once
+                trips += bool(candidate.value.size) / self._payloads.at_once(stream, peer)
+                seconds = for_bytes + trips * max(usual_trip, peer.outbox.path_seconds)
+                if is_outrun:
+                    self._withheld[peer] += seconds
+                else:
+                    self._earn(peer, seconds)
+
+    def _earn(self, peer: Peer, seconds: float) -> None:
+        self._spent[peer] = max(self._spent[peer] - seconds, 0.0)
+
+    def _pardon(self, peer: Peer) -> None:
+        if peer in self._withheld and self._pardons[peer] < _PARDONS:
+            self._pardons[peer] += 1
+            self._earn(peer, self._withheld.pop(peer))
+            for gap in self._gaps.values():
+                gap.growth = 0
 
     def tick(self, now: float) -> None:
         timing = self._timing
@@ -70,6 +95,9 @@ class Skipping:
         waiting = [stream for stream in self._gaps if self.is_waiting(stream)]
         for gap in (gap for stream, gap in self._gaps.items() if not self.is_waiting(stream)):
             gap.charged_until = math.inf
+        if not any(stream.taken < stream.overtaken for stream in self._gaps):
+            self._withheld.clear()
+            self._pardons.clear()
         if not waiting:
             left = ((peer, spent - _RECOVERY * seconds) for peer, spent in self._spent.items())
             self._spent = defaultdict(float, {peer: spent for peer, spent in left if spent > 0})
@@ -90,6 +118,8 @@ class Skipping:
                         charged[peer] = max(charged.get(peer, 0.0), seconds)
         for peer, seconds in charged.items():  # one that has not said what it holds gets less
             self._spent[peer] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
+            if self._spent[peer] >= timing.overdue:
+                self._pardon(peer)
 
     def target(self, stream: Stream, now: float) -> int | None:
         """The slot to skip to now, if any."""
@@ -144,6 +174,14 @@ class Skipping:
 
     def _seconds_for(self, stream: Stream, size: int) -> float:
         return size and size / USUAL_BYTES_A_SECOND * (_SLOW_LINK if self._has_correct_holder(stream) else 1)
+
+    def _round_trip(self, stream: Stream) -> float:
+        """Within which n - f members have last answered. Liars cannot make it longer than a correct one's."""
+        trips = []
+        for jury in self._epochs.judges(stream.name.epoch):
+            times = sorted([0.0, *(peer.outbox.round_trip for peer in jury.members() if peer.outbox)])
+            trips += times[jury.quorum - 1 : jury.quorum]
+        return min(trips, default=0.0)
 
     def _heard_until(self, stream: Stream, now: float) -> float:
         """n - f members have read, and answered, what this one said before that time."""
