@@ -1,15 +1,22 @@
 # A member skips what one connected peer still holds
 
-Status: open
+Status: fixed
 
-Rank 3. Found by the [simulator](../testing/controller-simulator.md), in steady seed 1006113 on 4db3d9b. Shown in simulated time only.
+Rank 3. Found by the [simulator](../testing/controller-simulator.md), about once in 5,000 seeds (steady 1006113 and 253828).
 
-**How it showed.** Six members run `byzantine:1`, with two open slots and room for one large payload. One lags while an origin keeps sending. Only that origin, which has
-the longest history, still holds what it lacks. It uses up its time, and the member reports those lines as `missed`. In steady seed 253828 on 236202b the only holder is not
-the origin, and every uplink is slow.
+**How it showed.** In a group with liars, one correct peer alone still holds what a member lacks. It serves all that it is asked for, uses up its time, and the member reports those
+lines as `missed`. With default limits, a round trip of 0.14 s and lines of 600 bytes were enough.
 
-**Cause.** Probably this: a holder that may lie earns time only by supplying more than the others prune meanwhile, and these limits let it supply one value at a time.
+**Cause.** The holder was charged for three things that are not its doing.
 
-**What was tried.** Nothing yet. Without that rule, a liar could keep a member behind for as long as the load lasts.
+- The member asked for each payload first of peers that had reported pruning it.
+- It asks for four payloads in a round trip, which on a long path is less than the 64 KiB a second that a holder must serve.
+- What only made up for the gap's growth earned nothing. So after a pause of the member, or a burst, the holder had ten seconds to serve all that the others had pruned meanwhile.
 
-**Test.** [test_open_seeds.py](../../tests/controller/test_open_seeds.py), expected to fail.
+**Fix.** Peers that have pruned a payload are asked last. A value also earns its part of a round trip: that of n - f members, or the holder's shortest up to 0.15 s. A holder that runs out of time
+gets what it has earned while the gap grew, six times until all gaps are closed (`machine/skipping.py`).
+
+**Cost.** A liar that is the only holder, and serves steadily but less than the origin sends, keeps a member behind for 70 seconds where it was 10. A correct holder that is slower than the
+load for that long looks the same, and the member then skips: it could not catch up while the load lasts.
+
+**Test.** [test_only_holder.py](../../tests/controller/test_only_holder.py). The last of them is the liar's side.

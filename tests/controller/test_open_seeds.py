@@ -12,7 +12,6 @@ from testbed.controller.scenario import Run, simulate
     ("seed", "kind"),
     [
         pytest.param(1001575, ChangingRun, id="second-copy-after-skip"),
-        pytest.param(1006113, Run, id="only-holder-runs-out-of-time"),
         pytest.param(252297, Run, id="own-lines-after-missed"),
         pytest.param(210263, ChangingRun, id="gap-before-handover"),
     ],
