@@ -100,7 +100,7 @@ class Judge:
         self.removed = {}  # since when; their broadcasts may come as `replayed` long after their epoch
         self.forgetful = set()  # have lost a disk
         self.interrupted = set()  # have lost one with broadcasts in flight, or got one back that had some
-        self.misdated = set()  # have had a wrong clock
+        self.set_back, self.set_ahead = set(), set()  # have had a clock that was wrong in that way
         self.undated = set()  # ids that were in flight at a restart of one that is forgetful and misdated
         self.excused = set()  # ids whose origin failed too early
         self.programs = {}
@@ -113,6 +113,10 @@ class Judge:
     @property
     def uniform(self):
         return all(model.uniform for group in self.groups for model in group.models)
+
+    @property
+    def misdated(self):
+        return self.set_back | self.set_ahead
 
     @property
     def honest(self):
@@ -216,7 +220,7 @@ class Judge:
         if node.lives > 1:
             self.program(node).starts[node.lives] = self.world.now
         if node.clock_offset:
-            self.misdated.add(node.name)
+            (self.set_ahead if node.clock_offset > 0 else self.set_back).add(node.name)
         if node.clock_offset != self.program(node).clock_offset:
             self.watch()
             self.program(node).clock_offset = node.clock_offset
@@ -351,20 +355,36 @@ class Judge:
                     raise Violation("honest health", f"{node.name}: {alarm}")
 
     def check_clocks(self):
-        """A member that starts with its clock set back goes by its peers', if over half of all answer it."""
-        if self.liars or len(self.misdated) != 1 or len(self.groups) > 1:
-            return
-        node, roster = self.world[min(self.misdated)], self.groups[0].roster
-        told = {
-            life for life in self.program(node).starts if 2 * node.answers.get(life, 0) > len(roster.names)
-        }
-        for event in self.program(node).events:
-            if event.id in node.sent_once and node.sent_in[event.id][0] in told:
-                early = (
-                    self.program(node).starts[node.sent_in[event.id][0]] - int(event.version[:16], 16) / 1e9
-                )
-                if early > LONGEST_TRIP:
-                    raise Violation("true versions", f"{_short(event)} is {early:.0f} s older than its life")
+        """A start goes by the time of most members in reach, if they are two more than can lie."""
+        for node in self.honest:
+            own = [event for event in self.program(node).events if event.id in node.submitted]
+            self._check_not_ahead(node, own)
+            if len(self.groups) == 1:
+                self._check_not_behind(node, [event for event in own if event.id in node.sent_once])
+
+    def _check_not_behind(self, node, events):
+        """In reach are those that answered while it had to wait for all, and n - f members at any rate."""
+        roster, starts = self.groups[0].roster, self.program(node).starts
+        wrong = (self.liars | self.set_back) - {node.name}
+        for event in events:
+            life = node.sent_in[event.id][0]
+            true = max(len(node.answers.get(life, set()) - wrong), _fewest_answers(roster) - len(wrong))
+            early = starts.get(life, 0) - _time_of(event)
+            if early > LONGEST_TRIP and _outvote(roster, true, len(wrong)):
+                raise Violation("true versions", f"{_short(event)} is {early:.0f} s older than its life")
+
+    def _check_not_ahead(self, node, events):
+        """Liars beyond an epoch's model have been removed, and count for nothing."""
+        for roster in (group.roster for group in self.groups if node.name in group.names):
+            liars = self.liars.intersection(roster.names)
+            ahead = len(self.set_ahead.intersection(roster.names) - liars) + min(len(liars), roster.liars)
+            if node.name in self.set_ahead or _outvote(
+                roster, ahead, max(_fewest_answers(roster) - ahead, 0)
+            ):
+                return
+        for event in events:
+            if (lead := _time_of(event) - self.program(node).first[event.id][1]) > LONGEST_TRIP:
+                raise Violation("no wrong clock spreads", f"{_short(event)} is {lead:.0f} s ahead")
 
     def check_streams(self):
         """Among liars, only a lost disk may cost an origin one of its few streams."""
@@ -496,6 +516,19 @@ class Judge:
 
 def _short(event):
     return f"{event.payload[:16]} of {event.origin}"
+
+
+def _time_of(event):
+    return int(event.version[:16], 16) / 1e9
+
+
+def _fewest_answers(roster):
+    return len(roster.names) - roster.f - 1
+
+
+def _outvote(roster, count, others):
+    """Whether that many peers' clocks count for more than the others and the member's own."""
+    return count > others + 1 and count >= roster.liars + 2
 
 
 def _looks_current(event):

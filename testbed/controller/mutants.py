@@ -3,6 +3,7 @@
 Each mutant gets pytest's `monkeypatch`. It names the promise that must then break, and where to look.
 """
 
+import statistics
 import struct
 from collections.abc import Callable
 from dataclasses import replace
@@ -418,6 +419,29 @@ def fresh_history(patch):
 def clock_set_back(patch):
     """An origin that has lost its disk has only its own clock for what no peer has heard of."""
     patch.setattr(Origin, "_clock_at_start", lambda _: 0)
+
+
+@breaks("true versions", CRASH, steps=("talk", "lose_disk", "wait"))
+def versions_settled_early(patch):
+    """An origin sends nothing until its peers have answered, but settles its versions before."""
+
+    @_wrap(patch, Origin, "propose")
+    def _(original, origin):
+        if not origin.ready:
+            origin.ready = True
+            origin._settle_versions([each for each in origin._streams if each.own])
+        original(origin)
+
+
+@breaks("no wrong clock spreads", SMALL, steps=("talk", "restart", "restart", "kill", "wait"))
+def one_clock_spreads(patch):
+    """A start follows the median of the peers that have answered, which may be one."""
+
+    def median(origin):
+        clocks = [peer.clock_at_start for peer in origin._epochs.newest.peers if peer.past is not None]
+        return statistics.median_low(clocks or [0])
+
+    patch.setattr(Origin, "_clock_at_start", median)
 
 
 @breaks("no duplicate")

@@ -7,6 +7,7 @@ A liar is any `Party`: it gets real frames, and may put any bytes on its own con
 import heapq
 import itertools
 import random
+from contextlib import suppress
 from functools import cache
 
 from rbfoundry.controller.config import Config, Limits
@@ -14,7 +15,7 @@ from rbfoundry.controller.group import Group, Keys, Member
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.signatures import sign
 from rbfoundry.controller.machine.store import Surroundings
-from rbfoundry.controller.machine.wire import StreamName, read_value
+from rbfoundry.controller.machine.wire import Malformed, Past, StreamName, read_frame, read_value
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -76,7 +77,7 @@ class Node(Party):
         self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
-        self.answers = {}  # by life: how many peers had answered it when it could first send
+        self.answers = {}  # by life: the peers whose answer to its start came while it had to wait for them
         self.started_at = self.paused_until = 0.0
         self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
 
@@ -168,6 +169,10 @@ class Node(Party):
         self.wake()
 
     def on_frame(self, peer, frame):
+        if self.clock_offset and self.world.now < self.started_at + self.limits.timing.recovery:
+            with suppress(Malformed):
+                if any(isinstance(section, Past) for section in read_frame(frame)):
+                    self.answers.setdefault(self.lives, set()).add(peer)
         self.machine.receive(peer, frame)
         self.wake()
 
@@ -232,8 +237,6 @@ class Node(Party):
         self._entry_times += [when] * (self.machine.log.position - len(self._entry_times))
 
     def _note(self, effects):
-        if self.lives not in self.answers and self.machine.origin.ready:
-            self.answers[self.lives] = sum(peer.past is not None for peer in self.machine.peers.values())
         self.alarms += effects.alarms
         for alarm in effects.alarms:
             self.world.on_alarm(self, alarm)
