@@ -11,7 +11,7 @@ from pathlib import Path
 from rbfoundry.chaos import history as h
 from rbfoundry.chaos.judge import judge
 from testbed.ports import reserved_ports
-from tests.chaos.runs import breaches, rbfoundry_command
+from tests.chaos.runs import breaches, planted, rbfoundry_command
 
 BRACHA = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp"
 
@@ -64,6 +64,23 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert "again" in judged(9, [*events, lie])
     assert "ends as" in judged(10, [*events, h.NodeOutput(lie.node, only_here)])
     assert judge(h.History(events[:-1])).outcome == "untested"
+    early = next(one for one in deliveries if one.node == "node-4")  # which is removed
+    gap = [event for event in events if getattr(event, "node", "") != early.node or not has(event, early)]
+    assert f"{early.printed['text']} was delivered, and never reached node-4" in judged(2, gap)
+
+
+def has(event: h.Event, other: h.NodeOutput) -> bool:
+    return isinstance(event, h.NodeOutput) and event.printed.get("id") == other.printed["id"]
+
+
+def test_a_bug_of_a_first_epoch_with_liars_is_caught(tmp_path: Path) -> None:
+    right = "        if not epoch.config.liars:\n            return name\n"
+    wrong = right.replace(":", " or epoch.number == 1:")  # a stream that peers must refuse
+    source = planted(tmp_path / "source", "controller/machine/origin.py", right, wrong)
+    options = "--n=4", "--fault=byzantine:1", "--patience=20", f"--folder={tmp_path / 'run'}"
+    done = rbfoundry_command("chaos", "controllers", BRACHA, *options, source=source)
+    assert done.returncode == 10, done.stdout + done.stderr
+    assert "never reached" in done.stdout
 
 
 def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> None:

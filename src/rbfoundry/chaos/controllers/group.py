@@ -30,7 +30,9 @@ class Group(Processes):
         images: bool,
         history_mib: int,
     ) -> None:
-        self.names = [f"node-{number + 1}" for number in range(model.n)]
+        self.names = [f"node-{number + 1}" for number in range(model.n + 1)]
+        self.members = self.names[:-1]
+        """The last name is for a controller that takes another's place."""
         super().__init__(folder, self.names, cleanup, images)
         self.programs = {
             name: Program(name, history, self.log(name).with_suffix(".out"), keeps_position=index % 2 == 0)
@@ -47,7 +49,7 @@ class Group(Processes):
 
     @property
     def honest(self) -> list[str]:
-        return [name for name in self.names if not self.programs[name].lies]
+        return [name for name in self.members if not self.programs[name].lies]
 
     async def wire(self) -> None:
         for name in self.names:
@@ -60,8 +62,9 @@ class Group(Processes):
         `without` a member, the rest run another protocol, under a model with at most one crash.
         """
         self.epoch += 1
+        names = set(self.members) - {without}
         rosters = {
-            name: tuple(member for member in roster if member.name != without)
+            name: tuple(member for member in roster if member.name in names)
             for name, roster in self._rosters.items()
         }
         fault = f"crash:{min(self._model.n - 2, 1)}" if without else self._model.fault
@@ -91,8 +94,8 @@ class Group(Processes):
 
     async def feed(self, rate: float) -> None:
         """Half of the broadcasts come from the first member."""
-        for name in itertools.cycle(turn for other in self.names[1:] for turn in (self.names[0], other)):
-            if name in self._processes:
+        for turn in itertools.cycle(turn for other in range(1, self._model.n) for turn in (0, other)):
+            if (name := self.members[turn]) in self._processes:
                 self.programs[name].feed(rate)
             await asyncio.sleep(TICK_SECONDS)
 

@@ -1,14 +1,15 @@
 """The faults of a group of controllers, and one whole run of them.
 
-The group first grows to its size. Any number may then be killed, paused or cut off. At most f lose their
-disks at once, and only in a group that has caught up with what was accepted before. Last, as many members as
-the model allows are taken over, and attack while the others are struck.
+Any number may be killed, paused or cut off. At most f lose their disks at once, and only in a group that has
+caught up with what was accepted before. The group meets these faults in its first epoch, and again after it
+has lost a member and gained a new one. Last, as many members as the model allows are taken over, and attack
+while the others are struck.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import Random
 
@@ -16,6 +17,7 @@ from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.liar import ATTACKS
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS, Program
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
+from rbfoundry.chaos.judge.controllers import REMOVAL
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
 from rbfoundry.controller.config import Timing
@@ -27,6 +29,7 @@ FAULTS = (
     *("clock set back, empty disk", "clock set back, old disk"),
     *("shrink and grow", "shrink and grow, past a sleeper"),
 )
+_CHANGES = ("new epoch", "shrink and grow")
 POWER_LOSSES = (
     "power loss",
     "power loss, torn writes",
@@ -49,12 +52,12 @@ async def run_group(
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
-        share = max(round(load.rate * rounds * _MIB_PER_LINE_A_SECOND), 8)
+        share = max(round(load.rate * (1 + rounds) * _MIB_PER_LINE_A_SECOND), 8)
         group = Group(folder, protocol, model, history, cleanup, images, share * (model.liars + 2))
         await group.wire()
-        group.make_epoch(without=group.names[-1])
+        group.make_epoch()
         try:
-            group.start(group.names[:-1])
+            group.start(group.members)
             await _Striker(group, history, model, load).run(rounds)
         finally:
             await group.kill(group.names)
@@ -64,7 +67,7 @@ async def run_group(
 class _Striker:
     def __init__(self, group: Group, history: Recorder, model: Model, load: Load) -> None:
         self._group, self._history, self._model, self._load = group, history, model, load
-        self._random, self._power_losses = Random(load.seed), POWER_LOSSES if group.images else ()
+        self._random, self._power_losses = Random(f"{load.seed}/first"), POWER_LOSSES if group.images else ()
 
     async def run(self, rounds: int) -> None:
         faults = (*FAULTS, *self._power_losses)
@@ -72,12 +75,12 @@ class _Striker:
             listening = tasks.create_task(self._group.listen())
             feeding = tasks.create_task(self._group.feed(self._load.rate))
             try:
+                await self._strike_each([fault for fault in faults if not fault.startswith(_CHANGES)])
+                await self._remove_last()
                 await self._grow()
+                self._random.seed(self._load.seed)
                 for _ in range(rounds):
-                    for fault in self._random.sample(faults, len(faults)):
-                        await self._caught_up()
-                        await self._strike(fault)
-                await self._caught_up()
+                    await self._strike_each(faults)
                 if self._model.liars:
                     await self._let_liars_attack(rounds)
                 feeding.cancel()
@@ -88,12 +91,18 @@ class _Striker:
             listening.cancel()
         self._history.add(GroupSettled())
 
+    async def _strike_each(self, faults: Sequence[str]) -> None:
+        await self._caught_up()
+        for fault in self._random.sample(faults, len(faults)):
+            await self._strike(fault)
+            await self._caught_up()
+
     async def _finish(self) -> None:
         group = self._group
         programs = [group.programs[name] for name in group.honest]
         await self._until("lines were not accepted", lambda: all(p.sent == p.accepted for p in programs))
         await self._caught_up()
-        await group.kill(set(group.names) - set(group.honest))
+        await group.kill(set(group.members) - set(group.honest))
         # The liars' last broadcasts may still be spreading.
         size = None
         while size != (size := sum(len(program.got) for program in programs)):
@@ -101,7 +110,7 @@ class _Striker:
 
     async def _let_liars_attack(self, rounds: int) -> None:
         group, random = self._group, self._random
-        liars = random.sample(group.names[1:], self._model.liars)
+        liars = random.sample(group.members[1:], self._model.liars)
         others = ["kill", "stop", "pause", "cut off", "cut off one way", *self._power_losses]
         for name in liars:
             group.programs[name].lies = True
@@ -142,7 +151,7 @@ class _Striker:
             await self._shrink_and_grow(fault)
             return
         most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
-        candidates = group.names if fault == "new epoch" else group.honest
+        candidates = group.members if fault == "new epoch" else group.honest
         count = len(candidates) if " all" in fault or fault == "new epoch" else random.randint(1, most)
         victims, seconds = random.sample(candidates, count), random.uniform(0.0, 2.0)
         self._history.add(Struck(fault, victims))
@@ -162,19 +171,42 @@ class _Striker:
             self._group.reload(name)
             await asyncio.sleep(seconds / len(names))
 
+    async def _remove_last(self) -> None:
+        """For good, once all have its lines. Its place is kept for a controller that has never run."""
+        group = self._group
+        *others, leaver = group.members
+        group.members, own = [*others, group.names[-1]], group.programs[leaver]
+        await self._until(
+            f"not all had the last line of {leaver}",
+            lambda: all(own.sent[-1] in group.programs[name].got for name in (leaver, *others)),
+        )
+        self._history.add(Struck(REMOVAL, [leaver]))
+        await self._shrink(group.names[-1], others)
+        await group.kill([leaver])
+
+    async def _shrink(self, without: str, running: list[str]) -> None:
+        group = self._group
+        group.make_epoch(without=without)
+        await self._reload(running, self._random.uniform(0.0, 2.0))
+        programs = [group.programs[name] for name in running]
+        await self._until(
+            "the smaller group did not seal",
+            lambda: all(p.health.get("epoch") == group.epoch and not p.health["warnings"] for p in programs),
+        )
+
     async def _grow(self) -> None:
-        """The group began a member short, under another model and protocol. Mostly that member starts first.
+        """The group is a member short, under another model and protocol. Mostly that member starts first.
 
         After each step the change stands still, until new lines have passed among the old members.
         """
         group, random = self._group, Random(f"{self._load.seed}/growth")
-        *founders, newcomer = group.names
+        *founders, newcomer = group.members
         programs = [group.programs[name] for name in founders]
         await self._new_lines_pass(programs, "before the group grew")
         self._history.add(Struck("grow", [newcomer]))
         group.make_epoch()
         steps = random.sample(founders, len(founders))
-        steps.insert(random.choice([0, random.randrange(len(group.names))]), newcomer)
+        steps.insert(random.choice([0, random.randrange(len(group.members))]), newcomer)
         for name in steps:
             if name == newcomer:
                 group.start([name])
@@ -196,18 +228,12 @@ class _Striker:
         It runs on until it has been cut off. A sleeper, if the others can do without it, misses that epoch.
         """
         group, random = self._group, self._random
-        leaver, *others = random.sample(group.names, len(group.names))
+        leaver, *others = random.sample(group.members, len(group.members))
         sleepers = others[:1] if fault.endswith("sleeper") and len(others) > 2 else []
         others = others[len(sleepers) :]
         self._history.add(Struck(fault, [leaver, *sleepers]))
         await group.kill(sleepers)
-        group.make_epoch(without=leaver)
-        await self._reload(others, random.uniform(0.0, 2.0))
-        programs = [group.programs[name] for name in others]
-        await self._until(
-            "the smaller group did not seal",
-            lambda: all(p.health.get("epoch") == group.epoch and not p.health["warnings"] for p in programs),
-        )
+        await self._shrink(leaver, others)
         await group.kill([leaver])
         if not sleepers:
             group.next_disks[leaver] = "empty"

@@ -15,6 +15,9 @@ from rbfoundry.chaos.history import (
 )
 from rbfoundry.chaos.judge.findings import Finding
 
+REMOVAL = "remove"
+"""The fault after which a member never returns. It comes before any liar."""
+
 
 class Got(NamedTuple):
     """A `delivery` or a `replayed`. `disk` counts the disks that its controller had lost by then."""
@@ -31,6 +34,7 @@ class GroupFacts:
         self.settled = len(history.of(GroupSettled)) >= len(history.of(Began))
         """Whether every file is whole."""
         self.faults = Counter(strike.fault for strike in history.of(Struck)) or _noticed(history)
+        self.removed = {name for one in history.of(Struck) if one.fault == REMOVAL for name in one.victims}
         self.sent: dict[str, tuple[str, int]] = {}
         """Each line's origin, and the disk that it then had."""
         self.accepted: dict[str, str] = {}
@@ -51,7 +55,8 @@ class GroupFacts:
                 starts[event.node], lines[event.node] = event, []
                 self.lost_disks[event.node] += event.disk in ("old", "empty")
                 self.got.setdefault(event.node, [])
-                self.lies.setdefault(event.node, [])
+                if event.node not in self.removed:
+                    self.lies.setdefault(event.node, [])
             elif isinstance(event, NodeInput):
                 lines[event.node] += event.lines
                 self.sent |= dict.fromkeys(event.lines, (event.node, self.lost_disks[event.node]))
@@ -69,6 +74,16 @@ class GroupFacts:
                     self.got[node].append(
                         Got(printed.get("text", ""), printed, starts[node], self.lost_disks[node])
                     )
+
+    def lacking(self, node: str, texts: set[str]) -> set[str]:
+        """A removed member is owed each origin's lines up to the last that it got."""
+        got = {one.text for one in self.got[node]}
+        if node not in self.removed:
+            return texts - got
+        last: Counter[str] = Counter()
+        for text in got & self.sent.keys():
+            last[self.sent[text][0]] = max(last[self.sent[text][0]], _number(text))
+        return {text for text in texts & self.sent.keys() - got if _number(text) < last[self.sent[text][0]]}
 
     def delivered(self) -> set[str]:
         """A line may vanish with its origin's disk, if no other controller had delivered it."""
@@ -124,8 +139,8 @@ def all_deliver_the_same(facts: GroupFacts, finding: Finding) -> None:
 
 
 def _demand_everywhere(facts: GroupFacts, finding: Finding, texts: set[str], how: str) -> None:
-    for node, events in facts.got.items() if facts.settled else ():
-        for text in sorted(texts - {one.text for one in events}):
+    for node in facts.got if facts.settled else ():
+        for text in sorted(facts.lacking(node, texts)):
             finding.breaches.append(f"{text} was {how}, and never reached {node}")
     finding.rests_on(len(texts), f"{how} lines", 100)
     finding.rests_on(facts.settled, "whole histories")
