@@ -80,7 +80,7 @@ def test_a_bug_of_a_first_epoch_with_liars_is_caught(tmp_path: Path) -> None:
     options = "--n=4", "--fault=byzantine:1", "--patience=20", f"--folder={tmp_path / 'run'}"
     done = rbfoundry_command("chaos", "controllers", BRACHA, *options, source=source)
     assert done.returncode == 10, done.stdout + done.stderr
-    assert "never reached" in done.stdout
+    assert "BROKEN   6. The group recovers" in done.stdout
 
 
 def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ from rbfoundry.chaos.history import (
 from rbfoundry.chaos.judge.findings import Finding
 
 REMOVAL = "remove"
-"""The fault after which a member never returns. It comes before any liar."""
+"""The fault after which a member never returns."""
 
 
 class Got(NamedTuple):
@@ -55,8 +55,7 @@ class GroupFacts:
                 starts[event.node], lines[event.node] = event, []
                 self.lost_disks[event.node] += event.disk in ("old", "empty")
                 self.got.setdefault(event.node, [])
-                if event.node not in self.removed:
-                    self.lies.setdefault(event.node, [])
+                self.lies.setdefault(event.node, [])
             elif isinstance(event, NodeInput):
                 lines[event.node] += event.lines
                 self.sent |= dict.fromkeys(event.lines, (event.node, self.lost_disks[event.node]))
@@ -237,7 +236,8 @@ def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
         times = Counter(lie["id"] for lie in lies if lie["event"] == "delivery")
         finding.breaches += [f"{node} delivered {one} again" for one, count in times.items() if count > 1]
     for node, lies in facts.lies.items() if facts.settled else ():
-        if len(lacking := texts.keys() - {lie["id"] for lie in lies}) > facts.missed[node]:
+        lacking = texts.keys() - {lie["id"] for lie in lies}
+        if len(lacking) > facts.missed[node] and node not in facts.removed:
             finding.breaches.append(
                 f"{node} lacks {len(lacking)} of the liars' broadcasts, such as {min(lacking)}"
             )
@@ -258,7 +258,7 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
                 ends[setting][node] = lie["version"], value
             elif value:
                 outdated += 1
-    whole = [node for node in facts.lies if not facts.missed[node]]
+    whole = [node for node in facts.lies if not facts.missed[node] and node not in facts.removed]
     for setting, values in ends.items() if facts.settled else ():
         found = {node: values.get(node, ("", "unset"))[1] for node in whole}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
