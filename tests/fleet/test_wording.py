@@ -97,7 +97,7 @@ def with_column(title, odd, usual=""):
                 *(
                     "Future upgrade to IEC 61850",
                     "Awaiting firmware",
-                    "Replaces the retired N-0",
+                    "Replaces the retired N-9",
                     "Link to South",
                 ),
             )

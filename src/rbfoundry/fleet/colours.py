@@ -2,7 +2,9 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import count
 
+from rbfoundry.fleet.columns import Layout
 from rbfoundry.fleet.entries import Entry
 from rbfoundry.fleet.formats import Colour
 from rbfoundry.fleet.workbook import Mark
@@ -30,6 +32,23 @@ def set_apart(entries: list[Entry]) -> Iterator[tuple[Entry, str]]:
             yield entry, mark.paper.name
         if mark.ink and mark.ink not in usual_inks:
             yield entry, mark.ink.name
+
+
+def key_labels(layout: Layout, entries: list[Entry]) -> dict[tuple[int, int], tuple[str, str]]:
+    """A legend's labels, by row number and column: the name of a colour that rows have, and its words."""
+    sheet, data = layout.sheet, {entry.row.number for entry in entries}
+    used = {_mark(entry).paper for entry in entries if entry["controller"]} - {None}
+    gap = next(column for column in count(max(layout.valued)) if not layout.header.cell(column))
+    labels = {}
+    for row in sheet.rows if used else ():
+        marks = sheet.marks.get(row.number, {})
+        for column, mark in marks.items():
+            is_outside = column >= gap if row.number in data else row.number != layout.header.number
+            is_sample = all(marks.get(one, Mark()).paper != mark.paper for one in (column - 1, column + 2))
+            label = column if row.cell(column) else column + 1
+            if mark.paper and mark.paper in used and is_outside and is_sample and row.cell(label):
+                labels[row.number, label] = mark.paper.name, row.cell(label)
+    return labels
 
 
 def _is_usual(colour: Colour, colours: list[Colour | None], sign: int, tolerance: int) -> bool:

@@ -127,6 +127,7 @@ class Layout:
         return sum(not need.isdisjoint(self.candidates) for need in needs)
 
     def require_unambiguous(self) -> None:
+        self._require_one_table()
         for role, found in self.candidates.items():
             if len(found) > 1 and role not in _ADVISORY and not (role in NUMBERS and self._agree(found)):
                 names = " and ".join(f'"{self.header.cell(index)}" ({letter(index)})' for index in found)
@@ -134,6 +135,16 @@ class Layout:
                     f"row {self.header.number}: columns {names} could each hold the {role}; "
                     f"choose one with --column {role}={letter(found[0])}"
                 )
+
+    def _require_one_table(self) -> None:
+        """A list that is printed in two halves has its titles twice."""
+        titles, group = list(map(fold, self.header.cells)), self.candidates["group"][0]
+        twins = [column for column, title in enumerate(titles) if title and title == titles[group]]
+        if len(twins) > 1 and all(titles.count(fold(title)) > 1 for title in self.chosen.values()):
+            raise InputError(
+                f"row {self.header.number}: tables stand side by side, with groups in the columns "
+                f"{' and '.join(map(letter, twins))}; move one below the other"
+            )
 
     def _agree(self, columns: list[int]) -> bool:
         rows = self.sheet.rows[self.header.number :]

@@ -1,13 +1,14 @@
 """Finds what a remark, a title or a footer asks of a group, in whatever sentence it stands."""
 
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS, UNIT, Kind
-from rbfoundry.fleet.entries import Listing
+from rbfoundry.fleet.entries import Listing, rows_outside
 from rbfoundry.fleet.sheets import Sheet, fold
 
 _LONGEST = 2000  # letters of a remark that are searched
@@ -32,6 +33,7 @@ _FAILURE = re.compile(
     rf"|(?P<crash>{CRASH_WORDS}|failures?|faults|faulty|failed|failing|loss|losing))\b"
     rf"(?:(?: of)?(?: up to| any)? (?P<after>{_HOW_MANY}) (?:of (?:the|its) )?{UNIT}s?\b)?"
 )
+_MODEL_WORD = re.compile(r"(?<!non-)\b(?:byzantine|bft|liars?)\b")
 _UNIFORM = re.compile(
     r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
     r"|(?<!not) be uniform\b"
@@ -69,6 +71,7 @@ class Demand:
     kinds: tuple[Kind, ...]
     is_uniform: bool
     figures: tuple[tuple[str, int], ...]  # by role; 0 for a change to a value that is not given
+    mentioned: tuple[Kind, ...]  # with no word that asks for them, so they count only in a group's own remark
 
 
 @lru_cache(maxsize=4096)
@@ -92,7 +95,21 @@ def demanded(cell: str) -> Demand | None:
         (role, 0) for role, change in _CHANGES.items() if change.search(_NEGATED.sub("", text))
     ]
     is_uniform = bool(_UNIFORM.search(text))
-    return Demand(tuple(kinds), is_uniform, tuple(figures)) if kinds or figures or is_uniform else None
+    demand = Demand(tuple(kinds), is_uniform, tuple(figures), () if kinds else tuple(_mentioned(text)))
+    return demand if kinds or figures or is_uniform or demand.mentioned else None
+
+
+def _mentioned(text: str) -> Iterator[Kind]:
+    """Such as "Treat as Byzantine (f=2)". These words have no other use in an inventory."""
+    for clause in re.split(r"[;.!?] |,? but ", text):
+        if _NEGATED.search(clause) and not _MODEL_WORD.search(_NEGATED.sub("", clause)):
+            continue
+        if not re.search(rf"\bnot (?:{_ORDER}|applicable|relevant)$", clause):
+            now = re.sub(rf"\b(?:was|were|from|formerly|previously) (?:{_MODEL_WORD.pattern})", "", clause)
+            count = re.search(r"\bf ?= ?(\d)\b", now)
+            kind = "byzantine" if _MODEL_WORD.search(now) else "crash"
+            if count or kind == "byzantine":
+                yield Kind(((kind, count and int(count[1])),))
 
 
 def _kinds(clause: str) -> Iterator[Kind]:
@@ -128,43 +145,47 @@ class Remark:
     place: str
     text: str
     groups: frozenset[int]  # each listing's id
+    is_pointed: bool  # it plainly speaks of those
 
 
 def remarks(listings: list[Listing], others: Iterable[Sheet]) -> list[Remark]:
     """From the listings' sheets, and from `others` that hold no table."""
-    entries = [entry for listing in listings for entry in listing.entries]
-    rows = {(entry.layout.sheet.name, entry.row.number) for entry in entries}
-    layouts = {entry.layout: None for entry in entries}
+    layouts = {entry.layout: None for listing in listings for entry in listing.entries}
     if any("kind" in layout.overrides for layout in layouts):
         return []
     titles = {cell for layout in layouts for cell in layout.written_titles}
-    sheets = {layout.sheet.name: layout.sheet for layout in layouts}
-    found = [
-        (f'sheet "{sheet.name}", ' * (sheet.name not in sheets) + f"row {row.number}", cell, row.cells)
-        for sheet in (*sheets.values(), *others)
-        for row in sheet.rows
-        if (sheet.name, row.number) not in rows
+    outside = [
+        (place, sheet.name, cell, row.cells)
+        for place, sheet, row in rows_outside(listings, others)
         for cell in row.cells
-        if " " in cell and fold(cell) not in titles and demanded(cell) and not _is_a_legend(cell, row.cells)
+        if cell and fold(cell) not in titles
+    ]
+    choices = Counter(sheet for _, sheet, cell, _ in outside if cells.reads(cells.failure_kind, cell))
+    found = [
+        (place, cell, row)
+        for place, sheet, cell, row in outside
+        if " " in cell and demanded(cell) and not _is_a_legend(cell, row, has_choices=choices[sheet] > 1)
     ]
     said = [{fold(cell) for row in one.entries for cell in row.filled} for one in listings if found]
     return [
-        Remark(place, cell, _meant(fold(" ".join(filter(None, row))[:_LONGEST]), listings, said))
+        Remark(place, cell, *_meant(fold(" ".join(filter(None, row))[:_LONGEST]), listings, said))
         for place, cell, row in found[:_MOST_REMARKS]
     ]
 
 
-def _is_a_legend(cell: str, row: tuple[str, ...]) -> bool:
+def _is_a_legend(cell: str, row: tuple[str, ...], has_choices: bool) -> bool:
     """Such as "Byzantine: survives a controller that lies", or a list of the kinds to choose from."""
-    term = re.split(r": | ?= ?| [-\u2013] ", next(filter(None, row)))
-    is_term = any(cells.reads(cells.failure_kind, one) for one in (term[0], *term[1:-1], cell))
+    first, *rest = re.split(r": | ?= ?(?=\D)| [-\u2013] ", next(filter(None, row)))
+    is_explained = bool(rest) or first != cell
+    terms = [*[first] * is_explained, *rest[:-1], *[cell] * has_choices]
+    is_term = not _FOOTNOTE_MARK.match(first) and any(cells.reads(cells.failure_kind, one) for one in terms)
     return is_term or bool(_EXPLAINS.search(fold(cell)))
 
 
-def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> frozenset[int]:
-    """The groups that the text names, marks or describes. If it picks out none, it may mean any.
+def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[frozenset[int], bool]:
+    """The groups that the text names, marks or describes, and whether it points to them.
 
-    `said` holds the cells of each listing.
+    If it picks out none, it may mean any. `said` holds the cells of each listing.
     """
 
     def names(words: str) -> bool:
@@ -173,7 +194,7 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> frozense
     subject, mark = text, _FOOTNOTE_MARK.match(text)
     named = [one for one in listings if names(_FOOTNOTE_MARK.sub("", fold(one.name)).strip())]
     if named and re.search(r"\b(except|but|other|others|apart|like)\b", text):
-        return frozenset(map(id, listings)) - frozenset(map(id, named if "like" not in text else ()))
+        return frozenset(map(id, listings)) - frozenset(map(id, named if "like" not in text else ())), False
     subject = re.split(rf"\b(?:{_ORDER}|{_SURVIVE})\b", text)[0]
     marked = [
         one
@@ -186,4 +207,5 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> frozense
         if any(len(cell) > 3 and names(cell) and not re.fullmatch(rf"{UNIT}|\d+", cell) for cell in own)
     ]
     is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
-    return frozenset(map(id, named + marked or (listings if is_for_all else described or listings)))
+    meant = named + marked or (listings if is_for_all else described or listings)
+    return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_for_all and "crash" not in text))

@@ -2,11 +2,12 @@
 
 import re
 from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
 from rbfoundry.fleet.columns import Layout
-from rbfoundry.fleet.sheets import Row
+from rbfoundry.fleet.sheets import Row, Sheet
 from rbfoundry.fleet.titles import ROLES
 
 _BLANK = dict.fromkeys(ROLES, "")
@@ -66,6 +67,17 @@ class Listing:
     def members(self) -> list[Entry]:
         """The rows that should each name a controller."""
         return [entry for entry in self.entries if entry.has_column("controller") and not entry.is_heading]
+
+
+def rows_outside(listings: list[Listing], others: Iterable[Sheet]) -> Iterator[tuple[str, Sheet, Row]]:
+    """With its place, each row of the listings' sheets that is no entry, and each row of `others`."""
+    entries = [entry for listing in listings for entry in listing.entries]
+    rows = {(entry.layout.sheet.name, entry.row.number) for entry in entries}
+    sheets = {entry.layout.sheet.name: entry.layout.sheet for entry in entries}
+    for sheet in (*sheets.values(), *others):
+        for row in sheet.rows:
+            if (sheet.name, row.number) not in rows and any(row.cells):
+                yield f'sheet "{sheet.name}", ' * (sheet.name not in sheets) + f"row {row.number}", sheet, row
 
 
 def stem(name: str) -> str:

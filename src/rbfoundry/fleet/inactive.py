@@ -14,9 +14,10 @@ from typing import Literal, NamedTuple
 
 from rbfoundry.fleet import wording as words
 from rbfoundry.fleet.cells import CROSSES, TICKS, UNIT
-from rbfoundry.fleet.colours import RULED, set_apart
+from rbfoundry.fleet.colours import RULED, key_labels, set_apart
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.mentions import Mentions
 from rbfoundry.fleet.sections import Section, below_headings
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, plain_name
@@ -61,11 +62,16 @@ def set_aside(
     `asides` are other sheets, which may hold a legend.
     """
     kept, judge = [], _Judge(listings, asides, meanings)
+    mentions = Mentions(listings, asides)
+    mentions.doubt_the_unlisted()
     for listing in listings:
         doubtful = judge.by_type(listing) | judge.by_colour(listing)
         names = {fold(entry["controller"]) for entry in listing.entries}
         for entry in listing.entries:
             if why := judge.why(entry, names):
+                doubtful[id(entry)] = why
+        for entry, text in mentions.as_gone(listing):
+            if id(entry) not in doubtful and (why := judge.by_mark("named", text)):
                 doubtful[id(entry)] = why
         told = [
             f"{entry.place} {doubtful[id(entry)].text}" for entry in listing.entries if id(entry) in doubtful
@@ -125,6 +131,7 @@ class _Judge:
         self._statuses = {layout: self._status_columns(layout) for layout in self._rows}
         self._blanks = {layout: self._by_rows_above(layout) for layout in self._rows}
         self._sections = below_headings(listings)
+        self._keys = {layout: key_labels(layout, rows) for layout, rows in self._rows.items()}
         self._legends: dict[str | None, bool] = {}
         self._types: dict[tuple[Layout, int], set[str]] = {}
 
@@ -169,7 +176,7 @@ class _Judge:
         if not is_working:
             doubts += self._blanks[layout].get(row.number), self._by_section(self._sections.get(id(entry)))
         if struck:  # An old name, address or remark may be struck out on a row that is in service.
-            doubts.append(self._by_mark("struck", f'is struck out under "{layout.header.cell(struck[0])}"'))
+            doubts.append(self.by_mark("struck", f'is struck out under "{layout.header.cell(struck[0])}"'))
         return min(filter(None, doubts), key=lambda why: bool(why.unknown_status), default=None)
 
     def _says_working(self, entry: Entry, column: int) -> bool:
@@ -206,7 +213,7 @@ class _Judge:
 
     def _by_words(self, entry: Entry, column: int, is_working: bool, names: set[str]) -> _Doubt | None:
         """For a cell outside the status columns, which may speak of something else than the controller."""
-        if not (cell := entry.row.cell(column)):
+        if not (cell := entry.row.cell(column)) or (entry.row.number, column) in self._keys[entry.layout]:
             return None
         layout, text = entry.layout, fold(cell)
         title = layout.header.cell(column)
@@ -252,7 +259,7 @@ class _Judge:
         comment, title = entry.comments[column], entry.layout.header.cell(column)
         told = f'has the comment "{comment[:40]}" under "{title[:40]}"'
         if fold(comment) in self._meanings:
-            return self._by_mark(fold(comment), told)
+            return self.by_mark(fold(comment), told)
         said = wording(fold(comment))
         is_plain = said == "gone" and column == entry.layout.column("controller") and not is_working
         return _Doubt(told, None if is_plain else comment) if said else self._by_move(entry, comment, told)
@@ -267,9 +274,9 @@ class _Judge:
         return None
 
     def _by_section(self, section: Section | None) -> _Doubt | None:
-        if not section or not (why := self._by_mark("heading", f"stands below {section.heading}")):
+        if not section or not (why := self.by_mark("heading", f"stands below {section.heading}")):
             return None
-        return why if section.is_sure else self._by_mark("later", f"may still be under {section.heading}")
+        return why if section.is_sure else self.by_mark("later", f"may still be under {section.heading}")
 
     def by_type(self, listing: Listing) -> dict[int, _Doubt]:
         """For other equipment: known as such, or of a type that lacks the requirement that others have."""
@@ -289,7 +296,7 @@ class _Judge:
                 is_other = _OTHER_EQUIPMENT.fullmatch(text) and not self._is_everywhere(layout, column)
                 is_other = is_other or (bool(text) and all_ask and text not in self._types[layout, column])
                 if is_other and (
-                    why := self._by_mark(text, f"{_has(entry, column)}, so may be no controller")
+                    why := self.by_mark(text, f"{_has(entry, column)}, so may be no controller")
                 ):
                     doubts[id(entry)] = why
         return doubts
@@ -307,7 +314,9 @@ class _Judge:
             text = "has conditional formatting that may mark it" if name == RULED else f"is coloured {name}"
             if name == "grey":
                 doubts[id(entry)] = _Doubt("is greyed out")
-            elif (name in ("red", RULED) or self._has_legend(sheet)) and (why := self._by_mark(name, text)):
+            elif (name in ("red", RULED) or self._is_in_a_legend(name, entry.layout)) and (
+                why := self.by_mark(name, text)
+            ):
                 doubts.setdefault(id(entry), why)
         return doubts
 
@@ -328,7 +337,7 @@ class _Judge:
                 ticks and all(fold(entry.row.cell(column)) in TICKS for entry in ticks)
             )
             if is_asked and ticks and not is_merged:
-                blank = self._by_mark("blank", f'has a blank under "{title[:40]}"')
+                blank = self.by_mark("blank", f'has a blank under "{title[:40]}"')
                 doubts |= {
                     one.row.number: blank for one in rows if one["controller"] and not one.row.cell(column)
                 }
@@ -336,17 +345,24 @@ class _Judge:
             for entry in rows if is_merged else ():
                 if entry.row.cell(column):
                     text = f"has a blank under the status of {entry.place}"
-                    why = self._by_status(entry, column) and self._by_mark("blank", text)
+                    why = self._by_status(entry, column) and self.by_mark("blank", text)
                 elif why:
                     doubts[entry.row.number] = why
         return doubts
 
-    def _by_mark(self, mark: str, text: str) -> _Doubt | None:
+    def by_mark(self, mark: str, text: str) -> _Doubt | None:
         meaning = fold(self._meanings.get(mark, mark))
         return (
             None
             if _IN_SERVICE.fullmatch(meaning)
             else _Doubt(text, None if mark in self._meanings and wording(meaning) else mark)
+        )
+
+    def _is_in_a_legend(self, colour: str, layout: Layout) -> bool:
+        """A sample of the colour counts whatever its words, unless they are of a part or say "in service"."""
+        labels = [fold(label) for name, label in self._keys[layout].values() if name == colour]
+        return self._has_legend(layout.sheet) or any(
+            not (_IN_SERVICE.fullmatch(label) or words.is_of_a_part(label)) for label in labels
         )
 
     def _has_legend(self, sheet: Sheet) -> bool:

@@ -23,6 +23,9 @@ _VOLTAGES = re.compile(r"(?<![\w-])(?:[\d.]+ ?(?:kv)? ?/ ?)+(?=[\d.]+ ?k?v\b)") 
 _WHERE = re.compile(
     r"(bay|rack|panel|slot|cabinet|cubicle|room|floor|row|shelf|hut|building|feeder|line|site)\b[ -]?\w*"
 )
+_INTERFACE = re.compile(
+    r"(?<=\w)[\W_]+(?:(?:lan|eth|nic|port|interface|net|prp)[ _-]?(?:\d\d?|[ab])|wan|mgmt)\W*$"
+)
 _NO_IDENTITY = re.compile(r".*\b(date|updated|modified|seen|checked|exported|time|timestamp|source)\b.*")
 _ROW_NUMBER = re.compile(r"|number|n|(s |sr |sl )?no|nr|row( number)?|item( no)?|index|line|seq")
 
@@ -86,7 +89,38 @@ def count_listed(entries: list[Entry], stated: int | None, notes: list[str]) -> 
             else:
                 notes.append(f'{entry.place} repeats "{cell}" of {earlier[0].place}: counted once')
             earlier.append(entry)
+    if count == len(seen):
+        _require_one_list(list(seen.values()))
+    _require_no_interfaces(entries)
     return count
+
+
+def _require_one_list(rows_by_name: list[list[Entry]]) -> None:
+    """An export may hold the group as it was on several dates, and a swapped controller under both names."""
+    repeated = [rows for rows in rows_by_name if len(rows) > 1]
+    if not 2 * len(repeated) > len(rows_by_name) > len(repeated):
+        return
+    lone = next(rows[0] for rows in rows_by_name if len(rows) == 1)
+    for column in lone.layout.unread:
+        values = [{entry.row.cell(column) for entry in rows} for rows in repeated]
+        if len(set.intersection(*values)) > 1:
+            raise Unsettled(
+                f'the group is listed once for each "{lone.layout.header.cell(column)[:40]}", and '
+                f'"{lone["controller"]}" in {lone.place} only once; keep one of the lists'
+            )
+
+
+def _require_no_interfaces(entries: list[Entry]) -> None:
+    """Such as "RTU-1 (LAN A)" beside "RTU-1 (LAN B)"."""
+    first: dict[str, Entry] = {}
+    for entry in entries:
+        name = fold(entry["controller"])
+        other = first.setdefault(_INTERFACE.sub("", name), entry)
+        if fold(other["controller"]) != name:
+            raise Unsettled(
+                f'"{other["controller"]}" in {other.place} and "{entry["controller"]}" in {entry.place} '
+                "may be two ports of one controller; keep one row for each controller, or name them apart"
+            )
 
 
 def _is_short_range(text: str, texts: set[str]) -> bool:

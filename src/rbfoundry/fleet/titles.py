@@ -180,6 +180,10 @@ _UNKNOWN_KIND = (
     r"|^(max|maximum) (?!connect|support|licen[cs]|attach|install|manag|poll|configur)"
     rf"\w{{4,}}[^e]ed( {UNIT}s)?$"
 )
+_OTHER_MEMBERS = (
+    r"remote|far|back ?up|stand ?by|secondary|redundant|reserve|additional|extra|further|other|external"
+    r"|auxiliary|satellite|shared|slave|master"
+)
 _FOR_SURE = rf"{_LIAR}|bft|liar|uniform\w*"
 _KNOWN = (
     rf"{_LIMIT}|{_COUNTING}|{_FAILING}|{_VERSION}|{CRASH_WORDS}|{LIAR_WORDS}|need(ed|s)?|tolerance|is"
@@ -283,6 +287,11 @@ def is_telling(title: str) -> bool:
     return bool(re.search(rf"\b({'|'.join(_TELLING.values())})\b", " ".join(_parts(title))))
 
 
+def counts_others(title: str) -> bool:
+    """Such as "Backup controllers" or "Remote RTUs", which may be members beside those that are counted."""
+    return bool(re.search(rf"\b({_OTHER_MEMBERS})( end| site)? {UNIT}s$", plain_name(title)))
+
+
 def concern(title: str) -> str | None:
     """The role on which a column that is not read seems to set a requirement or a count."""
     for role, rank in ranks(title).items():
@@ -295,6 +304,8 @@ def concern(title: str) -> str | None:
     is_measure = _MEASURE.search(text) or _NOT_A_COUNT.search(fold(title[:100])) or not _is_plain(title)
     if not is_limit(title) and (is_measure or is_past(title)):
         return None
+    if counts_others(title):
+        return "size"
     for role, words in (("liars", LIAR_WORDS), ("crashes", CRASH_WORDS)):
         if own_count(title) and not is_measure and re.search(rf"\b({words})\b", text):
             return role

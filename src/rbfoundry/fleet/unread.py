@@ -10,7 +10,7 @@ from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.demands import Remark, demanded
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
 from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.titles import is_limit, is_past, is_telling, own_count, plain_name
+from rbfoundry.fleet.titles import counts_others, is_limit, is_past, is_telling, own_count, plain_name
 
 _SAYS_NOTHING = re.compile(r"0|no|n|none|nil|false|n/a|no limit|unlimited|[-\u2013\u2014]")
 _FAULTS = ("kind", "count", "crashes", "liars", "uniform")
@@ -60,10 +60,11 @@ def name_columns(listings: list[Listing]) -> list[str]:
 
 def unmet(remarks: list[Remark], listing: Listing, reading: Reading) -> Iterator[tuple[str, str]]:
     """As `objections`, for the titles, footers and cells' comments that speak of this group."""
-    said = [(one.place, one.text) for one in remarks if id(listing) in one.groups]
-    said += [(f"a comment in {one.place}", text) for one in listing.entries for text in one.comments.values()]
-    for place, text in said:
-        role = _asks_for_more(text, reading)
+    said = [(one.place, one.text, one.is_pointed) for one in remarks if id(listing) in one.groups]
+    for entry in listing.entries:
+        said += [(f"a comment in {entry.place}", text, True) for text in entry.comments.values()]
+    for place, text, is_pointed in said:
+        role = _asks_for_more(text, reading, is_pointed)
         if role and role not in listing.entries[0].layout.overrides:
             label = "failure kind" if role in _FAULTS else role
             yield (
@@ -95,11 +96,11 @@ def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, st
                 )
 
 
-def _asks_for_more(cell: str, reading: Reading) -> str | None:
+def _asks_for_more(cell: str, reading: Reading, is_pointed: bool = True) -> str | None:
     """The role on which a cell, under any title, states a requirement that the reading does not meet."""
     if not (demand := demanded(cell)):
         return None
-    if reading.faults and not all(map(reading.covers, demand.kinds)):
+    if reading.faults and not all(map(reading.covers, demand.kinds + demand.mentioned * is_pointed)):
         return "kind"
     if reading.faults and demand.is_uniform and not reading.is_uniform:
         return "uniform"
@@ -137,5 +138,7 @@ def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:
         return number > reading.most("byzantine" if role == "liars" else "crash")
     if role in ("count", "kind"):
         return number > reading.most() and number != reading.size and (role == "count" or is_limit(title))
+    if role == "size" and counts_others(title):
+        return not reading.is_listed
     value = {"size": reading.size, "budget": reading.budget, "steps": reading.steps}[role]
     return number != value and (role == "steps" or value is not None) and (role, number) != ("size", 1)

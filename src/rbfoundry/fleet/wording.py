@@ -139,6 +139,11 @@ def is_of_a_whole(text: str) -> bool:
     return bool(re.match(_OF_A_WHOLE, text))
 
 
+def is_of_a_part(text: str) -> bool:
+    """Such as "battery removed", and not "taken off the network"."""
+    return bool(_PART.search(re.sub(r"\b(off|out of|from)( the)? \w+", "", text))) and wording(text) != "gone"
+
+
 def beside_a_name(text: str, names: set[str]) -> Wording:
     """For a controller's cell, such as "C3 (retired)". `names` are those of its group."""
     name, mark, rest = [*re.split(r" ?([(\[]| - )", text, maxsplit=1), "", ""][:3]

@@ -1,0 +1,154 @@
+"""Remarks, legends and second lists that speak against the rows of a group."""
+
+import pytest
+
+from rbfoundry.core.errors import InputError
+from tests.fleet.inventories import read, sizes, workbook
+from tests.fleet.test_demands import TABLE, problems
+
+HEADER = "Group,Controller,Failure kind,Budget"
+ROWS = [f"{group},RTU-{k + i:03},crash:3,60" for group, k in (("North", 1), ("South", 8)) for i in range(7)]
+
+
+def with_remark(remark, title="Notes", old=""):
+    rows = [*ROWS[:2], f"{ROWS[2]},{old}", *ROWS[3:6], f'{ROWS[6]},"{remark}"', *ROWS[7:]]
+    return "\n".join([f"{HEADER},{title}", *(row + "," * (4 - row.count(",")) for row in rows)])
+
+
+@pytest.mark.parametrize(
+    ("title", "remark", "groups"),
+    [
+        *(
+            ("Notes", f"{words} RTU-003", ["North"])
+            for words in ("Replaces", "Same unit as", "formerly", "ex")
+        ),
+        *((title, "RTU-003", ["North"]) for title in ("Replaces", "Old name", "Predecessor")),
+        ("Notes", "Installed in May, in place of the old RTU-003.", ["North"]),
+        ("Notes", "Group also includes RTU-090", ["North"]),
+        *(
+            ("Notes", words, [])
+            for words in ("Replaces RTU-090", "Paired with RTU-003", "Same rack as RTU-003")
+        ),
+        *(
+            ("Notes", words, [])
+            for words in ("formerly RTU-007", "Also has RTU-003's modem", "Replaced 2 fuses")
+        ),
+        ("Uplink", "RTU-003", []),
+    ],
+)
+def test_a_remark_that_names_another_controller(tmp_path, title, remark, groups):
+    assert problems(tmp_path, with_remark(remark, title)) == groups
+
+
+def test_the_engineer_settles_a_row_that_is_named_as_replaced(tmp_path):
+    text = with_remark("Replaces RTU-003")
+    assert "--meaning named=retired" in sizes(read(tmp_path, text, inactive="skip"))["North"]
+    assert sizes(read(tmp_path, text, inactive="skip", meanings={"named": "retired"}))["North"] == 6
+    assert sizes(read(tmp_path, text, meanings={"named": "active"}))["North"] == 7
+    assert (
+        sizes(read(tmp_path, with_remark("Replaces RTU-003", old="Retired"), inactive="skip"))["North"] == 6
+    )
+
+
+@pytest.mark.parametrize(
+    ("footer", "groups"),
+    [
+        ("Note: North also includes RTU-090", ["North"]),
+        ("14/02/2025 RTU-090 added to South (not yet in the table above)", ["South"]),
+        ("Note: RTU-003 was retired in May", ["North"]),
+        ("Note: RTU-003 moved to South", ["North", "South"]),
+        ("Note: RTU-090 replaces RTU-009", ["South"]),
+        ("Note: RTU-003 moved from South to North", []),
+        ("Note: RTU-007 added to North", []),
+        ("Note: RTU-090 removed from North", []),
+        ("Note: RTU-003 battery removed", []),
+        ("Note: the spare RTU-090 is kept at North", []),
+        ("Note: RTU-003 is the master of North and RTU-009 of South", []),
+    ],
+)
+def test_a_footer_that_names_a_controller(tmp_path, footer, groups):
+    assert problems(tmp_path, "\n".join([HEADER, *ROWS, "", footer])) == groups
+
+
+@pytest.mark.parametrize(
+    "words",
+    ["Treat as Byzantine (f=2) since the audit", "upgraded to Byzantine", "must survive 2 liars", "f=4"],
+)
+def test_a_fault_model_in_a_groups_own_remark_or_footnote(tmp_path, words):
+    assert problems(tmp_path, TABLE.format(words)) == ["North"]
+    assert problems(tmp_path, TABLE.format("").replace("crashes", "crashes*") + f"\n* {words}\n") == ["North"]
+
+
+@pytest.mark.parametrize(
+    "words", ["Was Byzantine until 2024", "Downgraded from BFT", "Non-byzantine site", "f=3"]
+)
+def test_one_that_asks_for_nothing_more(tmp_path, words):
+    assert problems(tmp_path, TABLE.format(words)) == []
+
+
+@pytest.mark.parametrize(
+    ("footer", "groups"),
+    [
+        ("Must survive 2 liars", ["North"]),
+        ("North is now Byzantine", ["North"]),
+        ("Choices\n3 crashes\n2 liars", []),
+        ("Byzantine groups are reviewed each year", []),
+    ],
+)
+def test_a_footer_that_is_only_a_fault_model(tmp_path, footer, groups):
+    notes = workbook(
+        tmp_path,
+        [line.split(",") for line in TABLE.format("").splitlines()],
+        lambda book, _: book.add_worksheet("Notes").write_column("A1", footer.split("\n")),
+    )
+    assert problems(tmp_path, notes) == groups
+    if "\n" not in footer:
+        assert problems(tmp_path, f"{TABLE.format('')}\n{footer}\n") == groups
+
+
+@pytest.mark.parametrize(
+    ("title", "count", "groups"),
+    [
+        *((title, 2, ["North"]) for title in ("Remote-end controllers", "Backup controllers", "Remote RTUs")),
+        ("Additional controllers", 1, ["North"]),
+        ("Backup controllers", 0, []),
+        ("Spare controllers", 2, []),
+    ],
+)
+def test_a_second_count_of_controllers(tmp_path, title, count, groups):
+    assert problems(tmp_path, f"Group,Size,{title},Kind,Budget\nNorth,7,{count},3 crashes,60\n") == groups
+
+
+@pytest.mark.parametrize("place", [(1, 6), (20, 0)], ids=["beside", "below"])
+@pytest.mark.parametrize(
+    ("label", "groups"),
+    [("Decommissioned", ["South"]), ("Taken off the network", ["South"]), ("Firmware update due", [])],
+)
+def test_a_legend_with_a_sample_of_the_colour(tmp_path, place, label, groups):
+    orange, rows = {"bg_color": "#FFC000"}, [line.split(",") for line in (HEADER, *ROWS)]
+    rows[10] = [(cell, orange) for cell in rows[10]]
+
+    def decorate(book, sheet):
+        sheet.write_blank(*place, None, book.add_format(orange))
+        sheet.write(place[0], place[1] + 1, label)
+
+    assert problems(tmp_path, workbook(tmp_path, rows, decorate)) == groups
+
+
+def test_two_dates_in_one_export(tmp_path):
+    rows = [f"{row},{day}" for day in ("2025-01-31", "2025-02-28") for row in ROWS]
+    text = "\n".join([f"{HEADER},Snapshot date", *rows])
+    assert sizes(read(tmp_path, text)) == {"North": 7, "South": 7}
+    assert problems(tmp_path, text.replace("RTU-003", "RTU-903", 1)) == ["North"]
+
+
+@pytest.mark.parametrize(("ends", "groups"), [((" (LAN A)", " (LAN B)"), ["North"]), (("-A", "-B"), [])])
+def test_a_row_for_each_port(tmp_path, ends, groups):
+    rows = [f"North,RTU-{number}{end},crash:3,60" for number in range(4) for end in ends]
+    assert problems(tmp_path, "\n".join([HEADER, *rows])) == groups
+
+
+def test_two_tables_side_by_side(tmp_path):
+    text = "\n".join([f"{HEADER},,{HEADER}", *map(",,".join, zip(ROWS[:7], ROWS[7:], strict=True))])
+    with pytest.raises(InputError, match="side by side"):
+        read(tmp_path, text, columns={"group": "A", "controller": "B", "kind": "C", "budget": "D"})
