@@ -21,7 +21,18 @@ controller beside "RTUs on site", and more of each kind. They are fixed too. A s
 [scripts](scripts/clients3) showed three more misreadings, 17 needless refusals and two quadratic loops that these fixes had added. All are fixed, but
 for one refusal that is fair. The lesson: a new spelling of a title must rank below the old ones, or it ties with them or beats them.
 
+A [third set](scripts/clients4/inventories.py) had all fifteen ordinary files right, none refused, and seven tricky ones misread:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The footer "must survive 2 liars" was ignored | A cell that is only a failure kind was taken for a legend's term | It is one only beside its explanation, or among other kinds |
+| "Treat as Byzantine (f=2)" was ignored | No word asked for it | In a group's own remark or footnote, the model's name is enough |
+| "Replaces RTU-003" was counted beside RTU-003; a footer added RTU-090 | Nothing looked for controllers' names in remarks | `fleet/mentions.py` |
+| An orange row was counted, beside a legend | Legends were known by their words, and not beside the table | A sample of the colour makes one |
+| "Backup controllers: 2" was only named as not read | The title was not known | It objects |
+| Two dates in one export, or a row for each port, were added up | They are different names | Both give a problem |
+
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.
 
-**Test.** `tests/fleet/test_exports.py`
+**Test.** `tests/fleet/test_exports.py` and `test_mentions.py`

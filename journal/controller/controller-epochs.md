@@ -73,5 +73,19 @@ Sixteen members on one quiet 32-core machine, three runs each of `python -m benc
 At the highest rate the busiest member uses only 0.8 to 0.9 of a core. The likely reason is that a check is charged to the peer whose vote
 completed the slot, which is then read more slowly. One signature for a batch of values would save most of the cost. Neither was tried.
 
+Later, 4f8a40f and 4663f9b ran in turn, three times each, on another idle machine of that kind:
+
+| p99 in ms | Release 0.4.0 | After |
+|---|---|---|
+| `--rate 500 --seconds 6` | 20 to 28 (median 6 to 7) | 26 to 29 (11 to 12) |
+| `--liars flood` | 31 to 49 | 46 to 59 |
+| `--liars spam` | 38 to 43 | 170 to 183 |
+| The same at n=7 | 18 to 23 | 165 to 251 |
+| `--liars reconnect`; `restart` | 24 to 25; 17 to 25 | 27 to 36; 28 to 29 |
+| Alarms a second | 6,700 to 7,400 | 1,800 to 2,200 |
+
+So beside two liars that broadcast as fast as they can, alarms now miss their target of 100 ms. Each liar is sure of 1,000 broadcasts a second, and two of those
+now fill a member's processor.
+
 The wire version is 4. An epoch from 0.4.0 has no signers, so under liars or a uniform model it delivers only what is stable.
 A member that lacks an epoch's files cannot check its signatures, so it gets a new member's broadcasts only with the files.
