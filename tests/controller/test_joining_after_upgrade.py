@@ -21,3 +21,20 @@ def test_a_removed_member_cannot_forge_to_it_in_the_unsigned_epoch(one_is_down):
     world["e"].start()
     world.run(30)
     assert not payloads(world["e"])
+
+
+@pytest.mark.parametrize("movers", ["ac", "abcd"], ids=["before the seal", "after it"])
+def test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history(movers):
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world["a"].broadcast(b"old")
+    world.signs = True
+    change(world, RING, "crash:3", "abcd")
+    change(world, RING, "crash:3", "abcde", movers, seconds=0)
+    assert world.until(lambda: payloads(world["e"]))
+    world.run(0.5)
+    world["e"].stop()
+    change(world, RING, "crash:3", "abde")
+    turn(world, "c", 3).claims[stream("a", 5)] = value(1, b"OPEN")
+    world["e"].start()
+    world.run(30)
+    assert payloads(world["e"]) == [b"old"]

@@ -161,6 +161,9 @@ class CatchUp:
                     stable = max(stable, sorted([*counts, stream.saved])[-quorum])
             stream.ahead = sum(count > stable for count in said)
             stream.stable = stable
+            if self._epochs.is_closed(stream.name.epoch):  # its flow must not wait for what it cannot gain
+                levels = (min(each, stream.taken) for each in (stable, stream.witnessed, stream.pruned))
+                stream.stable, stream.witnessed, stream.pruned = levels
             if stream.delivered < stream.overtaken:
                 self._order.note_overtaken(stream)
             if stream.taken < stream.overtaken:

@@ -186,7 +186,10 @@ class Epochs:
         return number in self.rosters and bool(self.rosters[number].signers)
 
     def may_gain(self, name: StreamName) -> bool:
-        return self.may_exist(name) and not self.is_closed(name.epoch)
+        """Also where void keys vouch for it, so that a sleeper takes nothing that it could not hand over."""
+        roster = self.rosters.get(name.epoch)
+        is_surplus = roster is not None and roster.liars and name.generation >= GENERATIONS
+        return self.may_exist(name) and not (is_surplus or self.is_closed(name.epoch))
 
     def is_stale(self, name: StreamName) -> bool:
         """Whether the stream's origin was removed long ago."""
@@ -277,7 +280,7 @@ class Epochs:
         It is also about those that their origin has lost, as a removed one has, if none of n - f members has
         the slot: what was stable since the seal is with one of those.
         """
-        epoch, roster = self.open[0], self.rosters.get(name.epoch)
+        epoch = self.open[0]
         if name.epoch >= self.seals.open_from or peer not in epoch.members():
             return False
         if peer.name != name.origin and (
@@ -286,9 +289,7 @@ class Epochs:
             or any(each.floor(name.id) <= slot < each.taken(name.id) for each in epoch.members())
         ):
             return False
-        if roster and roster.liars and name.generation >= GENERATIONS:
-            return False
-        return bool(roster and roster.signers and epoch.liars) and not epoch.ignores_parcels(peer.name)
+        return bool(self.is_signed(name.epoch) and epoch.liars) and not epoch.ignores_parcels(peer.name)
 
     def keeps_holders(self, first: int, last: int) -> bool:
         """Whether what was stable in the one epoch is sure to have enough witnesses in the other."""

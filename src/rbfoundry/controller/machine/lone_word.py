@@ -22,10 +22,6 @@ from rbfoundry.controller.machine.store import Commits, Store, stream_key
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import Last, StreamName, encode, flow_of, read_value
 
-# The most slots of one stream that a member is believed alone to have pruned. No correct origin reaches that
-# many, and a liar's leave room for every count that follows from them.
-LONE_SLOTS = 1 << 44
-
 _decode_last = msgspec.msgpack.Decoder(Last).decode
 
 
@@ -36,7 +32,7 @@ class LoneWord:
         self._timing, self._store, self._commits = timing, store, commits
         self._epochs, self._streams, self._weighed_at = epochs, streams, now
         saved = (_decode_last(row) for _, row in store.scan(tables.ENDORSED))
-        self._own = {last.stream: last for last in saved}  # until this member's own floor says as much
+        self._own = {last.stream: last for last in saved}  # until its own floor says as much; the row stays
         self._saved = dict(self._own)  # as they are on disk, and as the peers are told
         self._unsaved: dict[tuple[int, bytes], Last] = {}  # by commit and stream, oldest first
         self._heard: dict[Peer, dict[bytes, Last]] = {}  # by stream
@@ -48,8 +44,7 @@ class LoneWord:
 
     def on_last(self, peer: Peer, last: Last, has_accepted: Callable[[bytes], bool], now: float) -> None:
         name, heard = StreamName.read(last.stream), self._heard.setdefault(peer, {})
-        roster = self._epochs.rosters.get(name.epoch)
-        if last.slot >= LONE_SLOTS or not (roster and roster.signers):
+        if not self._epochs.is_signed(name.epoch):
             return
         count = min(last.endorsed or peer.floor(last.stream), last.slot + 1)
         if last.endorsed:
@@ -98,7 +93,6 @@ class LoneWord:
             if stream.floor >= last.endorsed:
                 del self._own[stream_id]
                 self._saved.pop(stream_id, None)
-                self._store.put(stream_key(tables.ENDORSED, stream_id), None)
                 continue
             counts = sorted([last.endorsed, *claims])
             agreed = min(counts[-epoch.quorum], last.endorsed) if len(counts) >= epoch.quorum else 0

@@ -291,8 +291,11 @@ class Machine(Parts):
         self.order.forget_own(self.origin.is_pending)
         self._seal_due = True
         self.sealing.tick(now)
-        for stream in self.streams if self.unsigned.tick(now) else ():
-            self.order.advance(stream)  # it may have waited for a slot that can no longer be taken
+        if self.unsigned.tick(now):
+            self.catch_up.reconsider()
+            self.catch_up.weigh_reports(now)
+            for stream in self.streams:
+                self.order.advance(stream)  # it may have waited for a slot that can no longer be taken
         self.handover.tick(now)
         for suspects in list(self.voting.crowding.values())[self._crowding_told :]:
             self._crowding_told += 1

@@ -17,7 +17,7 @@ from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.wire import (
     CARRY,
-    GENERATIONS,
+    MOST_SLOTS,
     SIGNATURE_BYTES,
     Count,
     Malformed,
@@ -97,7 +97,7 @@ def _verifies(signer: str, signature: bytes, text: bytes) -> bool:
 
 def is_authentic(epochs: Epochs, name: StreamName, slot: int, raw: bytes, value: Value) -> bool:
     """In an epoch that was made without signers, the protocol's or the witnesses' word must do."""
-    if not epochs.may_gain(name) or (name.lane != CARRY and value.size > MAX_PAYLOAD):
+    if not epochs.may_gain(name) or slot >= MOST_SLOTS or (name.lane != CARRY and value.size > MAX_PAYLOAD):
         return False
     roster, newest = epochs.rosters.get(name.epoch), epochs.newest
     if roster is not None and roster.signers:
@@ -117,7 +117,6 @@ def is_sound(epochs: Epochs, packed: bytes, epoch: int) -> bool:
         roster = epochs.rosters.get(name.epoch)
         if (
             not (roster and roster.signers and is_authentic(epochs, name, slot, raw, value))
-            or (roster.liars and name.generation >= GENERATIONS)
             or (value.size and hashlib.sha256(payload).digest() != value.body)
             or (rival and (rival == raw or not is_signed(roster.signers[name.origin], stream, slot, rival)))
         ):

@@ -288,12 +288,18 @@ class Streams:
         return 0 < stream.floor == stream.taken and not self.digests(stream, stream.taken - 1, stream.taken)
 
     def is_doubted(self, stream: Stream) -> bool:
-        """Void keys can cause a skip of slots that nobody took. No peer lags for lacking those."""
-        newest = self._epochs.newest
+        """Void keys can cause a skip of slots that nobody took. No peer lags for lacking those.
+
+        But values may have been delivered that come after them. So the skip must spread if n - f members have
+        endorsed it, or if its origin is removed, since one member is then believed about it.
+        """
+        epochs, name = self._epochs, stream.name
         return (
-            stream.name.epoch < newest.number
+            name.epoch < epochs.newest.number
             and self.ends_in_a_skip(stream)
-            and newest.vouched(lambda peer: peer.taken(stream.id)) < stream.taken
+            and epochs.newest.vouched(lambda peer: peer.taken(stream.id)) < stream.taken
+            and not (epochs.is_removed(name.origin) and epochs.is_signed(name.epoch) and name.lane != CARRY)
+            and self._store.get(stream_key(tables.ENDORSED, stream.id)) is None
         )
 
     def write(self) -> None:

@@ -23,7 +23,7 @@ class Unsigned:
     def __init__(self, timing: Timing, store: Store, epochs: Epochs, streams: Streams, now: float) -> None:
         self._timing, self._store, self._epochs, self._streams = timing, store, epochs, streams
         self._arrived = {each[0]: each for each in read_note(store, "arrivals", list[Arrival], [])}
-        self._compared_at = now
+        self._compared_at = self._followed_at = now
 
     def _veterans(self) -> set[str]:
         """Only the members of such an epoch can be the first to hold a value of it."""
@@ -54,39 +54,53 @@ class Unsigned:
 
     def tick(self, now: float) -> bool:
         """Returns whether it has closed or paused an epoch."""
-        epochs, newest, seals = self._epochs, self._epochs.newest, self._epochs.seals
-        if seals.level_before >= newest.number or now <= self._compared_at + self._timing.stall:
+        seals, newest = self._epochs.seals, self._epochs.newest
+        if seals.level_before >= newest.number or not newest.roster.signers:
             return False
-        self._compared_at = now
-        if seals.open_from < newest.number or not newest.roster.signers:
-            return False
-        own = self._counts((stream.id, stream.taken) for stream in self._streams)
-        theirs, said = self._peers_counts(), claim(lambda status: status.level_before)
-        level = [peer for peer, counts in theirs.items() if counts == own]
-        absent = self._veterans() - self._arrived.keys()
         before = seals.level_before, seals.paused_before
+        if now > self._followed_at + self._timing.report:
+            self._followed_at = now
+            self._follow()
+        if now > self._compared_at + self._timing.stall:
+            self._compared_at = now
+            self._compare()
+        if changed := (seals.level_before, seals.paused_before) != before:
+            self._epochs.save()
+        return changed
+
+    def _follow(self) -> None:
+        """One that comes later need only have all that a correct one has closed. The rest is stranded."""
+        seals, newest = self._epochs.seals, self._epochs.newest
+        said = claim(lambda status: min(status.level_before, self._epochs.open[0].number))
+        if newest.vouched(said) > seals.level_before:
+            own = self._own_counts()
+            covered = [peer for peer, counts in self._peers_counts().items() if counts <= own]
+            closed = newest.vouched(lambda peer: said(peer) if peer in covered else 0)
+            seals.level_before = max(seals.level_before, closed)
+
+    def _compare(self) -> None:
+        """A peer's reports precede its word that it has sealed. After that it gains only what another has."""
+        seals, newest = self._epochs.seals, self._epochs.newest
+        if seals.open_from < newest.number:
+            return
+        own, sealed = self._own_counts(), claim(lambda status: status.oldest_open)
+        theirs = self._peers_counts().items()
+        level = [peer for peer, counts in theirs if counts == own and sealed(peer) >= newest.number]
+        absent = self._veterans() - self._arrived.keys()
         if level == newest.peers:
             seals.level_before = newest.number
         elif all(peer in level or (peer.name in absent and peer.outbox is None) for peer in newest.peers):
             seals.paused_before = newest.number
-        # A member that comes later need only have all that a correct one has closed. The rest is stranded.
-        closed = newest.vouched(lambda peer: said(peer) if peer in theirs and theirs[peer] <= own else 0)
-        seals.level_before = max(seals.level_before, closed)
-        if changed := (seals.level_before, seals.paused_before) != before:
-            epochs.save()
-        return changed
+
+    def _own_counts(self) -> Counter[bytes]:
+        return self._counts((stream.id, stream.taken) for stream in self._streams)
+
+    def _peers_counts(self) -> dict[Peer, Counter[bytes]]:
+        listed = (peer for peer in self._epochs.newest.present() if peer.cut_at is None)
+        return {peer: self._counts((each, peer.taken(each)) for each in peer.reports) for peer in listed}
 
     def _counts(self, counts: Iterable[tuple[bytes, int]]) -> Counter[bytes]:
         """Those of the streams without signers."""
         signed = {epoch_prefix(number) for number, roster in self._epochs.rosters.items() if roster.signers}
         first = epoch_prefix(self._epochs.newest.number)
         return Counter({each: count for each, count in counts if each < first and each[:4] not in signed})
-
-    def _peers_counts(self) -> dict[Peer, Counter[bytes]]:
-        """A peer's reports precede its word that it has sealed. After that it gains only what another has."""
-        newest, sealed = self._epochs.newest, claim(lambda status: status.oldest_open)
-        return {
-            peer: self._counts((each, peer.taken(each)) for each in peer.reports)
-            for peer in newest.present()
-            if sealed(peer) >= newest.number and peer.cut_at is None
-        }

@@ -24,6 +24,7 @@ PAGE = 64  # items in a section
 PIECE_BYTES = 2048  # sections are cut to about this size, so that none holds up a slow link for long
 MAX_AFTER = 4
 GENERATIONS = 8  # streams of one origin, lane and epoch, in a group with liars
+MOST_SLOTS = 1 << 44  # in a stream. No correct origin gets there, and a liar's counts can still be added up
 ORDINARY, URGENT = LANES = 0, 1  # of a program's broadcasts
 CARRY = 2  # the lane of parcels, which hold slots of sealed epochs
 MAX_PARCEL = MAX_PAYLOAD + (64 << 10)

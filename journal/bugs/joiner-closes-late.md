@@ -1,0 +1,20 @@
+# A new member that soon goes to sleep can be forged to in the unsigned epoch
+
+Status: fixed
+
+Rank 2. Found by the [simulator](../testing/controller-simulator.md), in changing seed 3900062.
+
+**How it showed.** Every member has closed the first, unsigned epoch. A new one joins, fetches the history, and is cut off within seconds. Members that are removed
+later witness a made-up value in that epoch, and it delivers that.
+
+**Cause.** It followed its peers in closing the epoch only after its own seal, and only every three seconds.
+
+**Fix.** It closes the epoch as soon as it has all that a correct peer has closed, before or after its seal.
+
+That showed another fault. A stream of a closed epoch kept the counts that peers had reported. If those were higher, as for a stranded line, the origin's later lines
+waited for it for ever. Such counts now end at what the member has.
+
+**What is left.** A member that falls asleep before it has the whole unsigned history has only witnesses for the rest, as in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
+
+**Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py), and
+`test_nor_does_it_once_the_stranded_lines_are_pruned` in [test_stranded.py](../../tests/controller/test_stranded.py).
