@@ -1,6 +1,7 @@
 """Changes one group at random, rolls each change out to real controllers as docs/fleet.md says, and compares.
 
-Usage: rollout_walk.py SEED STEPS [--control]. Some runs of `fleet` are killed first. The control only renews.
+Usage: rollout_walk.py SEED STEPS [--busy] [--control]. Some runs of `fleet` are killed first. With --busy the
+copying is slow, and the controllers broadcast meanwhile. The control only renews.
 """
 
 import json
@@ -14,6 +15,7 @@ sys.path.append(str(Path(__file__).parents[1] / "clients2"))
 from rollout_rig import Machine, rig, settled
 
 SEED, STEPS = map(int, sys.argv[1:3])
+BUSY = "--busy" in sys.argv
 KINDS = {"1 crash": 2, "2 crashes": 3, "3 crashes": 4, "2 crashes, uniform": 5, "1 liar": 4}
 KINDS |= {"1 liar or 2 crashes": 5, "2 liars": 7, "1 liar plus 1 crash": 7}
 dice, free = random.Random(SEED), rig.free_addresses(60)
@@ -71,7 +73,11 @@ for step in range(STEPS):
             machines[i].reload(epoch)
         else:
             machines[i] = Machine(i, epoch)
-        time.sleep(dice.choice([0, 0, 0.5]))
+        for machine in machines.values() if BUSY else ():
+            lines = [f"{machine.name} step {step} turn {i} line {k}" for k in range(5)]
+            machine.say(*lines)
+            sent.update(lines)
+        time.sleep(dice.choice([0, 0.5, 4] if BUSY else [0, 0, 0.5]))
     members, kind = wanted, new_kind
     for machine in machines.values():
         machine.say(text := f"{machine.name} step {step}")
