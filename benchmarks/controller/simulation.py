@@ -14,8 +14,9 @@ from testbed.controller.changes import ChangingRun
 from testbed.controller.cunning import CunningRun
 from testbed.controller.judge import Violation
 from testbed.controller.scenario import MOST_STEPS, Run, simulate
+from testbed.controller.schemes import SchemingRun
 
-KINDS = {"steady": Run, "changing": ChangingRun, "cunning": CunningRun}
+KINDS = {"steady": Run, "changing": ChangingRun, "cunning": CunningRun, "scheming": SchemingRun}
 
 
 def attempt(
@@ -53,7 +54,8 @@ def shrink(kind: str, seed: int) -> None:
     type=click.Choice(list(KINDS)),
     default="steady",
     show_default=True,
-    help="With `changing`, the fault model and the size change too. `cunning` adds more kinds of lie.",
+    help="With `changing`, the fault model and the size change too. `cunning` adds more kinds of lie, "
+    "and `scheming` plans of several moves.",
 )
 @click.option("--seeds", default=100_000, show_default=True)
 @click.option("--first", default=0, show_default=True)

@@ -277,12 +277,15 @@ class ChangingRun(Run):
     def renew(self):
         """New keys, many times in quick succession."""
         for _ in range(self.rng.choice((2, 3, 10))):
-            names = self.judge.groups[-1].names
-            source = self.rng.choice([text for text, n in self.family.designs if n == len(names)])
-            self.make_epoch((self.family, source, names))
+            self.new_keys()
             while self.rng.random() < 0.9 and self.roll():
                 pass
             self.world.run(self.rng.choice((0, 0.01, 0.3)))
+
+    def new_keys(self):
+        names = self.judge.groups[-1].names
+        source = self.rng.choice([text for text, n in self.family.designs if n == len(names)])
+        self.make_epoch((self.family, source, names))
 
     def glide(self):
         """With the group whole, any change leaves deliveries going after each step, in any order."""

@@ -376,8 +376,8 @@ class Judge:
     def _check_not_ahead(self, node, events):
         """Liars beyond an epoch's model have been removed, and count for nothing."""
         for roster in (group.roster for group in self.groups if node.name in group.names):
-            liars = self.liars.intersection(roster.names)
-            ahead = len(self.set_ahead.intersection(roster.names) - liars) + min(len(liars), roster.liars)
+            liars = self.liars.intersection(roster.names) - self.set_ahead
+            ahead = len(self.set_ahead.intersection(roster.names)) + min(len(liars), roster.liars)
             if node.name in self.set_ahead or _outvote(
                 roster, ahead, max(_fewest_answers(roster) - ahead, 0)
             ):

@@ -16,7 +16,7 @@ from testbed.controller import health, plots, shares
 from testbed.controller.groups import FAMILIES
 from testbed.controller.judge import Judge, in_flight
 from testbed.controller.liar import Coalition, Liar
-from testbed.controller.themes import BRISK, THEMES, WEIGHTS, draw_limits
+from testbed.controller.themes import BRISK, SCHEMES, THEMES, WEIGHTS, draw_limits
 from testbed.controller.tricks import Tricks
 from testbed.controller.world import World
 
@@ -75,7 +75,7 @@ class Run:
 
     def play(self, left_out=()):
         rng, names = self.rng, self.theme.steps
-        weights = [WEIGHTS[name] * (rng.choice((0, 1, 1, 3)) + 0.1) for name in names]
+        weights = [(WEIGHTS | SCHEMES)[name] * (rng.choice((0, 1, 1, 3)) + 0.1) for name in names]
         self.follow(rng.choices(names, weights, k=rng.randint(6, MOST_STEPS)), left_out)
 
     def follow(self, steps, left_out=()):

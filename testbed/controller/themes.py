@@ -56,6 +56,7 @@ CHANGING_STEPS = {  # methods of ChangingRun
     "get_ahead": 1,
 }
 WEIGHTS = STEPS | CHANGING_STEPS
+SCHEMES = {"feign_gap": 20, "fill_twice": 20, "rewrite_history": 15}  # methods of SchemingRun
 
 
 class Theme(NamedTuple):
