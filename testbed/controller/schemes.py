@@ -143,7 +143,7 @@ class SchemingRun(CunningRun):
             getattr(self, self.rng.choice(("talk", "restart", "partition", "heal", "wake_up", "blip")))()
 
     def keep_carrying(self):
-        """A change after which the liars do not say that they have handed over. Mostly only the keys change."""
+        """A change, mostly of keys alone, after which the liars do not say that they have handed over."""
         for liar in self.coalition.liars:
             liar.hands_over, liar.moods = False, {}
         if self.rng.random() < 0.3:
