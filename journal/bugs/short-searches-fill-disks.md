@@ -11,5 +11,6 @@ would-be answer failed, 500 workers on searches of 4 s would save 67 GB a day. R
 
 **Fix.** Each worker has its share of 0.4.0's 50 kB a second again. While that is used up its searches sample no failure, so none that has been sampled is dropped.
 One sampling clock for each worker would have bounded neither large traces nor more than 500 workers.
+More than 500 workers also share their bursts of 512 KiB, or 2,000 would save 5.4 GB on their first day.
 
 **Test.** `test_a_day_of_searching_saves_under_five_gigabytes` in [test_searching.py](../../tests/worker/test_searching.py)

@@ -153,12 +153,12 @@ async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monk
     assert largest * len(record.body) < session.BATCH_BYTES
 
 
-@pytest.mark.parametrize(("workers", "seconds"), [(500, 3600), (500, 4), (2000, 3600)])
+@pytest.mark.parametrize(("workers", "seconds"), [(6, 4), (500, 3600), (500, 4), (2000, 3600), (2000, 4)])
 def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers, seconds):
     """Every would-be answer fails, and the worker sees each second of search as one slice."""
     model, failure = Model(7, liars=1), evidence("wrong-init-from-anyone").verdict
     verdict, form = failure.result(), canonical(parse(failure.source, model))
-    now, saved = 0, []
+    now, saved = 0, [0, 0]
     monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=lambda: now))
     own = session_on(Ledger())
     own.writers = workers
@@ -167,9 +167,10 @@ def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers, sec
             referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
         referee.clock, referee.is_sampling, referee.harvest = referee.clock + 1, own.wants_failures, Harvest()
         referee._verdicts(form, 1)
-        saved += own.add([failure] * len(referee.harvest.checked)) * (now >= 86_400)
+        saved[now // 86_400] += len(own.add([failure] * len(referee.harvest.checked)))
+        own._take_batch()
     size = session.RECORD_BYTES + len(failure.source) + len(failure.body)
-    assert 1e8 < workers * len(saved) * size < 5e9
+    assert 1e8 < workers * min(saved) * size <= workers * max(saved) * size < 5e9
     assert not own.tally["dropped"]
 
 

@@ -26,8 +26,8 @@ BATCH_BYTES = 512 << 10
 CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 50_000, 50
 """The most failures that all searches together sample, before compression, which is 4.3 GB a day. A worker
 has an equal share, but no more than one of this many."""
-BURST_BYTES = 512 << 10
-"""What a worker may sample ahead of that rate."""
+BURST_BYTES, MOST_BURSTS = 512 << 10, 500
+"""What a worker may sample ahead of that rate. More workers than this many share their bursts."""
 BACKLOG_BYTES = 64 << 20
 """The most that waits for a ledger that is away or full. One long search takes ten days to make as much."""
 RECORD_BYTES = 200
@@ -95,7 +95,8 @@ class Session:
         """Returns those that will be saved. Call it after each slice of search, even with none."""
         then, self._allowed_at = self._allowed_at, time.monotonic()
         earned = (self._allowed_at - then) * CLUSTER_BYTES_A_SECOND / max(self.writers, FEWEST_SHARES)
-        self._allowance = min(self._allowance + earned, BURST_BYTES) - sum(map(_size, verdicts))
+        burst = BURST_BYTES * MOST_BURSTS / max(self.writers, MOST_BURSTS)
+        self._allowance = min(self._allowance + earned, burst) - sum(map(_size, verdicts))
         kept = []
         for verdict in verdicts:
             if self._unsaved_bytes + _size(verdict) <= BACKLOG_BYTES:
