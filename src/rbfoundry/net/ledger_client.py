@@ -267,8 +267,13 @@ class LedgerClient:
                 await self._doubt(self._target, answers)
 
     async def _doubt(self, index: int, answers: int) -> None:
-        """Ask the replica that has the calls only once, since it may be silent because it is busy."""
-        own = asyncio.create_task(_locate(self.channels[index], ATTEMPT_SECONDS))
+        """Ask the replica that has the calls only once, since it may be silent because it is busy.
+
+        On a detour the question goes the way of the calls, since a follower may hear a leader that it cannot
+        reach.
+        """
+        question = wire.Locate() if self._cut_off is None else wire.PassOn(wire.Locate())
+        own = asyncio.create_task(_ask_for_leader(self.channels[index], question, ATTEMPT_SECONDS))
         clock = asyncio.get_running_loop().time
         hopeless = clock() + DETOUR_SECONDS
         try:
@@ -349,8 +354,14 @@ class LedgerClient:
 
 
 async def _locate(channel: Channel, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
+    return await _ask_for_leader(channel, wire.Locate(suspect), timeout)
+
+
+async def _ask_for_leader(
+    channel: Channel, question: wire.Locate | wire.PassOn, timeout: float
+) -> wire.Redirect | None:
     try:
-        return await channel.call(wire.Locate(suspect), wire.Redirect, timeout)
+        return await channel.call(question, wire.Redirect, timeout)
     except (Unreachable, Refused):
         return None
 

@@ -62,13 +62,13 @@ class Inspect(_Wire, frozen=True):
 class PassOn(_Wire, frozen=True):
     """From a client that cannot reach the leader, to a follower that can. Answered as `call` is."""
 
-    call: Submit | Query | Inspect
+    call: Submit | Query | Locate | Inspect
 
 
 class Passed(_Wire, frozen=True):
     """From that follower to the leader, with the role in the client's certificate."""
 
-    call: Submit | Query | Inspect
+    call: Submit | Query | Locate | Inspect
     role: Role
 
 
