@@ -73,3 +73,18 @@ def test_a_stopped_cluster_is_reported_from_inside_code_that_swallows_errors(tmp
         with pytest.raises(InputError, match="has stopped"), watching(tmp_path, running), suppress(Exception):
             supervisor.close()
             time.sleep(60)
+
+
+def test_a_cluster_that_is_stopped_on_purpose_counts_no_restart(tmp_path, monkeypatch):
+    def run(*arguments: str) -> str:
+        command = [sys.executable, "-m", "rbfoundry", *arguments, "--data", tmp_path / "data"]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    for _ in range(2):
+        try:
+            run("up", "--workers", "0", "--port", "0")
+            replicas = json.loads(run("ledger", "status", "--json"))["replicas"]
+        finally:
+            run("down")
+    assert [replica["restarts"] for replica in replicas] == [0] * 5

@@ -27,6 +27,7 @@ from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.telemetry import start_logging
+from rbfoundry.replica.starts import note_stop
 from rbfoundry.system import timeouts
 from rbfoundry.system.processes import Child, allow_many_files, fork, usable_cores
 
@@ -93,6 +94,8 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
             uvloop.run(_settle(plan))
     finally:
         family.end()
+        for folder in replica_folders(plan.data):
+            note_stop(folder)
         _log.info("stopped")
     # An exit may free `users.lock` first, and a newcomer would then join this cluster.
     os.close(locks.supervisor)

@@ -37,5 +37,10 @@ class Starts:
 
     def close(self) -> None:
         if self._times:
-            with contextlib.suppress(OSError):
-                self._file.unlink()
+            note_stop(self._file.parent)
+
+
+def note_stop(folder: Path) -> None:
+    """The replica in this folder was stopped on purpose, so its next start is no restart."""
+    with contextlib.suppress(OSError):
+        (folder / STARTS_FILE).unlink()
