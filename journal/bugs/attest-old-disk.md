@@ -18,14 +18,22 @@ that never had the record.
 | An entry in any log, which shows that its leader had entered its view | On disk |
 | The folder is a copy: `meta` holds the inode and the time of birth of `floor`, which `cp`, `tar` and `rsync` cannot keep | On disk, until the replica recovers |
 | An old copy was written into the same files, as `cp -a COPY/. FOLDER` does: the time of change of `seal` has moved, and its mode and owner have not | The same |
+| The folder has [never been current](unopened-copy-is-attested.md), though another in reach has | The same |
 
-The last two rows cover the case above when the copy was made of files. An inode alone would not do, since ext4 hands a deleted file's to the next,
+The last three rows cover the case above when the copy was made of files. An inode alone would not do, since ext4 hands a deleted file's to the next,
 but it is all that a file system without times of birth has. Each sign failed by itself. With only the seal, a [`chmod -R`](scripts/operator2/chmod_makes_a_copy.py)
 had the original refused, so a current replica now renews it. With only the birth, a [copy in place](scripts/foundry3/old_copy_in_place_is_attested.py) was accepted.
 
-**What remains.** An image of the whole disk keeps those too, and so do old bytes that are written into only those files that differ. If it is from the same view and
-every replica that heard of the record is out of reach, the three machines are exactly as in a run in which the record was never sent. Three disks
-are bad then, which is one more than the ledger promises to survive. A note outside the folder would go back with the image, or be lost at the reboot.
+**What remains.** An image of the whole disk keeps all those signs, and so do old bytes that are written into only those files that differ. No fix exists for that:
+
+1. In run A, replicas 4 and 5 are cut off, and 1, 2 and 3 save a record. Then 1 and 2 are lost, and 3 reboots on an image from just before the record, in the same view.
+2. Run B is the same, but the record is never sent, and 3 reboots on its own disk.
+
+Every byte on the disks and in the memories of 3, 4 and 5 is the same in both runs, so `attest` does the same in both. In B it must go on, since that is its one purpose.
+In A it then loses the record. Any further note would have to be written for each entry, to something that survives the reboot, is not in the image and is in reach
+afterwards. That is a fourth replica in the quorum, and the ledger could then not save with two stopped. Run A has three bad disks, one more than the ledger promises to survive.
+
+If 1 or 2 comes back after all, its disk is set aside and not deleted. `restore` takes that folder, with the record in it.
 
 **Cost.** A current folder that was moved by copying, or that got a `chmod` which changed nothing while its replica was down, cannot be one of the three until its replica has
 recovered once. Starting all five, with empty replacements, still works. `meta` has a new field, which earlier builds of format 5 ignore.

@@ -1,6 +1,6 @@
 # A replica without room for a second copy never filled, and did not say why
 
-Status: partly fixed
+Status: fixed, except where the room is taken by data that must be kept
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -10,10 +10,23 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
 **Fix.** The replica waits for room before it copies, and `status` says how much it needs. It goes on by itself once there is some.
 
+If the copy would fit in the place of its own state and log, it deletes those. That was first thought to make it a third bad disk. It does not, if the snapshot
+ends in an entry of the current view that is beyond its log: three other replicas have synced that entry, and so everything that is saved. It keeps its
+promised view, and is then a replica that has missed everything. A waiting replica asks for a new snapshot every 5 s while only that condition is lacking.
+
+**What remains.** In two cases the room is taken by what may be the only copy of something, so the replica still waits for an operator.
+
+| The room is taken by | Why it stays |
+|---|---|
+| A folder that was set aside | The manual promises that nothing deletes one. After a wrong attestation it alone holds the lost records |
+| Its own state, while fewer than three others have saved more, as when three replicas lack room in an upgrade | It is one of the three disks that hold the last saved entry. Deleting it would leave two, and two may be lost |
+
 **Tests.**
 
-- `test_a_replica_without_room_for_a_copy_says_so_and_goes_on_once_it_has` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
-- `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled`, in the same file, is expected to fail
+- In [test_rejoining.py](../../tests/ledger/test_rejoining.py): `test_a_replica_without_room_for_a_copy_says_so_and_goes_on_once_it_has`,
+  `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled`, `test_a_folder_that_is_being_emptied_opens_as_it_was_or_as_one_that_missed_all` and
+  `test_an_emptied_folder_is_not_restored_as_an_empty_ledger`
+- `test_seeds_pass_with_replicas_that_empty_themselves_to_make_room` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
 
-**Costs and choices.** The room is still needed. The old state may be the only good one, so nothing deletes it. A replica that dropped its state to make
-room would be an empty disk until the copy was whole, which is a third bad one if two machines are lost meanwhile.
+**Costs.** If three disks are lost while such a copy is under way, the emptied folder is no longer an old copy to restore from. Emptying begins a new life,
+which needs three recovered others.

@@ -12,7 +12,14 @@ and every read failed until space was freed. [reads_stop_on_full_disk.py](script
 **Fix.** Each replica holds 12 MiB in a file with no name, and frees it when a write fails. It tries again with 2 MiB free, and
 [goes on as the same life](two-lost-and-a-restart.md). A named file would outlive its process, and be copied with the folder.
 
-**What remains.** A program that keeps filling the disk takes those 12 MiB too. Only space that is reserved for every file of RocksDB could prevent that.
+**What remains.** A program that keeps filling the disk takes those 12 MiB too. Reads go on while the leader stays and no write fails, and otherwise wait for room.
+
+With disks that take no byte, no read after a change of leader is safe. Let 3, 4 and 5 be left, with an entry on 3 alone. If 1 and 2 had it too, it was acknowledged,
+and a read must show it. If they had not, a read that shows it must first put it on 4 and 5, or the loss of 3 would take back what was read. The three cannot tell which.
+
+So a fix must keep room that no other program can take. Space that is freed goes to whoever asks first. Writing over allocated files keeps it on ext4 and XFS, though
+not on Btrfs or ZFS, and would serve for `meta` and the log. But RocksDB makes new files at each opening and flush, and its binding has no way to hand it reserved ones.
+Only the system can keep such room, by a partition or a quota for the replica's folder.
 
 **Cost.** 12 MiB of disk for each running replica.
 

@@ -8,8 +8,12 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
 **Cause.** The dispute was only in what was lost.
 
-**Why it stays.** No ledger can know what its backup lacks. It proves every text and runs every winner again, so a dispute that repeats is found
-again. A build can be [withdrawn again](withdraw-after-restore.md) at once.
+**Why no fix exists.** Take two runs with the same backup, after which every machine is lost. In one, a key was disputed after the backup. `restore` has the same input
+in both, so the restored ledger serves the key in both or in neither. Any key might have been that one, so neither means that it may never serve any protocol.
+To tell the runs apart, the dispute would have to be saved on something that outlives the five disks, and that would be a later backup.
+
+It does what can be done without knowing: it proves every text and runs every winner again, so a dispute that repeats is found again. A build can be
+[withdrawn again](withdraw-after-restore.md) at once.
 
 Each other place that could remember one was weighed:
 

@@ -1,6 +1,6 @@
 # A coordinator that is behind serves `status` and `whoami` to a revoked token
 
-Status: fixed, unless no replica in reach has applied the revocation
+Status: fixed, unless no replica in reach knows that the revocation is saved
 
 Rank 2. Found by a review of the documents against the promises.
 
@@ -12,12 +12,17 @@ Rank 2. Found by a review of the documents against the promises.
 reads the revocations from each replica's own state (`Peek`). One that knows is enough, since a revocation is never undone. Before that, a coordinator that
 started without a quorum served every token that had ever been revoked, or that came from before a restore.
 
-**What remains.** A coordinator that reaches no replica which has applied the revocation is in the same state whether or not the token was revoked. So it must
-serve both or neither, and `status` is needed most then. A replica that was killed has applied only what it had flushed, until there is a leader again. The calls
-tell the cluster's health and the token's own name, and no request or protocol.
+A replica that starts applies all that it knows to be saved, [with no leader](peek-misses-the-log.md).
 
-Refusing both would give no wrong answer, so this is a choice of availability. Release 0.4.0 documents that both are served then. Refusing `whoami` alone would
-stop `login` and the console's Health page during an outage, and would hide only the name, which the token's own text holds.
+**What remains.** Take two runs in which a coordinator starts and reaches no replica, or only one or two that were cut off earlier. In one, the other three saved a
+revocation. The coordinator gets the same messages in both, so it must serve the token in both or in neither. The manual promises that `status` works
+without a quorum, so it cannot be neither. The two promises conflict in exactly this case, and release 0.4.0 documents that `status` wins. Tokens that
+run out by themselves would only bound the time, and would end `status` in a long outage. The calls tell the cluster's health and the token's own name, and no request or protocol.
+
+One narrower case could be closed and is not. After a power cut a replica's `floor` may be up to half a minute old, so it holds the revocation in its log without
+knowing that it is saved. Syncing `floor` would add a second sync to every commit.
+
+Refusing `whoami` alone would stop `login` and the console's Health page during an outage, and would hide only the name, which the token's own text holds.
 
 **Tests.** In [test_guards.py](../../tests/web/test_guards.py): `test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami` and
 `test_without_a_quorum_one_replica_that_knows_better_is_enough`. `test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token` is expected to

@@ -11,12 +11,21 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 **Fix.** A passing disk error, or a full disk, counted as such a restart, so it stopped the ledger for good too. But the process outlives the error, and
 remembers what the life had synced and promised. If the reopened disk holds that, the same life goes on (`Machine.resume`). To the others it was paused.
 
-**Why the rest stays.** A new process remembers nothing. No fix keeps the promise about old disks. Let replicas 1, 2 and 3 save a record that 4 and 5 miss. Then 1 and 2 are cut off, and 3
-restarts on an old copy. Replicas 3, 4 and 5 see exactly what they would see if 1 and 2 were lost and the record had never been sent. If they went on
-in the one case, they would lose the record in the other. Empty replacements or `attest` end the wait.
+**Why no fix exists for a crash of the machine.** Take two runs.
 
-A note in the machine's shared memory could stand in for the process's, until a reboot. It was not built: safety would rest on a file outside the
-replica's folder, which nothing removes, and a reboot would still stop the ledger.
+1. Replicas 1, 2 and 3 save a record that 4 and 5 miss. Then 1 and 2 are cut off, and 3 loses power and comes back on an image from before the record.
+2. The record is never sent. Replicas 1 and 2 are lost, and 3 loses power and comes back on its own disk.
+
+Replicas 3, 4 and 5 have the same disks, memories and messages in both. If they go on in the second, they go on in the first, and lose an acknowledged record with only
+one bad disk. Timers do not help: 1, 2 and 3 can elect a leader and save in less time than 4 and 5 need to miss them. So the promise about old disks and this
+restart cannot both be had. Empty replacements or `attest` end the wait.
+
+**Narrower cases.** In two, something remembers the earlier life, so that argument does not hold. Neither design was built.
+
+| Case | A design that looks safe | Why it was not built |
+|---|---|---|
+| The process dies, and its machine stays up | Each life keeps what it has synced and promised in shared memory, and the next process resumes it | Every restart would rest on a file outside the folder, which nothing removes, where now none trusts anything. A reboot would still stop the ledger |
+| The replica is stopped on purpose | It tells the others where it ended. A new life whose disk matches may recover from two of them, if each grants that once | It is a second way to recover, with its own rule for twins, for a step that `status` warns against. An error in it would lose records, and the wait loses none |
 
 **Tests.**
 

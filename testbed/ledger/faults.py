@@ -208,9 +208,11 @@ def simulate(
     upgraded: bool = False,
     twins: bool = False,
     second_chances: bool = False,
+    cramped: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded)
+    world.cramped = cramped
     storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)
     storm.end()

@@ -102,6 +102,8 @@ class MemoryDisk:
         self.log = MemoryLog()
         self.checkpoint = MemoryTable()
         """The durable table. It is replaced and never changed."""
+        self.floor = 0
+        """The entries up to this op are committed, and synced here."""
         self._saves = 0
 
     def save(self, meta: Meta) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from rbfoundry.ledger.application import Context, Reader, Store
-from rbfoundry.ledger.disk import QUORUM, Entry, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, START, Entry, Identity, Position
 from rbfoundry.ledger.machine import Machine
 from testbed.ledger.memory import MemoryDisk
 
@@ -48,13 +48,17 @@ class Promises:
         for op in range(max(after, machine.log.base.op) + 1, machine.commit + 1):
             entry = machine.log.read(op, op, 0)[0]
             if op > len(self.saved):
-                position = Position(entry.view, op)
-                holders = [i for i, disk in enumerate(disks) if i in bad or disk.durably_holds(position)]
-                if len(holders) < QUORUM:
+                if len(holders := _holders(Position(entry.view, op), disks, bad)) < QUORUM:
                     raise Violation(f"entry {op} was saved on the disks {holders} only")
                 self.saved.append(entry)
             elif self.saved[op - 1] != entry:
                 raise Violation(f"replica {machine.index} rewrote saved entry {op}")
+
+    def still_held(self, disks: Sequence[MemoryDisk], bad: Collection[int]) -> None:
+        """A replica that deletes its own data leaves every saved entry on three disks."""
+        position = Position(self.saved[-1].view, len(self.saved)) if self.saved else START
+        if len(holders := _holders(position, disks, bad)) < QUORUM:
+            raise Violation(f"saved entry {position.op} was left on the disks {holders} only")
 
     def answers(self, command: bytes | None, ticket: int, seen_before: int) -> None:
         """Commands, and queries (None), are linearizable."""
@@ -78,3 +82,7 @@ class Promises:
         for command, ticket in self.tickets.items():
             if held.get(ticket) != command:
                 raise Violation(f"acknowledged command {command!r} was lost")
+
+
+def _holders(position: Position, disks: Sequence[MemoryDisk], bad: Collection[int]) -> list[int]:
+    return [index for index, disk in enumerate(disks) if index in bad or disk.durably_holds(position)]

@@ -44,7 +44,8 @@ class Process:
         self.table = MemoryTable(disk.checkpoint.pairs)
         state = State(self.table, Tickets())
         born = life if life % 8 else 0  # Some clocks are far behind.
-        self.machine = Machine(index, life, disk, state.applied.op, born)
+        floor = disk.floor if life % 3 else 0  # It is not synced.
+        self.machine = Machine(index, life, disk, max(state.applied.op, floor), born)
         self.machine.basis = basis(self.table)
         self.service = Service(self.machine, state)
         self.checked = state.applied.op
@@ -69,6 +70,8 @@ class World:
             note_upgrade(disk.checkpoint, self.chance.randrange(4))
         self.slow_syncs = [0.0] * REPLICAS
         """How long each sync takes at least, on each replica's machine."""
+        self.cramped = False
+        """Whether replicas often lack the room for a snapshot beside their own state."""
         self.bad: set[int] = set()
         """Replicas whose disk was wiped, rolled back or fenced, and that have not recovered since."""
         self.cut: dict[tuple[int, int], float] = {}
@@ -151,6 +154,7 @@ class World:
             self.restart(machine.index)
             return
         messages = machine.flush()
+        process.disk.floor = max(process.disk.floor, min(machine.commit, machine.log.synced))
         self._observe(process)
         slowness = self.slow_syncs[machine.index]
         if blocked := slowness * (process.disk.blocking_syncs - syncs):
@@ -211,8 +215,15 @@ class World:
 
         def install() -> None:
             process.fetching = False
-            applied = process.service.state.applied.op
-            if identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
+            applied, index = process.service.state.applied.op, process.machine.index
+            is_cramped = self.cramped and self.chance.random() < 0.5 and process is self.processes[index]
+            if is_cramped and identity and process.machine.is_outdone_by(identity, position):
+                self.counts["emptied disks"] += 1
+                self.crash(index)
+                self.disks[index] = MemoryDisk(process.disk.meta)
+                self.promises.still_held(self.disks, self.bad)
+                self.restart(index)
+            elif identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
                 self.counts["changed bases"] += basis(table) != process.machine.basis
                 self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
                 process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)

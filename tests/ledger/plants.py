@@ -75,6 +75,11 @@ def resume_on_any_disk(patch):
     patch.setattr(machine.Machine, "resume", trusting)
 
 
+def discard_whatever_it_holds(patch):
+    """It needs cramped disks, so it is not among the PLANTS."""
+    patch.setattr(machine.Machine, "is_outdone_by", lambda self, _, snapshot: snapshot.view == self.view)
+
+
 PLANTS = [
     acknowledge_at_two,
     skip_fsync,

@@ -54,6 +54,19 @@ def test_a_life_that_goes_on_though_its_disk_has_lost_something_is_caught(monkey
             simulate(seed, second_chances=True)
 
 
+@pytest.mark.parametrize("beside", ["slow_appliers", "upgraded", "twins", "second_chances"])
+def test_seeds_pass_with_replicas_that_empty_themselves_to_make_room(beside):
+    counts = sum((simulate(seed, cramped=True, **{beside: True}) for seed in range(75)), Counter())
+    assert counts["emptied disks"] > 20
+
+
+def test_a_replica_that_empties_itself_too_soon_is_caught(monkeypatch):
+    plants.discard_whatever_it_holds(monkeypatch)
+    with pytest.raises(Violation, match="was left on"):
+        for seed in range(300):
+            simulate(seed, cramped=True, slow_appliers=True)
+
+
 def test_a_seed_repeats_exactly():
     assert simulate(7) == simulate(7) != simulate(8)
 

@@ -176,7 +176,8 @@ def test_a_floor_that_an_earlier_release_never_wrote_is_no_damage(tmp_path):
 @pytest.mark.parametrize("change", ["chmod", "link", "move", "copy", "copy back", "copy over"])
 def test_only_a_copy_is_taken_for_one(tmp_path, change):
     folder, other = layout.format_ledger(tmp_path)[0], tmp_path / "other"
-    Volume(folder).close()
+    with contextlib.closing(Volume(folder)) as current:
+        current.settle()
     for file in filter(Path.is_file, folder.iterdir()) if change == "chmod" else ():
         file.chmod(0o640)
     if change == "move":
@@ -195,6 +196,7 @@ def test_only_a_copy_is_taken_for_one(tmp_path, change):
 
 def test_a_chmod_that_changes_nothing_under_a_current_replica_makes_no_copy(tmp_path):
     volume = Volume(folder := layout.format_ledger(tmp_path)[0])
+    volume.settle()
     time.sleep(0.05)  # File times move in steps of some milliseconds.
     for file in filter(Path.is_file, folder.iterdir()):
         file.chmod(file.stat().st_mode)

@@ -126,6 +126,18 @@ def test_without_a_quorum_one_replica_that_knows_better_is_enough(rig, since):
         rig.client.whoami()
 
 
+def test_a_stray_disk_of_another_ledger_bars_a_good_token_only_while_it_alone_answers(rig, monkeypatch):
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
+    rig.coordinator.read_at = -math.inf
+    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="another")]
+    with pytest.raises(api.Unauthorized):
+        rig.client.whoami()
+    with pytest.raises(api.Unavailable):
+        rig.client.requests()
+    rig.ledger.peek.return_value += [Mock(revoked=[], restored_as="")] * 2
+    assert rig.client.whoami().name == "ada"
+
+
 @pytest.mark.xfail(strict=True, reason="a revocation that no replica in reach has applied cannot be known")
 def test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token(rig):
     rig.coordinator.read_at = -math.inf  # The ledger has the revocation, and is out of reach.

@@ -52,8 +52,6 @@ class Service:
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
-        if coordinator.read_at == -math.inf:
-            self._tokens.holder(token, restored_as=self._peeked_origin)
         if self._peeked_revoked:
             self._tokens.holder(token, self._peeked_revoked)
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as)
@@ -66,10 +64,11 @@ class Service:
                 f"the ledger did not answer in {timeouts.LEDGER_CALL:g} s; `rbfoundry status` says why"
             )
 
-    async def try_to_catch_up(self, began: float) -> None:
+    async def try_to_catch_up(self, token: str, began: float) -> None:
         """For a call that needs no quorum. One that there is must still be heard.
 
-        Otherwise any replica will do, since a revocation is never undone.
+        Otherwise any replica will do, since a revocation is never undone. What replicas say of a restore may
+        change, since one may hold another ledger's disk, so that is held against this call's token alone.
         """
         if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
             return
@@ -77,6 +76,8 @@ class Service:
         self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
         if origins := [state.restored_as for state in states if state.cursor.version]:
             self._peeked_origin = max(origins, key=origins.count)
+        if self._coordinator.read_at == -math.inf:
+            self._tokens.holder(token, restored_as=self._peeked_origin)
 
     async def _has_read(self, moment: float, seconds: float | None) -> bool:
         """Whether it learns in that time of every revocation that had returned at that moment."""

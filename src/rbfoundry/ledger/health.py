@@ -84,6 +84,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """Its folder is a copy, on which it has not yet recovered."""
     hears: tuple[int, ...] = ()
     """At the leader, the numbers of those that have just answered it."""
+    settled: bool = True
+    """It has been current on this folder since that was formatted, restored or upgraded."""
 
     @property
     def last(self) -> Position:
@@ -152,6 +154,16 @@ def gone_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
     restarted = (r for r in kin if r.state == "recovering" and not r.blank)
     return [r for r in restarted if any(promised(r, other) > r.view for other in kin)]
+
+
+def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those whose folders are copies, and may be old.
+
+    A folder that was never current shows no sign of it. But a ledger starts with all five, so if another
+    disk has been current, this folder is from before that start.
+    """
+    started = {r.identity for r in replicas if r.settled and r.identity and not r.blank}
+    return [r for r in replicas if r.copied or (not r.settled and not r.blank and r.identity in started)]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -263,7 +275,7 @@ def _without_quorum(
         why += f" An attestation fenced the disk at {named(left_out)}."
     if old := gone_back(replicas):
         why += f" The disk at {named(old)} is an old copy."
-    if copies := [r for r in holders if r.copied and r not in old]:
+    if copies := [r for r in copied(replicas) if r in holders and r not in old]:
         why += f" The folder at {named(copies)} is a copy, and may be old."
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False

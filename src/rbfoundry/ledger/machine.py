@@ -83,12 +83,13 @@ class Lag(enum.IntEnum):
 class Machine:
     """After any inputs, the caller sends what `flush` returns, syncs the log and applies up to `commit`."""
 
-    def __init__(self, index: int, life: int, disk: Disk, applied: int, born: int = 0) -> None:
+    def __init__(self, index: int, life: int, disk: Disk, commit: int, born: int = 0) -> None:
+        """The disk shows that the entries up to `commit` are saved, so they need no leader to be applied."""
         self.index = index
         self.life = life
         self.disk = disk
         self.log = disk.log
-        self.commit = applied
+        self.commit = commit
         self.standing = Standing.DOUBTFUL
         self.leadership: Leadership | None = None
         self.leader: int | None = None
@@ -114,7 +115,7 @@ class Machine:
         # These belong to the current view.
         self._voted_for: int | None = None
         """The life of the candidate that has this replica's vote."""
-        self._following = Following(self.log, applied)
+        self._following = Following(self.log, commit)
         self._target: int | None = None
         """Having synced this op, a life that is catching up has recovered."""
         self._probe_all()
@@ -221,6 +222,15 @@ class Machine:
     def accepts_snapshot(self, identity: Identity, op: int, applied: int, basis: bytes) -> bool:
         useful = op > applied if basis == self.basis else op >= applied and basis == self._following.basis
         return self.leadership is None and identity == self.disk.meta.identity and useful
+
+    def is_outdone_by(self, identity: Identity, snapshot: Position) -> bool:
+        """Whether the leader's snapshot shows that this disk's log and state may be deleted.
+
+        Three replicas synced the snapshot's entry in this view, and this one is none of them. So every saved
+        entry is on three other disks, and this one may become a replica that has missed everything.
+        """
+        is_current = identity == self.disk.meta.identity and snapshot.view == self.view
+        return is_current and snapshot.op > self.log.last.op
 
     def restored(self, op: int, basis: bytes) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""

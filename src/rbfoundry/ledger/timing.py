@@ -49,6 +49,8 @@ TRANSFER_SECONDS = 30.0
 """How long a borrower waits for a snapshot to be made, or for the next piece of it."""
 REPLACED_SECONDS = 1.0
 """How long it waits instead, once another replica leads."""
+STALE_LOAN_SECONDS = 5.0
+"""How long a borrower without room waits, before it asks whether a later snapshot outdoes its own state."""
 IDLE_LOAN_SECONDS = 60.0
 """How long a lender keeps a snapshot that nobody reads."""
 

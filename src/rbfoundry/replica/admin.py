@@ -16,6 +16,7 @@ from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.health import (
     ReplicaStatus,
     coming_back,
+    copied,
     fenced,
     gone_back,
     main_identity,
@@ -118,7 +119,7 @@ def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaSt
 def _require_three_originals(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus]) -> None:
     """Three current disks hold every saved entry between them. A further one may be old."""
     old = [replica for replica in chosen if replica in gone_back(replicas)]
-    copies = [replica for replica in chosen if replica.copied and replica not in old]
+    copies = [replica for replica in chosen if replica in copied(replicas) and replica not in old]
     if len(chosen) - len(old) < QUORUM:
         raise InputError(
             f"{named(old)} cannot be attested: the disk there is an old copy, since the others have heard "

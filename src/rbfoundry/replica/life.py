@@ -32,6 +32,7 @@ from rbfoundry.ledger.timing import (
     INSPECT_SECONDS,
     PATIENCE_TICKS,
     SILENT_SECONDS,
+    STALE_LOAN_SECONDS,
     STALLED_TICKS,
     TICK_SECONDS,
 )
@@ -52,6 +53,10 @@ MAX_DEFERRED = 16
 _log = logging.getLogger(__name__)
 
 
+class NeedsOwnRoom(Exception):
+    """The leader's state fits only in the place of this replica's, which the others have outdone."""
+
+
 class Life:
     def __init__(
         self,
@@ -69,7 +74,8 @@ class Life:
         self._application = application
         self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
         state = State(volume.table, application)
-        self.machine = Machine(index, secrets.randbits(63), volume, state.applied.op, time.time_ns() // 1000)
+        commit = max(state.applied.op, volume.floor)
+        self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
         self.machine.basis = basis(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
@@ -200,6 +206,7 @@ class Life:
             useless=tuple(i + 1 for i in leading.useless(GIVE_UP_TICKS, STALLED_TICKS)) if leading else (),
             oldest_era=meta.oldest_era_at(machine.log.last),
             copied=self._volume.copied,
+            settled=self._volume.settled,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 
@@ -373,7 +380,7 @@ class Life:
         try:
             loan = await borrower.borrow(self._service.state.applied.op + (not self.machine.diverged))
             folder = self._volume.incoming_folder()
-            await self._wait_for_room(sum(loan.files.values()))
+            await self._wait_for_room(loan)
             self._downloading = True
             try:
                 await borrower.download(loan, folder)
@@ -397,18 +404,26 @@ class Life:
             channel.close()
             self._fetching = False
 
-    async def _wait_for_room(self, size: int) -> None:
+    async def _wait_for_room(self, loan: wire.Loan) -> None:
         """A copy that filled the disk would end this life, and the next would only begin it again."""
+        needed, stale_at = sum(loan.files.values()) + COPY_BYTES, time.monotonic() + STALE_LOAN_SECONDS
         self._measure_space()
-        while self._free_bytes < size + COPY_BYTES and self.machine.snapshot_source is not None:
-            self._short_of_room = (
-                f"it needs {(size + COPY_BYTES >> 20) + 1} MiB of free disk to copy the leader's state. "
-                "Free some space, for example by moving a set-aside folder to another disk"
-            )
+        if self._free_bytes >= needed:
+            self._short_of_room = None
+            return
+        self._short_of_room = (
+            f"it needs {(needed >> 20) + 1} MiB of free disk to copy the leader's state. "
+            "Free some space, for example by moving a set-aside folder to another disk"
+        )
+        while self._free_bytes < needed and self.machine.snapshot_source is not None and not self._ended:
+            if self._free_bytes + self._volume.bytes_held() >= needed + COPY_BYTES:
+                if self.machine.is_outdone_by(loan.identity, loan.position):
+                    raise NeedsOwnRoom
+                if time.monotonic() > stale_at:
+                    raise Refused("the disk has no room for it, and its own state is still needed")
             await asyncio.sleep(HOLD_SECONDS)
-        waited, self._short_of_room = self._short_of_room, None
-        if waited or self._free_bytes < size:
-            raise Refused("the disk had no room for it")
+        self._short_of_room = None
+        raise Refused("the disk had no room for it")
 
     def _install(self, table: RocksTable) -> None:
         with self._step():

@@ -39,7 +39,7 @@ from rbfoundry.net.telemetry import Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.life import Life
+from rbfoundry.replica.life import Life, NeedsOwnRoom
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -128,9 +128,12 @@ class _Replica:
             except OSError:
                 self._stopped = life.machine
                 raise
+            except NeedsOwnRoom:
+                _log.warning("replica %d deletes its old state, to make room for the leader's", self._number)
             finally:
                 self._life, self._before_fault = None, life.status()
                 await life.close()
+            volume.discard()
 
     async def watch_place(self) -> None:
         """Say so if the others find another process at this one's address, as it then hears nothing."""

@@ -94,7 +94,7 @@ async def _for_an_engineer(request: web.Request, handler: Handler) -> web.Stream
     if request.path in _WITHOUT_QUORUM:
         request[ENGINEER] = engineer
         response = await handler(request)
-        await service.try_to_catch_up(began)
+        await service.try_to_catch_up(token, began)
         service.authenticate(token)
         return response
     try:

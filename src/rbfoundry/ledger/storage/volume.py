@@ -51,7 +51,8 @@ class Volume:
             layout.write_floor(folder, 0)
             label = layout.Label()
         floor = layout.read_floor(folder, label)
-        self._floor = floor or 0
+        self.floor = floor or 0
+        """The entries up to this op are committed, and synced here."""
         self._relabel(label)  # Its last sync may have failed, and left it in the page cache alone.
 
         self.table = RocksTable(layout.state_folder(folder, label))
@@ -64,11 +65,9 @@ class Volume:
         if label.format != FORMAT_VERSION:  # From now on an earlier release refuses the folder.
             note_upgrade(self.table, label.format)
             self.table.flush(wait=True)
-            layout.write_floor(folder, self._floor)
+            layout.write_floor(folder, self.floor)
             self._relabel(replace(label, format=FORMAT_VERSION))
         self.copied = layout.is_copy(folder, label)
-        if label.home is None:
-            self.settle()
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
@@ -83,6 +82,11 @@ class Volume:
     @property
     def meta(self) -> Meta:
         return self._label.meta
+
+    @property
+    def settled(self) -> bool:
+        """Whether a replica of this format has ever been current on this folder, or on its original."""
+        return self._label.home is not None
 
     def save(self, meta: Meta) -> None:
         self._relabel(replace(self._label, meta=meta))
@@ -104,9 +108,9 @@ class Volume:
         record is overwritten in place, within one sector, so a power cut leaves the old or the new.
         """
         floor = min(commit, self.log.synced)
-        if floor > self._floor:
+        if floor > self.floor:
             os.pwrite(self._floor_file, layout.floor_record(floor), 0)
-            self._floor = floor
+            self.floor = floor
 
     def checkpoint(self, applied: int, needed_after: int) -> None:
         """Start to flush the table, and drop log that the last flush made unnecessary."""
@@ -172,6 +176,25 @@ class Volume:
         self._durable = self._flushing = applied.op
         self._scrub_from = b""
         return applied
+
+    def bytes_held(self) -> int:
+        """What `discard` would free."""
+        return self.table.size_bytes + self.log.size_bytes
+
+    def discard(self) -> None:
+        """Delete the state and the log, and keep the promises in `meta`. Only `close` may follow.
+
+        The folder opens after any step, as it was or as that of a replica which has missed everything.
+        """
+        os.pwrite(self._floor_file, layout.floor_record(0), 0)
+        os.fsync(self._floor_file)
+        self.incoming_folder()
+        self._relabel(replace(self._label, state=self._label.state + 1))
+        self._drop_scrubbed_copy()
+        self.table.close()
+        shutil.rmtree(self.table.folder)
+        for segment in layout.files_named(self.folder, layout.LOG_FILES):
+            segment.unlink()
 
     def close(self) -> None:
         self._drop_scrubbed_copy()
