@@ -16,6 +16,6 @@ would leave a protocol out of its old answers.
 **Fix.** The job of a check that had been decided is marked as redone. Its re-check has no limit on time, and if it runs out of memory it is handed back, with
 that reason in `status`. A proof to redo is offered only once it is decided ([pause-loses-redone-proof.md](pause-loses-redone-proof.md)).
 
-**Test.** `test_a_check_to_redo_that_has_too_few_shards_stays_queued` in [test_setbacks.py](../../tests/worker/test_setbacks.py).
+**Test.** `test_a_check_to_redo_that_is_not_decided_stays_queued` in [test_setbacks.py](../../tests/worker/test_setbacks.py).
 
 **Cost.** On a cluster that stays too small, the check is tried again and again until it is cancelled.

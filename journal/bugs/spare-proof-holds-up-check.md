@@ -12,7 +12,7 @@ Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-ho
 
 **Cost.** That proof loses its states, and starts again afterwards.
 
-**What is left.** A check that is too large says so only once it has had every worker, so it waits while any other engineer's check is on shards. Those end, or can be cancelled.
+**What is left.** A check that is too large says so only once it has had every worker, so it waits for [one check of each other engineer](sharded-flood-starves-a-large-check.md) that is ahead of it on shards.
 
 **Tests.**
 

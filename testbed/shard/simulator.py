@@ -57,6 +57,7 @@ class World:
     max_backlog: int = 1 << 20
     max_states: int | None = None
     key: bytes = b""
+    timing: Timing = TIMING
     shard_class: type[Shard] = Shard
     holding_class: type[Holding] = Holding
     intercept: Callable[[str, str, Message], list[Message]] = lambda sender, address, message: [message]
@@ -71,7 +72,7 @@ class World:
         self._numbers = itertools.count(1)
         self._flying: list[tuple[float, int, str, bytes]] = []
         self._triggers: list[tuple[Callable[[], bool], Callable[[], object]]] = []
-        self.hosts = {address: Host(self._open_shard, TIMING) for address in self.addresses}
+        self.hosts = {address: Host(self._open_shard, self.timing) for address in self.addresses}
         self.start_director()
 
     @property
@@ -97,7 +98,7 @@ class World:
 
     def restart(self, address: str) -> None:
         self.kill(address)
-        self.hosts[address] = Host(self._open_shard, TIMING)
+        self.hosts[address] = Host(self._open_shard, self.timing)
 
     def pause(self, address: str, seconds: float) -> None:
         self.paused.setdefault(address, [])
@@ -114,7 +115,7 @@ class World:
         identity = next(self._numbers)
         self.director_address = address = f"director-{identity}"
         self.director = Director(
-            self.job, address, identity, self.addresses, TIMING, self.max_states, Split(self.key)
+            self.job, address, identity, self.addresses, self.timing, self.max_states, Split(self.key)
         )
         self.directors[address] = self.director
 
@@ -159,7 +160,7 @@ class World:
         holding = self.holding_class(
             life, open_space(job), self.max_bytes, self.slice_states, self.reserve, self.slice_bytes
         )
-        return self.shard_class(job.name, life, holding, TIMING, self.max_backlog)
+        return self.shard_class(job.name, life, holding, self.timing, self.max_backlog)
 
     def _deliver(self, address: str, frame: bytes) -> None:
         message = _decode(frame)

@@ -1,10 +1,12 @@
 """Random faults for the simulator. Whatever they are, the check must end as a calm one does."""
 
 import random
+from dataclasses import replace
+from functools import partial
 
 from rbfoundry.core.accounts import Tally
 from rbfoundry.shard.shard import Shard
-from testbed.shard.simulator import Relaying, Weather, World
+from testbed.shard.simulator import TIMING, Relaying, Weather, World
 from testbed.shard.spaces import key_of, map_of
 
 
@@ -79,3 +81,31 @@ def totals(accounts):
     for account in accounts.ranges:
         sums = [total.plus(tally) for total, tally in zip(sums, account[2:7], strict=True)]
     return [*sums, accounts.placements]
+
+
+def duel(job, seed):
+    """A world in which two directors live and move ranges, and either may begin its term last."""
+    dice = random.Random(seed)
+    weather = Weather(delay=dice.choice([0.002, 0.02]))
+    timing = replace(TIMING, gather=dice.uniform(0.2, 0.5))
+    world = World(job, dice.choice([2, 3, 5]), seed, weather, slice_states=4, timing=timing)
+    world.start_director()
+
+    def move(address):
+        director = world.directors.get(address)
+        if director and director.plan and address not in world.paused:
+            plan = director.plan
+            moves = {dice.randrange(len(plan.owners)): dice.choice(plan.members).life}
+            for message in director.move(moves):
+                world.post(*message)
+
+    for address, director in world.directors.items():
+        some = dice.sample(world.addresses, dice.choice([world.workers, dice.randint(1, world.workers)]))
+        director.workers = some + dice.choice([[], ["absent"]])
+        world.pause(address, dice.uniform(0, 0.5))
+        for _ in range(dice.randint(0, 6)):
+            world.after(dice.uniform(0, 1), partial(move, address))
+        for _ in range(dice.randint(0, 2)):
+            seconds, victim = dice.uniform(0, 1), dice.choice([address, *world.addresses])
+            world.after(dice.uniform(0, 1), partial(world.pause, victim, seconds))
+    return world

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry.api import Engineer
+from rbfoundry.catalog.commands import CancelCheck
 from rbfoundry.catalog.records import CheckJob, ProveJob
 from rbfoundry.coordinator import retries
 from rbfoundry.net import timing
@@ -31,8 +33,8 @@ class Lending(World):
         held = ((name, order) for name, orders in self.orders.items() for order in orders.jobs)
         return next(((name, order) for name, order in held if order.job.id == job), (None, None))
 
-    def borrow(self, job, most=100, firm=False):
-        ask = BorrowHosts(self.order(job)[0], most, job, job, firm)
+    def borrow(self, job, most=100, least=0, shunned=()):
+        ask = BorrowHosts(self.order(job)[0], most, job, job, least, tuple(f"{w}:1" for w in shunned))
         hosts = {address.partition(":")[0] for address in self.scheduler.lend(ask, self.now)}
         self.shards |= dict.fromkeys(hosts if most else (), job)
         self.run(0)
@@ -70,21 +72,21 @@ def test_a_long_search_takes_half_back_and_always_the_same_half():
     kept = world.hold("ada", 4)
     assert len(kept) == 2
     assert world.hold("ada", 3) == kept
-    assert len(world.borrow("ada", firm=True)) == 4
+    assert len(world.borrow("ada", least=1)) == 4
 
 
 def test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other():
     world = lending(4, "ada", "bob")
     world.borrow("ada"), world.borrow("bob")
     world.shards.clear()
-    world.borrow("bob", firm=True), world.borrow("ada", firm=True)
-    assert [len(world.borrow(job, firm=True)) for job in ("ada", "bob")] == [0, 4]
+    world.borrow("bob", least=1), world.borrow("ada", least=1)
+    assert [len(world.borrow(job, least=1)) for job in ("ada", "bob")] == [0, 4]
     world.fail_over()
     world.run(0)
-    world.scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", True), world.now)
-    assert len(world.borrow("bob", firm=True)) == 4
+    world.scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", 1), world.now)
+    assert len(world.borrow("bob", least=1)) == 4
     world.shards.clear()
-    assert len(world.hold("ada", timing.LOAN + 1, firm=True)) == 4
+    assert len(world.hold("ada", timing.LOAN + 1, least=1)) == 4
 
 
 @pytest.mark.parametrize("proof_is_firm", [False, True])
@@ -97,8 +99,64 @@ def test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_fille
     scheduler.backlog.derive([(proof, "bob" if awaited else None)])
     ask = BorrowHosts("w1", 100, "p", "p", proof_is_firm)
     assert len(scheduler.lend(ask, world.now)) == 3
-    lent = scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", True), world.now)
+    lent = scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", 1), world.now)
     assert (len(lent) == 3) == (scheduler.lend(ask, world.now) == []) == (not awaited)
+
+
+def ask_in_turn(world, asks):
+    """Each check asks for that `least`. Returns how many hosts each then has."""
+    world.run(1)
+    for _ in range(2):
+        hosts = {job: world.borrow(job, least=least) for job, least in asks.items()}
+    world.shards = {host: job for job in asks for host in hosts[job]}
+    return {job: len(hosts[job]) for job in asks}
+
+
+def finish(world, job):
+    world.do(CancelCheck(job, Engineer(job.rstrip("0123456789"))))
+    world.shards = {host: held for host, held in world.shards.items() if held != job}
+
+
+@pytest.mark.parametrize("flood_needs", [0, 4])
+def test_a_check_that_needs_every_host_waits_for_one_check_of_a_flood(flood_needs):
+    world = lending(4, "ada1", "ada2", "ada3", "bob")
+    asks = dict.fromkeys(["ada1", "ada2", "ada3"], flood_needs) | {"bob": 4}
+    assert ask_in_turn(world, asks)["bob"] == 0
+    finish(world, "ada1")
+    del asks["ada1"]
+    world.check("cy", "cy")
+    assert ask_in_turn(world, asks | {"cy": 0}) == {"ada2": 0, "ada3": 0, "bob": 4, "cy": 0}
+    finish(world, "bob")
+    del asks["bob"]
+    assert ask_in_turn(world, asks | {"cy": 0})["ada2"] > 0
+
+
+def test_a_check_that_has_filled_its_shards_leaves_later_ones_what_it_can_do_without():
+    world = lending(4, "ada", "bob", "cy")
+    assert ask_in_turn(world, {"ada": 3}) == {"ada": 4}
+    assert ask_in_turn(world, {"ada": 3, "bob": 0, "cy": 0}) == {"ada": 3, "bob": 1, "cy": 0}
+
+
+def test_a_check_that_waits_for_absent_workers_keeps_none_idle():
+    world = lending(4, "ada", "bob")
+    assert ask_in_turn(world, {"ada": 5, "bob": 0}) == {"ada": 0, "bob": 4}
+
+
+def test_a_check_that_needed_every_host_goes_on_when_one_leaves():
+    world = lending(4, "ada", "bob")
+    assert ask_in_turn(world, {"ada": 4, "bob": 0}) == {"ada": 4, "bob": 0}
+    world.scheduler.lose(gone := min(world.stamps.keys() - set(world.holders(CheckJob))))
+    world.silent = {gone}
+    assert ask_in_turn(world, {"ada": 4, "bob": 0}) == {"ada": 3, "bob": 0}
+
+
+def test_a_host_that_has_not_stayed_is_lent_again_only_if_no_other_is_free():
+    world = lending(3, "ada")
+    [host] = world.borrow("ada", 2) - set(world.holders(CheckJob))
+    world.shards.clear()
+    world.run(0)
+    assert world.borrow("ada", 2, least=2, shunned=[host]) == world.stamps.keys() - {host}
+    assert host in world.borrow("ada", 3, least=3, shunned=[host])
 
 
 def test_workers_that_have_left_are_counted_for_a_while():

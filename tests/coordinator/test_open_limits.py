@@ -2,7 +2,7 @@
 
 import pytest
 
-from rbfoundry.catalog.records import CheckJob, LiveJob
+from rbfoundry.catalog.records import LiveJob
 from rbfoundry.net import timing
 from tests.catalog.bench import evidence
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP, asked
@@ -34,15 +34,3 @@ def test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards():
     world.quick = EVERYTHING
     world.run(timing.CALM + TICK)
     assert world.costs("r") == [(30, 2)]
-
-
-@known("a check goes only to an idle worker, or beside a job that no request waits for")
-def test_a_check_starts_though_every_worker_holds_a_job_that_a_request_waits_for():
-    world = World(1, quick=())
-    world.submit("r", first=True)
-    world.run(1)
-    world.find(TWO_STEP)
-    world.run(2)
-    world.check("bob-0", "bob")
-    world.run(120)
-    assert world.holders(CheckJob)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from rbfoundry import api
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Aim, AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob, text_digest
@@ -191,6 +192,16 @@ def test_a_check_that_kills_worker_after_worker_is_given_up_with_that_reason():
     world = World(4)
     world.check("k")
     assert "8 workers in a row died" in kill_holders(world, others=False)
+
+
+def test_a_check_that_was_decided_once_is_never_given_up():
+    world, own = World(4), evidence("bracha", note=None)
+    world.do(c.SubmitCheck(CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1"))))
+    world.do(c.SaveCheck(world.stamp, "k", own.verdict.body, own))
+    world.do(c.Restored("origin"), "operator")
+    world.stamps = {name: world.do(c.Join(name, "later")) for name in world.stamps}
+    world.fail_over()
+    assert kill_holders(world, others=False) == ""
 
 
 def test_a_check_is_not_blamed_while_other_workers_die_too():

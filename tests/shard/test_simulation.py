@@ -14,7 +14,7 @@ from rbfoundry.shard.messages import Batch
 from testbed.known import ANSWERS, load, source
 from testbed.shard.simulator import TIMING, World
 from testbed.shard.spaces import GRAPH, RARE, TREE, map_of
-from testbed.shard.storm import keyed_storm, storm, totals
+from testbed.shard.storm import duel, keyed_storm, storm, totals
 
 SPACES = pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
 STORMS = pytest.mark.parametrize("weather", [storm, keyed_storm])
@@ -122,6 +122,25 @@ def test_an_old_director_that_begins_late_does_not_keep_the_check():
     assert_like_one_process(world)
     assert first.plan.epoch.term == 2
     assert first.ending.reason is Reason.CANCELLED
+
+
+@pytest.mark.parametrize("seed", [43, 235, 309, 378, 662, 720, 888, 913])
+def test_two_living_directors_do_not_take_shards_from_each_other_again_and_again(seed):
+    world = duel(GRAPH, seed)
+    earlier, later = world.directors.values()
+    assert_like_one_process(world)
+    assert earlier.ending.reason is Reason.CANCELLED
+    assert max(earlier.progress().fenced, later.progress().fenced) <= 2 * world.workers
+
+
+def test_only_hosts_that_held_their_share_from_the_start_have_stayed_whoever_directs():
+    world = World(GRAPH, 3, slice_states=1)
+    world.after(0.5, lambda: world.restart("worker-1"))
+    world.after(1.5, lambda: (world.kill(world.director_address), world.start_director()))
+    first = world.director
+    assert_like_one_process(world)
+    for director in first, world.director:
+        assert (director.progress().shards, director.progress().stayed) == (3, ("worker-0", "worker-2"))
 
 
 def test_a_paused_director_fences_nobody():

@@ -122,7 +122,7 @@ def test_a_full_shard_is_the_answer_only_at_full_strength(shards, fenced, expect
             return 3 if isinstance(ask, CountHosts) else ["a", "b", "c"]
 
         async def check(self, *arguments, progress, **_):
-            progress(Progress(shards=shards, fenced=fenced))
+            progress(Progress(shards=shards, fenced=fenced, stayed=tuple("abc"[: shards - fenced])))
             return await super().check(*arguments)
 
     assert outcome(Three(Reason.MEMORY_LIMIT), shards=3) == expected
@@ -140,7 +140,7 @@ class Short(Shards):
         return answer if answers is self.sizes else ["host"] * answer
 
     async def check(self, hosts, protocol, model, progress, **_):
-        progress(Progress(shards=(shards := len(hosts()))))
+        progress(Progress(shards=(shards := len(hosts())), stayed=tuple(hosts())))
         return (
             check(protocol, model) if shards == 4 else check(protocol, model).doubted(Reason.MEMORY_LIMIT, "")
         )
@@ -184,17 +184,72 @@ def test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to(monkeypatch
 def test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away(
     monkeypatch, hosts, fills, away, expected
 ):
+    names = tuple(f"host{number}" for number in range(hosts))
+
     class OneShort(Shards):
         async def call(self, ask, *_):
-            return hosts if isinstance(ask, CountHosts) else ["host"] * min(hosts, ask.most)
+            return hosts if isinstance(ask, CountHosts) else list(names[: ask.most])
 
         async def check(self, *arguments, progress, **_):
-            progress(Progress(shards=hosts - 1))
+            progress(Progress(shards=hosts - 1, stayed=names[1:]))
             return await super().check(*arguments)
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     monkeypatch.setattr(proving.timing, "AWAY", away)
     assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == expected
+
+
+def test_hosts_that_the_coordinator_takes_back_are_not_given_up_as_hosts_that_do_not_stay(monkeypatch):
+    class Robbed(Shards):
+        """In each try that fills, another check has one of the four hosts for a while."""
+
+        lent = "abcd"
+
+        async def call(self, ask, *_):
+            return 4 if isinstance(ask, CountHosts) else list(self.lent)
+
+        async def check(self, hosts, *arguments, progress, **_):
+            for self.lent in "abc", "abcd":
+                while hosts() != list(self.lent):
+                    await asyncio.sleep(0)
+            progress(Progress(shards=4, fenced=1, stayed=tuple("abc")))
+            return await super().check(hosts, *arguments)
+
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(proving.timing, "RENEW_LOAN", 0)
+    monkeypatch.setattr(proving.timing, "AWAY", 0)
+    assert outcome(Robbed(*[Reason.MEMORY_LIMIT] * 8), shards=4) == "verified"
+
+
+class Parted(Shards):
+    """Of four workers, the director reaches only `near`. The check needs two."""
+
+    def __init__(self, near):
+        self.near = near
+
+    async def call(self, ask, *_):
+        return 4 if isinstance(ask, CountHosts) else sorted("abcd", key=ask.shunned.__contains__)[: ask.most]
+
+    async def check(self, hosts, protocol, model, progress, **_):
+        stayed = tuple(host for host in hosts() if host in self.near)
+        progress(Progress(shards=len(stayed), stayed=stayed))
+        return (
+            check(protocol, model) if stayed[1:] else check(protocol, model).doubted(Reason.MEMORY_LIMIT, "")
+        )
+
+
+@pytest.mark.parametrize("shards", [2, 4])
+def test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back(monkeypatch, shards):
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(proving.timing, "AWAY", 0)
+    with pytest.raises(Unable, match="only 1 of 4 workers stay"):
+        outcome(Parted("a"), shards=shards)
+
+
+def test_a_check_on_few_shards_gets_other_hosts_for_those_that_do_not_stay(monkeypatch):
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(proving.timing, "AWAY", 0)
+    assert outcome(Parted("ad"), shards=2) == "verified"
 
 
 @pytest.mark.parametrize(("error", "raised"), [(MemoryError, Unable), (RuntimeError, ChildFailed)])

@@ -73,15 +73,14 @@ def test_a_proof_to_redo_that_is_not_decided_stays_queued(monkeypatch):
     assert (catalog.work(job).setback, catalog.jobs) == ("unable", [job])
 
 
-def test_a_check_to_redo_that_has_too_few_shards_stays_queued(monkeypatch):
+@pytest.mark.parametrize("reason", [Reason.MEMORY_LIMIT, Reason.ERROR, Reason.UNBALANCED])
+def test_a_check_to_redo_that_is_not_decided_stays_queued(monkeypatch, reason):
     catalog, own = Catalog(), evidence("bracha", note=None)
     catalog.do(c.SubmitCheck(CheckJob("k", "ada", api.CheckQuestion(own.verdict.source, 7, "byzantine:1"))))
     catalog.do(c.SaveCheck(catalog.stamp, "k", own.verdict.body, own))
     catalog.do(c.Restored("origin"), "operator")
     (job,) = catalog.jobs
-    full = proving.evidence_of(
-        own.verdict.source, own.verdict.result().doubted(Reason.MEMORY_LIMIT, ""), None
-    )
+    full = proving.evidence_of(own.verdict.source, own.verdict.result().doubted(reason, ""), None)
     with monkeypatch.context() as patch:
         patch.setattr(proving.Prover, "evidence", AsyncMock(return_value=full))
         assert (catalog.work(job).setback, catalog.ask(c.GetCheck("k")).state) == ("unable", "queued")

@@ -1,12 +1,17 @@
 """The jobs that wait for a worker, in the order they should start. Pure; knows no worker.
 
+Jobs stand in lanes. Each engineer has one for what their requests wait for and one for their checks. So has
+each audit, and so have the proofs to redo and the live runs that follow their answers. A lane with nothing
+running goes before the rest, and among those the one that was served longest ago. So the head of a lane waits
+for at most one job of each other.
+
 Audits are cut into ranges here, as workers become free, so the ledger stores only how far each has got.
 """
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import count
 from typing import NamedTuple
 
 from rbfoundry.api import Audit
@@ -27,7 +32,7 @@ AUDIT_RANGE = 64
 
 
 class Turn(NamedTuple):
-    """A job to start. It is `first` if none of its engineer's, or of its kind, is running.
+    """A job to start. It is `first` if no other of its lane is running.
 
     Unless it `has_room`, it may not take a further worker. One that is `urgent` gets the normal priority.
     """
@@ -65,6 +70,8 @@ class Backlog:
         self.owners: dict[str, str] = {}
         self._since: dict[str, float] = {}
         self._audits: dict[str, _Cutter] = {}
+        self._served: dict[tuple[str, str], int] = {}
+        self._starts = count(1)
 
     def update(self, changes: Changes, now: float) -> None:
         if changes.fresh:
@@ -80,6 +87,7 @@ class Backlog:
             self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
             if audit.done:
                 del self._audits[audit.id]
+                self._served.pop(("audit", audit.id), None)
 
     def derive(self, jobs: Iterable[tuple[AnyJob, str | None]]) -> None:
         self.derived, self.owners = {}, {}
@@ -115,6 +123,19 @@ class Backlog:
         if isinstance(job, AuditJob) and job.audit in self._audits:
             self._audits[job.audit].returned[job.id] = job
 
+    def started(self, job: AnyJob) -> None:
+        self._served[self._lane(job)] = next(self._starts)
+
+    def _lane(self, job: AnyJob) -> tuple[str, str]:
+        if job.id in self.owners:
+            return "awaited", self.owners[job.id]
+        if isinstance(job, CheckJob):
+            return "check", job.engineer
+        return ("audit", job.audit) if isinstance(job, AuditJob) else (type(job).__name__, "")
+
+    def _last_served(self, job: AnyJob) -> int:
+        return self._served.get(self._lane(job), 0)
+
     def awaited(self, running: Collection[str], workers: int) -> list[Turn]:
         """The jobs that requests wait for and that are not `running`, engineer by engineer.
 
@@ -122,9 +143,8 @@ class Backlog:
         """
         waiting = [self.derived[job_id] for job_id in self.owners if job_id not in running]
         turns = _turns(waiting, running, self.owners)
-        waiting = sorted(
-            (job for job in waiting if turns[job.id] < 2 * workers), key=lambda job: turns[job.id]
-        )
+        waiting = [job for job in waiting if turns[job.id] < 2 * workers]
+        waiting.sort(key=lambda job: (turns[job.id], self._last_served(job)))
         return [Turn(job, first=turns[job.id] == 0, urgent=True) for job in waiting]
 
     def others(
@@ -147,9 +167,10 @@ class Backlog:
         def run(job: AnyJob, first: bool = False) -> Turn:
             return Turn(job, first, urgent=now >= self._since[job.id] + timing.OVERDUE)
 
+        heads: list[AnyJob] = []
         if due and not any(isinstance(job, LiveJob) and job.id in self.jobs for job in held):
             spare.append(due[0])
-            yield run(due.pop(0), first=True)
+            heads.append(due.pop(0))
 
         # Checks, proofs to redo and audits that somebody asked for.
         asked = [job for job in waiting if not isinstance(job, LiveJob)]
@@ -164,9 +185,12 @@ class Backlog:
         auditing = {job.audit for job in held if isinstance(job, AuditJob)}
         unstarted = (cutter.cut(running) for cutter in audits if cutter.audit.id not in auditing)
         firsts = sum(turns[job.id] == 0 for job in asked)
-        for first in chain(asked[:firsts], filter(None, unstarted)):
-            yield Turn(first, first=True, has_room=room > 0)
-            room -= 1
+        for head in sorted([*heads, *asked[:firsts], *filter(None, unstarted)], key=self._last_served):
+            if isinstance(head, LiveJob):
+                yield run(head, first=True)
+            else:
+                yield Turn(head, first=True, has_room=room > 0)
+                room -= 1
         yield from map(Turn, asked[firsts : firsts + max(0, room)])
         room -= len(asked) - firsts
         for cutter in audits:

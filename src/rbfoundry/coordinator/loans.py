@@ -1,14 +1,18 @@
 """Which workers host the shards of which check. Pure: it is told the time.
 
-A loan belongs to the check and not to its director, so the next director gets the same hosts. Hosts are dealt
-out in turn, engineer by engineer. A check that must give some up keeps those that it has had longest.
-Checks that have filled their shards need all that they can get, so they are served one after the other.
-A proof that nobody waits for is `spare`, and keeps no host from those.
+A loan belongs to the check and not to its director, so the next director gets the same hosts. A check that
+must give some up keeps those that it has had longest.
+
+Loans stand in line, with each engineer's first before anyone's second. Each in turn gets the least that it
+can use, if that many are left. So the head of the line always runs, and nothing that comes later can keep a
+check from getting there. Checks that have filled their shards need all that they can get, so the other hosts
+go to them, one after the other. A proof that nobody waits for is `spare`, and stands last.
 """
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from rbfoundry.coordinator.seat import Seat
@@ -27,7 +31,7 @@ class Loans:
     def __init__(self, seats: dict[str, Seat]) -> None:
         self._seats = seats
         self._loans: dict[str, _Loan] = {}
-        """By subject, oldest first. A loan that becomes firm counts as new."""
+        """By subject, oldest first. A loan counts as new when its check first fills its shards."""
         self._counted_at: dict[int, float] = {}
         """For each number of workers, when there last were as many."""
         self._searching_since, self._dealt_at = math.inf, -math.inf
@@ -47,13 +51,20 @@ class Loans:
         counted = self._counted_at | {workers or self.most_workers: now}
         self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
-        self._loans = {name: loan for name, loan in self._loans.items() if now - loan.asked_at <= timing.LOAN}
+        self._end(lambda loan: now - loan.asked_at > timing.LOAN)
         for seat in self._seats.values():
             if seat.lent_to not in self._loans:
                 seat.lent_to = None
 
     def end(self, job: str) -> None:
-        self._loans = {name: loan for name, loan in self._loans.items() if loan.ask.job != job}
+        self._end(lambda loan: loan.ask.job == job)
+
+    def _end(self, is_over: Callable[[_Loan], bool]) -> None:
+        """An engineer whose first loan ends has had a turn, and their others go to the back."""
+        firsts = {loan.engineer: loan for loan in reversed(self._loans.values()) if not loan.spare}
+        served = {engineer for engineer, loan in firsts.items() if is_over(loan)}
+        left = ((name, loan) for name, loan in self._loans.items() if not is_over(loan))
+        self._loans = dict(sorted(left, key=lambda item: item[1].engineer in served))
 
     def lend(
         self, ask: BorrowHosts, engineer: str, usable: Sequence[Seat], now: float, spare: bool
@@ -61,7 +72,7 @@ class Loans:
         """The addresses of its hosts, which may be none yet."""
         if not ask.most:
             return [seat.address for seat in usable if seat.shard == ask.subject]
-        if (earlier := self._loans.get(ask.subject)) and ask.firm and not earlier.ask.firm:
+        if (earlier := self._loans.get(ask.subject)) and ask.least and not earlier.ask.least:
             del self._loans[ask.subject]
         self._loans[ask.subject] = _Loan(ask, engineer, now, spare)
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
@@ -70,6 +81,9 @@ class Loans:
 
     def _deal_again(self, usable: Sequence[Seat], now: float) -> None:
         self._dealt_at = now
+        for seat in usable:  # A new coordinator hears of loans in any order. Those under way had their turn.
+            if seat.brought and seat.brought in self._loans:
+                self._loans, seat.brought = {seat.brought: self._loans[seat.brought]} | self._loans, ""
         half, searched = len(usable) - len(usable) // 2, now - self._searching_since
         # A host that is taken back loses its states, so a short search only shares its processor.
         may_keep = self._shares(usable, half if searched >= timing.RECALL else len(usable))
@@ -78,30 +92,31 @@ class Loans:
             if seat.lent_to != subject:
                 seat.lent_to, seat.lent_at = subject, now
 
+    def _line(self, spare: bool) -> dict[str, BorrowHosts]:
+        ahead: Counter[str] = Counter()
+        ranks = {}
+        for name, loan in self._loans.items():
+            if loan.spare == spare:
+                ranks[name] = ahead[loan.engineer]
+                ahead[loan.engineer] += 1
+        return {name: self._loans[name].ask for name in sorted(ranks, key=ranks.__getitem__)}
+
     def _shares(self, usable: Sequence[Seat], allowed: int) -> Counter[str]:
-        """Plain loans get one host each, firm ones in turn all they ask, and then all share the `allowed`."""
+        """After the line is served, the loans that have not filled their shards share the `allowed`."""
         shares: Counter[str] = Counter()
-        totals: Counter[str] = Counter()
-
-        def deal(hosts: int, wanted: dict[str, int]) -> None:
-            """Each goes to the engineer with the fewest, and to the smallest and oldest of their loans."""
-            for _ in range(hosts - shares.total()):
-                hungry = (name for name, most in wanted.items() if shares[name] < most)
-                name = min(hungry, key=lambda n: (totals[self._loans[n].engineer], shares[n]), default=None)
-                if name is None:
-                    return
-                shares[name] += 1
-                totals[self._loans[name].engineer] += 1
-
-        begun = {seat.shard for seat in usable}  # A new coordinator hears of them in any order.
-        loans = sorted(self._loans.items(), key=lambda item: item[0] not in begun)
+        begun = {seat.shard for seat in usable}
         for spare in False, True:
-            asks = {name: loan.ask for name, loan in loans if loan.spare == spare}
-            deal(len(usable), {name: 1 for name, ask in asks.items() if not ask.firm})
-            for name, ask in asks.items():
-                if ask.firm:
-                    deal(len(usable), {name: ask.most})
-        deal(allowed, {name: loan.ask.most for name, loan in self._loans.items()})
+            shares += _serve(self._line(spare), len(usable) - shares.total(), begun)
+        totals: Counter[str] = Counter()
+        for name, hosts in shares.items():
+            totals[self._loans[name].engineer] += hosts
+        plain = {name: loan for name, loan in self._loans.items() if not loan.ask.least}
+        for _ in range(allowed - shares.total()):
+            if not (hungry := [name for name, loan in plain.items() if shares[name] < loan.ask.most]):
+                break
+            name = min(hungry, key=lambda name: (totals[plain[name].engineer], shares[name]))
+            shares[name] += 1
+            totals[plain[name].engineer] += 1
         return shares
 
     def _deal(
@@ -117,13 +132,36 @@ class Loans:
             counts[subject] += 1
             return True
 
+        def is_shunned(seat: Seat, subject: str | None) -> bool:
+            return subject in self._loans and seat.address in self._loans[subject].ask.shunned
+
         directed = {loan.ask.worker: name for name, loan in self._loans.items()}
         free = sorted(usable, key=lambda s: (s.lent_to != s.shard, s.lent_at, s.stamp.worker not in directed))
         free = [seat for seat in free if not give(seat, seat.shard, may_keep)]
-        free = [seat for seat in free if not give(seat, seat.lent_to, may_keep)]
+        free = [s for s in free if is_shunned(s, s.lent_to) or not give(s, s.lent_to, may_keep)]
         free = [s for s in free if s.shard or not give(s, directed.get(s.stamp.worker), may_take)]
-        free.sort(key=lambda seat: (bool(seat.shard), bool(seat.jobs), seat.stamp.worker), reverse=True)
+        free.sort(key=lambda seat: (bool(seat.shard), bool(seat.jobs), seat.stamp.worker))
         for name in self._loans:
-            while free and give(free[-1], name, may_take):
-                free.pop()
+            choice = sorted(free, key=partial(is_shunned, subject=name))
+            free = [seat for seat in choice if not give(seat, name, may_take)]
         return dealt + [(seat, None) for seat in free]
+
+
+def _serve(line: dict[str, BorrowHosts], hosts: int, begun: Collection[str]) -> Counter[str]:
+    """Each gets its least. A check that has `begun` goes on even if workers have left since."""
+    shares: Counter[str] = Counter()
+    left, wanted = hosts, 0
+    for name, ask in line.items():
+        least = min(ask.least, hosts) if name in begun else ask.least
+        if not ask.least:
+            shares[name] = min(1, left)
+        elif least <= left - wanted:
+            shares[name] = least
+            wanted += ask.most - least
+        left -= shares[name]
+    for name, ask in line.items():
+        if ask.least and (shares[name] or name in begun):
+            more = min(ask.most - shares[name], left)
+            shares[name] += more
+            left -= more
+    return shares

@@ -4,9 +4,11 @@ A job is counted on only while a copy of it advances. Otherwise another worker g
 stays, since it may hold hours of work that only wait for the ledger, and the later ones give way to the next.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import count
+from operator import attrgetter
 
 from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, is_background
 from rbfoundry.coordinator.backlog import Backlog, Turn
@@ -17,6 +19,8 @@ from rbfoundry.net.messages import JobOrder, JobReport
 
 MOST_JOBS = 4
 """On one worker. One that a request waits for may exceed that twofold if it is its engineer's only one."""
+OTHER_PLACES = MOST_JOBS - 1
+"""On one worker, for checks, audits and the like, however many jobs requests wait for there."""
 SLOW_JOB_SECONDS = 2.0
 """An awaited job has its worker to itself for this long. The next may then go beside it."""
 APART_SECONDS = 30.0
@@ -28,6 +32,7 @@ class Placing:
         self.retries = Retries()
         self._seats, self._backlog, self._numbers = seats, backlog, count(first_number)
         self._stranded: dict[str, str] = {}
+        self._put_off_at = -math.inf
 
     def hand_back(self, seat: Seat, job_id: str, report: JobReport, now: float) -> None:
         self.retries.note(job_id, seat.stamp.worker, seat.machine, now, report.setback, report.why)
@@ -54,14 +59,20 @@ class Placing:
         }
         return {job: why for job, why in self.retries.troubles(now) if job not in lasting} | self._stranded
 
-    def has_brief_job(self, now: float) -> bool:
-        """Whether a job that a request waits for is on its first try, and may still end in a moment."""
-        return any(
+    def puts_search_off(self, now: float) -> bool:
+        """Whether a job that a request waits for is on its first try, and may still end in a moment.
+
+        A stream of such jobs puts it off for only half of the time.
+        """
+        is_brief = any(
             job_id in self._backlog.owners and not self.retries.has_failed(job_id)
             for seat in self._seats.values()
             if now < seat.job_at + SLOW_JOB_SECONDS
             for job_id in seat.jobs
         )
+        if is_brief and now >= self._put_off_at + 2 * SLOW_JOB_SECONDS:
+            self._put_off_at = now
+        return is_brief and now < self._put_off_at + SLOW_JOB_SECONDS
 
     def running(self, usable: list[Seat], searching: bool, saving: bool, now: float) -> dict[str, AnyJob]:
         """Take away the jobs that should stop, and return those that can be counted on.
@@ -130,26 +141,46 @@ class Placing:
             key=lambda seat: (len(seat.jobs), seat.lent_to is not None, seat.search is not None, -seat.since)
         )
 
+        self._place_awaited(ready, usable, running, now)
+        self._place_others(ready, usable, running, searching, calm, now)
+
+    def _place_awaited(
+        self, ready: list[Seat], usable: list[Seat], running: dict[str, AnyJob], now: float
+    ) -> None:
         def is_free(seat: Seat) -> bool:
             """A check may last for hours, so an awaited job goes beside it."""
             return now >= seat.job_at + SLOW_JOB_SECONDS or not any(o.awaited for o in seat.jobs.values())
 
-        def with_fewer(jobs: int, seats: Collection[Seat]) -> dict[str, str]:
-            return {seat.stamp.worker: seat.machine for seat in seats if len(seat.jobs) < jobs}
-
-        free = list(filter(is_free, ready))
-        roomy, crammed = with_fewer(MOST_JOBS, free), with_fewer(2 * MOST_JOBS, free)
+        free = [(seat, len(seat.computing)) for seat in ready if is_free(seat)]
+        roomy = _machines(seat for seat, jobs in free if jobs < MOST_JOBS)
+        crammed = _machines(seat for seat, jobs in free if jobs < 2 * MOST_JOBS)
         for turn in self._backlog.awaited(running, len(usable)) if crammed else ():
             if seat := self._hand_out(turn, crammed if turn.first else roomy, usable, now):
                 seat.job_at, running[turn.job.id] = now, turn.job
                 roomy.pop(seat.stamp.worker, None)
                 del crammed[seat.stamp.worker]
 
-        # The first job of an engineer, or of its kind, does not wait for others that may last for hours.
+    def _place_others(
+        self,
+        ready: list[Seat],
+        usable: list[Seat],
+        running: dict[str, AnyJob],
+        searching: bool,
+        calm: bool,
+        now: float,
+    ) -> None:
+        """The first job of a lane goes beside whatever a worker holds. Only the others need an idle one."""
         owners = self._backlog.owners.keys()
-        busy = sorted((s for s in ready if s.jobs.keys() - owners), key=lambda seat: seat.directs)
-        idle, shared = with_fewer(1, ready), with_fewer(MOST_JOBS - 1, busy)
-        anywhere = idle | shared
+
+        def has_place(seat: Seat) -> bool:
+            """What requests wait for has places of its own, and a cell's spare jobs give way."""
+            taken = sum(not (job.id in owners or isinstance(job, CellJob)) for job in seat.computing)
+            return taken < OTHER_PLACES
+
+        busy = sorted((seat for seat in ready if seat.jobs and has_place(seat)), key=attrgetter("directs"))
+        idle = _machines(seat for seat in ready if not seat.jobs)
+        shared = _machines(seat for seat in busy if seat.jobs.keys() - owners)
+        anywhere = idle | shared | _machines(busy)
 
         def may_start(job: AnyJob) -> bool:
             return self.retries.choose(job.id, anywhere, now, bool(self._fault(job, usable))) is not None
@@ -157,9 +188,11 @@ class Placing:
         passed = []
         turns = self._backlog.others(running, len(usable), searching, calm, now, may_start)
         for turn in turns if anywhere else ():
-            places = (idle if turn.has_room else {}) | (shared if turn.first else {})
+            may_spread = turn.has_room or self.retries.has_failed(turn.job.id)
+            places = (anywhere if may_spread else shared) if turn.first else idle
             if seat := self._hand_out(turn, places, usable, now):
-                (idle if seat.stamp.worker in idle else shared).pop(seat.stamp.worker)
+                for left in idle, shared, anywhere:
+                    left.pop(seat.stamp.worker, None)
             else:
                 passed.append(turn.job)
             if not (idle or turn.first):
@@ -168,8 +201,9 @@ class Placing:
             self._backlog.give_back(job)
 
     def _fault(self, job: AnyJob, usable: list[Seat]) -> str:
-        """Live runs, audits and proofs to redo have no result that could say so, and stay queued."""
-        if not (isinstance(job, CheckJob | CellJob) and self.retries.has_failed(job.id)):
+        """Live runs, audits and whatever is redone have no result that could say so, and stay queued."""
+        may_end = not job.redone if isinstance(job, CheckJob) else isinstance(job, CellJob)
+        if not (may_end and self.retries.has_failed(job.id)):
             return ""
         return self.retries.fault(job.id, {s.stamp.worker: s.machine for s in usable if not s.trouble})
 
@@ -187,5 +221,10 @@ class Placing:
             worker = retries.choose(job.id, suitable, now, bool(fault))
         if worker is None:
             return None
+        self._backlog.started(job)
         self._seats[worker].jobs[job.id] = JobOrder(job, next(self._numbers), fault, turn.urgent)
         return self._seats[worker]
+
+
+def _machines(seats: Iterable[Seat]) -> dict[str, str]:
+    return {seat.stamp.worker: seat.machine for seat in seats}

@@ -123,6 +123,8 @@ class Scheduler:
             seat = self.seats[stamp.worker] = Seat(stamp, now, born=born)
         if seat.poll is None:
             seat.number = 0
+        if seat.brought is None:
+            seat.brought = poll.shard[0]
         was_ready = seat.is_ready(now)
         seat.poll, seat.heard, seat.answered = poll, now, math.inf
         seat.stalled_since = min(seat.stalled_since, now) if poll.stalled else math.inf
@@ -222,7 +224,7 @@ class Scheduler:
         ready = sorted((seat for seat in usable if seat.is_ready(now)), key=attrgetter("since"))
         size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
         if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
-            size = max(size, (len(ready) + (not self._placing.has_brief_job(now))) // 2)
+            size = max(size, (len(ready) + (not self._placing.puts_search_off(now))) // 2)
         has_runs = not all(map(self._placing.retries.has_failed, self.backlog.runs()))
         improving = self.searches.improve(now) if calm and not has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from rbfoundry.catalog.records import Stamp
+from rbfoundry.catalog.records import AnyJob, Stamp
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, JobReport, Orders, Poll
 
@@ -37,6 +37,8 @@ class Seat:
     lent_to: str | None = None
     """The subject of the sharded check for which it has been a host since `lent_at`."""
     lent_at: float = 0.0
+    brought: str | None = None
+    """The subject of the shard that it arrived with, until that check has asked for its hosts."""
     born: float = -math.inf
     """When its process was seen to have started again, if it was."""
 
@@ -60,6 +62,11 @@ class Seat:
     @property
     def directs(self) -> bool:
         return any(self.report(job_id).progress for job_id in self.jobs)
+
+    @property
+    def computing(self) -> list[AnyJob]:
+        """Its jobs but for those on shards, which may last for days and cost their director little."""
+        return [order.job for job_id, order in self.jobs.items() if not self.report(job_id).progress]
 
     @property
     def trouble(self) -> str:

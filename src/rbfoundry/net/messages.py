@@ -164,14 +164,16 @@ class BorrowHosts(Message, frozen=True):
     """Reserve up to `most` workers as shard hosts, for as long as it keeps asking.
 
     `subject` names the state space, which is part of `job`. With `most` at 0 it reserves none, and asks only
-    who holds its shards. A `firm` loan is for a check that has run out of memory on fewer.
+    who holds its shards. A check that has filled its shards names the `least` that are of any use to it.
+    The `shunned` hosts have not stayed in it, and are lent only if no other is free.
     """
 
     worker: str
     most: int
     job: str = ""
     subject: str = ""
-    firm: bool = False
+    least: int = 0
+    shunned: tuple[str, ...] = ()
 
 
 class CountHosts(Message, frozen=True):

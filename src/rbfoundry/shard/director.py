@@ -106,9 +106,9 @@ class Director:
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
         self._watches: dict[int, _Watch] = {}
+        self._founders: set[int] = set()
         self._fenced: set[int] = set()
         self._lost: set[int] = set()
-        self._latest_known = identity
         self._polls = 0
         self._is_deserted = False
         self._begin_by = timing.gather
@@ -120,13 +120,15 @@ class Director:
         if self.ending is not None or message.check != self._check:
             return
         match message:
-            case Offer(plan=Plan(epoch=epoch)) if self.plan and epoch.director > self._latest_known:
+            case Offer(plan=Plan(epoch=epoch)) if self.plan and epoch.outranks(self._epoch):
                 self._meet_rival(epoch)
             case Offer():
                 self._offers[message.address] = message
                 self._heard_at = self._clock
             case Refusal():
                 self._refusals[message.address] = message
+            case Gone() if message.life in self._watches and message.ended_by.outranks(self._epoch):
+                self._meet_rival(message.ended_by)
             case Gone() if message.life in self._watches:
                 self._lost.add(message.life)
             case Report() if message.life in self._watches:
@@ -170,6 +172,7 @@ class Director:
     def progress(self) -> Progress:
         members = self.plan.members if self.plan else ()
         reports = {m.address: report for m in members if (report := self._watches[m.life].report)}
+        settled = self._founders & self.plan.settled_lives() if self.plan else set()
         slowest = max(reports, key=lambda at: reports[at].frontier + reports[at].owed, default=None)
         return Progress(
             states=sum(report.stored for report in reports.values()),
@@ -177,6 +180,7 @@ class Director:
             regenerating=sum(report.owed for report in reports.values()),
             shards=len(members),
             fenced=len(self._fenced),
+            stayed=tuple(member.address for member in members if member.life in settled),
             slowest=slowest,
             slowest_frontier=reports[slowest].frontier if slowest else 0,
         )
@@ -208,13 +212,13 @@ class Director:
                 reason = next(iter(unfit.values()), "none is running")
                 self.ending = Stopped(Reason.LOST, f"no worker can hold a shard: {reason}")
             return []
-        self._latest_known = max([self._latest_known, *(plan.epoch.director for plan in plans)])
         self.plan = max(plans, key=lambda plan: plan.epoch, default=None)
         self._epoch = Epoch(
             max(self._epoch.term, self.plan.epoch.term if self.plan else 0) + 1, self._epoch.director
         )
         members = list(self.plan.members) if self.plan else []
         newcomers, outcasts = self._sort_offers(members)
+        self._founders = {member.life for member in members or newcomers}
         return self._announce(members + newcomers, outcasts)
 
     def _replan(self) -> Outgoing:
@@ -379,11 +383,14 @@ class Director:
             self._look_for_the_end(report)
 
     def _meet_rival(self, epoch: Epoch) -> None:
-        """Of two living directors the one appointed later stays, even if the other began its term last."""
+        """Of two living directors the one appointed later stays, even if the other began its term last.
+
+        The outranked one learns of it from a shard's report, from an offer, or from the host of a lost shard.
+        """
         if epoch.director > self._epoch.director:
             self.ending = Stopped(Reason.CANCELLED, "another director has taken this check over")
             return
-        self.plan, self._audit = None, None
+        self.plan, self._audit, self._epoch = None, None, Epoch(epoch.term, self._epoch.director)
         self._watches.clear()
         self._offers.clear()
         self._lost.clear()

@@ -23,6 +23,7 @@ from rbfoundry.shard.messages import (
     Timing,
     ToHost,
 )
+from rbfoundry.shard.plan import Epoch
 from rbfoundry.shard.relay import ARRIVED, Relay
 from rbfoundry.shard.shard import Shard
 
@@ -42,6 +43,8 @@ class Host:
         self._relay = Relay()
         self._job: Job | None = None
         self._subject = ""
+        self._ended: dict[int, Epoch] = {}
+        """The life of the last shard that a director has ended, with that director's epoch."""
 
     @property
     def subject(self) -> str:
@@ -68,12 +71,13 @@ class Host:
             return [(message.reply_to, self._answer(message, now))]
         if isinstance(message, End):
             if shard and not shard.epoch.outranks(message.epoch):
-                self.shard = None
+                self.shard, self._ended = None, {shard.life: message.epoch}
             return []
         if shard is None or shard.life != message.life:
-            return (
-                [(message.reply_to, Gone(message.check, message.life))] if isinstance(message, Poll) else []
-            )
+            if not isinstance(message, Poll):
+                return []
+            ended_by = self._ended.get(message.life, Epoch())
+            return [(message.reply_to, Gone(message.check, message.life, ended_by))]
         match message:
             case Batch():
                 return shard.take(message, now)
@@ -83,7 +87,7 @@ class Host:
             case Assign(plan=plan) if plan.epoch > shard.epoch:
                 if shard.can_follow(plan):
                     return shard.follow(plan, now)
-                self.shard = None
+                self.shard, self._ended = None, {shard.life: plan.epoch}
         return []
 
     def turn(self, now: float) -> Outgoing:

@@ -131,9 +131,10 @@ class Report(_Message, frozen=True):
 
 
 class Gone(_Message, frozen=True):
-    """The worker no longer holds the shard `life`."""
+    """The worker no longer holds the shard `life`. If a director ended it, `ended_by` is that one's epoch."""
 
     life: int
+    ended_by: Epoch = Epoch()
 
 
 class End(_Message, frozen=True):

@@ -74,6 +74,13 @@ class Plan(msgspec.Struct, frozen=True):
         """The life that owns each range."""
         return [self.members[owner].life for owner in self.owners]
 
+    def settled_lives(self) -> set[int]:
+        """Those that own a range which has changed hands least."""
+        least = min(self.tenures)
+        return {
+            life for life, tenure in zip(self.owner_lives(), self.tenures, strict=True) if tenure == least
+        }
+
     def ranges_of(self, life: int) -> list[int]:
         return [index for index, owner in enumerate(self.owner_lives()) if owner == life]
 

@@ -13,6 +13,8 @@ class Progress:
     regenerating: int = 0
     shards: int = 0
     fenced: int = 0
+    stayed: tuple[str, ...] = ()
+    """The hosts that have held their share from the start. A lost one's ranges stay with the others."""
     slowest: str | None = None
     """The address of the shard with the most work waiting."""
     slowest_frontier: int = 0
@@ -26,7 +28,7 @@ class Progress:
         return replace(self, seconds=seconds, rate=gained / max(seconds - earlier.seconds, 1e-3))
 
     def to_json(self) -> dict[str, Any]:
-        return asdict(self)
+        return {name: value for name, value in asdict(self).items() if name != "stayed"}
 
     def __str__(self) -> str:
         parts = [f"{self.states:,} states", f"frontier {self.frontier:,}", f"{self.rate:,.0f}/s"]

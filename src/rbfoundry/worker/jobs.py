@@ -127,8 +127,12 @@ async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
     """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
     evidence = [await prover.evidence(job.source, model, b"", recheck_seconds=None) for model in job.models]
     if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
-        raise Unable(f"it was not decided: {(open_piece.recheck or open_piece.verdict.result()).detail}")
+        raise Unable(f"it was not decided: {_why_open(open_piece)}")
     await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
+
+
+def _why_open(evidence: Evidence) -> str | None:
+    return (evidence.recheck or evidence.verdict.result()).detail
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:
@@ -185,8 +189,8 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
     limits = reduce, question.max_states, question.shards
     seconds = None if job.redone else RECHECK_SECONDS
     evidence = await prover.evidence(source, model, None, *limits, recheck_seconds=seconds)
-    if job.redone and (verdict := evidence.verdict.result()).reason is Reason.MEMORY_LIMIT:
-        raise Unable(f"it was decided once, but needs more workers than it now had: {verdict.detail}")
+    if job.redone and not is_decided(evidence) and evidence.verdict.result().reason is not Reason.STATE_LIMIT:
+        raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
     await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
 

@@ -12,8 +12,6 @@ from dataclasses import replace
 from functools import cache
 from typing import Any, NoReturn
 
-from msgspec import structs
-
 from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
 from rbfoundry.check.local import NO_MEMORY
@@ -25,13 +23,12 @@ from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CoordinatorClient
-from rbfoundry.net.messages import BorrowHosts, CountHosts
-from rbfoundry.net.transport import Unreachable
+from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.recheck import build_id, recheck
-from rbfoundry.shard.director import MAX_SHARDS
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
+from rbfoundry.worker.borrowing import Loan
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable, lift_cpu_limit
 from rbfoundry.worker.shards.host import PROGRESS_SECONDS, ShardHost
 
@@ -43,10 +40,9 @@ RECHECK_SECONDS = 600.0
 """Of CPU time."""
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
-LEAST_FILLS = 4
-"""Hosts that are lent but do not stay are given up after this many fills, if `timing.AWAY` has passed too."""
-WORTH_A_TRY = 0.9
-"""With this share of the cluster, a check that has twice filled fewer hosts does not wait for the rest."""
+QUICK_FILLS, LEAST_FILLS = 2, 4
+"""While hosts that are lent do not stay, a check rests after more fills in a row than the first. It gives
+those hosts up after the second, if `timing.AWAY` has passed too."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -114,12 +110,43 @@ def evidence_of(
     return Evidence(record_of(form.text, verdict, note), None)
 
 
-async def _rest(seconds: float, delay: str) -> None:
-    """It counts as computing, as it does for a check that gets no host at all."""
-    pace.current().progress, until = {"delay": delay}, time.monotonic() + seconds
-    while (step := min(until - time.monotonic(), timing.ASK_AGAIN)) > 0:
-        await asyncio.sleep(step)
-        pace.current().advance(step)
+class _Fills:
+    """The tries of one check that ended with a full shard.
+
+    That says something of the protocol only if the check had all the hosts that it can have.
+    """
+
+    def __init__(self, loan: Loan) -> None:
+        self._loan, self._count, self._pause = loan, 0, RETRY_SECONDS
+        self._short_at: list[float] = []
+        """The ends of the latest tries in a row in which a host did not stay, though it was lent."""
+
+    async def judge(self, verdict: Verdict, last: Progress) -> Verdict | None:
+        """The check's result, or None once it has the hosts for another try."""
+        loan, stayed = self._loan, last.stayed if last.shards else self._loan.kept
+        self._count += 1
+        if missing := set(loan.kept) - set(stayed):
+            self._short_at.append(time.monotonic())
+            loan.shun(missing | (set(loan.ask.shunned) - set(stayed)))
+        else:
+            self._short_at.clear()
+        if len(self._short_at) > QUICK_FILLS and (why := await self._give_up_or_rest(len(stayed))):
+            return replace(verdict, detail=f"{verdict.detail}, and {why}")
+        return verdict if await loan.borrow_more(len(stayed), hopeful=self._count == 1) is None else None
+
+    async def _give_up_or_rest(self, stayed: int) -> str | None:
+        """Why it gives up the hosts that do not stay, if it does."""
+        workers, shunned = await self._loan.count_workers(), len(self._loan.ask.shunned)
+        short = f"only {stayed} of {stayed + shunned} workers stay in it"
+        why = f"it fills its shards, and {short}: can they reach each other?"
+        if 2 * shunned > workers:  # This worker may be the one that is cut off.
+            raise Unable(why)
+        first, last = self._short_at[QUICK_FILLS], self._short_at[-1]
+        if stayed + shunned >= workers and len(self._short_at) >= LEAST_FILLS and last >= first + timing.AWAY:
+            return short
+        await self._loan.rest(self._pause, why)
+        self._pause = min(2 * self._pause, LONGEST_RETRY_SECONDS)
+        return None
 
 
 class Prover:
@@ -175,10 +202,10 @@ class Prover:
             return evidence_of(source, verdict, note, recheck_seconds)
 
         @cache
-        def loan() -> BorrowHosts:
+        def loan() -> Loan:
             job = pace.current().job
             subject = draft_job(parse(source, model), model, reduce, job).subject
-            return BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject)
+            return Loan(self._coordinator, BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject))
 
         if shards is None:
             here = self.offload.in_child("check", locally, Evidence, nice, None if local else LOCAL_SECONDS)
@@ -195,15 +222,13 @@ class Prover:
             "recheck", lambda: evidence_of(source, verdict, note, recheck_seconds), Evidence
         )
 
-    async def _unless_on_shards(
-        self, here: Awaitable[Evidence], loan: Callable[[], BorrowHosts]
-    ) -> Evidence | None:
+    async def _unless_on_shards(self, here: Awaitable[Evidence], loan: Callable[[], Loan]) -> Evidence | None:
         """None if its time is up, or an earlier try has moved it to shards, which would not wait for this."""
         checking = asyncio.ensure_future(here)
 
         async def await_shards() -> None:
             await asyncio.sleep(timing.RENEW_LOAN)
-            while not await self._ask(structs.replace(loan(), most=0)):
+            while not await loan().has_shards():
                 await asyncio.sleep(timing.RENEW_LOAN)
 
         seeking = asyncio.create_task(await_shards())
@@ -218,94 +243,43 @@ class Prover:
             seeking.cancel()
 
     async def _on_shards(
-        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: BorrowHosts
+        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: Loan
     ) -> Verdict:
-        its_pace, strengths = pace.current(), set[int]()
-        hosts = await self._borrow(loan)
-
-        def note(progress: Progress) -> None:
-            its_pace.advance(PROGRESS_SECONDS * (progress.states > its_pace.progress.get("states", 0)))
-            its_pace.progress = progress.to_json()
-            if progress.shards:  # A lost shard's ranges stay with the others, even if its worker comes back.
-                strengths.add(max(progress.shards - progress.fenced, 1))
-
-        async def renew() -> None:
+        fills, pause = _Fills(loan), RETRY_SECONDS
+        await loan.borrow()
+        with loan.renewed():
             while True:
-                await asyncio.sleep(timing.RENEW_LOAN)
-                with contextlib.suppress(Unreachable):
-                    if loan.most:
-                        hosts[:] = await self._coordinator.call(loan, list[str], 2.0)
-
-        renewing = asyncio.create_task(renew())
-        try:
-            filled_at: list[float] = []
-            pause, lent = RETRY_SECONDS, len(hosts)
-            while True:
-                verdict = await self._host.check(
-                    lambda: list(hosts),
-                    protocol,
-                    model,
-                    reduce=reduce,
-                    max_states=max_states,
-                    progress=note,
-                    owner=loan.job,
-                    apart=self.offload.in_child,
-                )
-                if verdict.reason is Reason.MEMORY_LIMIT:
-                    # That says something of the protocol only if it had all the hosts that it can have.
-                    filled_at.append(time.monotonic())
-                    had = min(strengths, default=lent)
-                    if len(filled_at) > 2 and had < min(lent, len(hosts)):
-                        short = f"only {had} of {len(hosts)} workers stay in it"
-                        if len(filled_at) >= LEAST_FILLS and filled_at[-1] >= filled_at[2] + timing.AWAY:
-                            return replace(verdict, detail=f"{verdict.detail}, and {short}")
-                        wanted, loan = loan, structs.replace(loan, most=0)  # Others may have their turns.
-                        await _rest(pause, f"it fills its shards, and {short}: can they reach each other?")
-                        loan, pause = wanted, min(2 * pause, LONGEST_RETRY_SECONDS)
-                    loan = structs.replace(loan, firm=True)
-                    if not (more := await self._borrow_more(loan, had, hopeful=len(filled_at) == 1)):
-                        return verdict
-                    hosts[:] = more
-                    lent = len(more)
-                    strengths.clear()
-                elif verdict.reason is Reason.CANCELLED:
+                verdict, last = await self._direct(protocol, model, reduce, max_states, loan)
+                if verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
                     # no longer holds the job is told so meanwhile, or hears no coordinator and waits.
                     await asyncio.sleep(pause)
-                    hosts[:] = await self._borrow(loan)
+                    await loan.borrow()
                     pause = min(2 * pause, LONGEST_RETRY_SECONDS)
-                else:
+                elif verdict.reason is not Reason.MEMORY_LIMIT:
                     return verdict
-        finally:
-            renewing.cancel()
-            its_pace.progress = {}
+                elif result := await fills.judge(verdict, last):
+                    return result
 
-    async def _borrow(self, loan: BorrowHosts) -> list[str]:
-        """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
-        while not (hosts := await self._ask(loan)):
-            pace.current().progress = {"delay": "it waits for a worker that holds no other check's shard"}
-            await asyncio.sleep(timing.ASK_AGAIN)
-        pace.current().progress = {}
-        return hosts
+    async def _direct(
+        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: Loan
+    ) -> tuple[Verdict, Progress]:
+        """One try on the hosts that are lent, and how it stood at its end."""
+        its_pace, last = pace.current(), Progress()
 
-    async def _borrow_more(self, loan: BorrowHosts, had: int, hopeful: bool) -> list[str]:
-        """Waits for more hosts than it `had`, and unless `hopeful` for nearly all. None if it had all."""
-        delay = "it waits for the coordinator"
-        while True:
-            with contextlib.suppress(Unreachable):
-                most = min(await self._coordinator.call(CountHosts(), int, 2.0), loan.most, MAX_SHARDS)
-                if had >= most > 0:
-                    return []
-                hosts = await self._ask(loan)
-                if len(hosts) > had and (hopeful or len(hosts) >= WORTH_A_TRY * most > 0):
-                    pace.current().progress = {}
-                    return hosts
-                delay = f"it needs {most} workers, and some are away or in other checks"
-            await _rest(timing.ASK_AGAIN, delay)
+        def note(progress: Progress) -> None:
+            nonlocal last
+            its_pace.advance(PROGRESS_SECONDS * (progress.states > last.states))
+            its_pace.progress, last = progress.to_json(), progress
 
-    async def _ask(self, loan: BorrowHosts) -> list[str]:
-        try:
-            hosts: list[str] = await self._coordinator.call(loan, list[str], 2.0)
-        except Unreachable:
-            return []
-        return hosts
+        verdict = await self._host.check(
+            lambda: loan.hosts,
+            protocol,
+            model,
+            reduce=reduce,
+            max_states=max_states,
+            progress=note,
+            owner=loan.ask.job,
+            apart=self.offload.in_child,
+        )
+        return verdict, last

@@ -1,0 +1,110 @@
+"""A director's side of a loan: asking the coordinator for the hosts of a sharded check, and keeping them."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Collection, Iterator
+
+from msgspec.structs import replace
+
+from rbfoundry.net import timing
+from rbfoundry.net.clients import CoordinatorClient
+from rbfoundry.net.messages import BorrowHosts, CountHosts
+from rbfoundry.net.transport import Unreachable
+from rbfoundry.shard.director import MAX_SHARDS
+from rbfoundry.worker import pace
+
+WORTH_A_TRY = 0.9
+"""With this share of the cluster, a check that has twice filled fewer hosts does not wait for the rest."""
+CALL_SECONDS = 2.0
+
+
+class Loan:
+    """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
+
+    def __init__(self, coordinator: CoordinatorClient, ask: BorrowHosts) -> None:
+        self.ask, self._coordinator = ask, coordinator
+        self.hosts: list[str] = []
+        self.kept: list[str] = []
+        """Those that have been lent to it all through the present try."""
+        self._is_resting = False
+
+    async def has_shards(self) -> bool:
+        """Whether any worker holds one already. That borrows nothing."""
+        return bool(await self._call(replace(self.ask, most=0)))
+
+    @contextlib.contextmanager
+    def renewed(self) -> Iterator[None]:
+        renewing = asyncio.create_task(self._renew())
+        try:
+            yield
+        finally:
+            renewing.cancel()
+            pace.current().progress = {}
+
+    async def borrow(self) -> None:
+        while not (hosts := await self._call(self.ask)):
+            pace.current().progress = {"delay": "it waits for a worker that holds no other check's shard"}
+            await asyncio.sleep(timing.ASK_AGAIN)
+        self._begin_with(hosts)
+
+    async def borrow_more(self, had: int, hopeful: bool) -> list[str] | None:
+        """Waits for more hosts than it has kept, and unless `hopeful` for nearly all.
+
+        None if those that it `had` the use of were all that it can have.
+        """
+        tried = max(had, len(self.kept))
+        while had < (most := min(await self.count_workers(), self.ask.most)):
+            least = max(min(tried + 1, most), 0 if hopeful else math.ceil(WORTH_A_TRY * most))
+            self.ask = replace(self.ask, least=least)
+            if len(hosts := await self._call(self.ask) or []) >= least:
+                self._begin_with(hosts)
+                return hosts
+            await _wait(timing.ASK_AGAIN, f"it needs {least} workers, and some are away or in other checks")
+        return None
+
+    async def count_workers(self) -> int:
+        """Those that a check could use, with any that have left only lately."""
+        while True:
+            with contextlib.suppress(Unreachable):
+                workers: int = await self._coordinator.call(CountHosts(), int, CALL_SECONDS)
+                if workers:
+                    return min(workers, MAX_SHARDS)
+            await _wait(timing.ASK_AGAIN, "it waits for the coordinator")
+
+    def shun(self, hosts: Collection[str]) -> None:
+        self.ask = replace(self.ask, shunned=tuple(sorted(hosts)))
+
+    async def rest(self, seconds: float, delay: str) -> None:
+        """Let the loan lapse, so that others may have their turns."""
+        self._is_resting = True
+        await _wait(seconds, delay)
+        self._is_resting = False
+
+    def _begin_with(self, hosts: list[str]) -> None:
+        self.hosts = self.kept = hosts
+        pace.current().progress = {}
+
+    async def _renew(self) -> None:
+        while True:
+            await asyncio.sleep(timing.RENEW_LOAN)
+            if not self._is_resting and (hosts := await self._call(self.ask)) is not None:
+                self.hosts, lent = hosts, set(hosts)
+                self.kept = [host for host in self.kept if host in lent]
+
+    async def _call(self, ask: BorrowHosts) -> list[str] | None:
+        """None if no coordinator answers."""
+        try:
+            hosts: list[str] = await self._coordinator.call(ask, list[str], CALL_SECONDS)
+        except Unreachable:
+            return None
+        return hosts
+
+
+async def _wait(seconds: float, delay: str) -> None:
+    """It counts as computing, as it does for a check that gets no host at all."""
+    pace.current().progress, until = {"delay": delay}, time.monotonic() + seconds
+    while (step := min(until - time.monotonic(), timing.ASK_AGAIN)) > 0:
+        await asyncio.sleep(step)
+        pace.current().advance(step)
