@@ -14,6 +14,7 @@ from msgspec import structs
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine import outbox, receipts, signatures, streams, summaries, wire
+from rbfoundry.controller.machine.by_time import ByTime
 from rbfoundry.controller.machine.catchup import CatchUp
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
@@ -317,7 +318,8 @@ def never_skips(patch):
 
     @_wrap(patch, CatchUp, "on_report")
     def _(original, catch_up, peer, report):
-        catch_up._skipping._spent.pop(peer, None)
+        catch_up._skipping._spent.pop((peer, True), None)
+        catch_up._skipping._spent.pop((peer, False), None)
         original(catch_up, peer, report)
 
 
@@ -341,7 +343,7 @@ def pruned_values_have_no_witness(patch):
 @breaks("in order", FRAIL, SHORT, _through("two_absences"))
 def skip_breaks_order(patch):
     """A skip passes the value that says which streams come first."""
-    patch.setattr(Order, "_older", lambda *_: None)
+    patch.setattr(ByTime, "older", lambda *_: None)
 
 
 @breaks("accepted everywhere", CRASH, SHORT, steps=("absence", "stop_reading"))

@@ -73,3 +73,18 @@ def test_one_that_serves_less_than_the_origin_sends_does_not_keep_the_member_beh
     assert world.until(lambda: misses(world["c"]), 120, step=1)
     world.run(5)
     assert numbers(world["c"])[-1] > numbers(world["b"])[-1] - 20
+
+
+def test_the_time_for_which_it_was_away_does_not_count_once_it_is_back():
+    world = lagging(50, 2000)
+    world.partition(["cd"])
+    world["c"].start()
+    assert world.until(lambda: world["c"].machine.catch_up.busy)
+    world.run(2.4)
+    world.partition([])
+    assert world.until(lambda: world["c"].machine.peers["d"].listed, step=0.001)
+    distance(world, "d", 1.5)
+    world.run(5)
+    del world.delay
+    assert world.until(has(world["c"], 49))
+    assert numbers(world["c"]) == list(range(50))

@@ -6,7 +6,8 @@ member is *blind*, and whatever its disk lacks is `replayed` until one of these 
 
 - It comes at or after a value that greets a life which began since. That life's name was random.
 - Its slot is beyond all that any peer had told the earlier lives about. Every peer must say so, from memory.
-- It is a repeat, which its origin accepted after it had answered a life that began since.
+- It is a repeat, which its origin accepted after it had answered a life that began since. That is only the
+  origin's word, so where it may lie, the stream must have greeted such a life too.
 
 A liar may send an old id again in another stream, as if it were new. So none counts while the member
 still lacks a part of the same flow that its peers had when they answered.
@@ -121,9 +122,9 @@ class Doubt:
             return Kind.NEW
         if value.greets or (stream.id in self._trusted and not value.repeat):
             self._note_greetings(stream, value)
-        if value.repeat and _came_later(self._accepted, stream, value):
+        if value.repeat and self._came_later(self._accepted, self.greeted, stream, value):
             return Kind.NEW
-        if value.repeat and _came_later(self._trust.accepted, stream, value):
+        if value.repeat and self._came_later(self._trust.accepted, self._trusted, stream, value):
             return Kind.UNSURE
         shown, from_epoch = stream.flow if value.repeat else stream.id, self._trust.from_epoch
         covered = from_epoch is not None and stream.name.epoch >= from_epoch
@@ -143,6 +144,14 @@ class Doubt:
         if covered:
             return Kind.NEW if self._first_start else Kind.UNSURE
         return Kind.UNSURE if stream.id in self._trusted and shown in self._trusted else Kind.REPLAYED
+
+    def _came_later(
+        self, accepted: dict[str, dict[bytes, int]], greeted: set[bytes], stream: Stream, value: Value
+    ) -> bool:
+        if self._epochs.newest.config.liars and stream.id not in greeted:
+            return False
+        _, life, number = TAG.unpack(value.tag)
+        return bool(number > accepted.get(stream.name.origin, {}).get(life, number))
 
     def _note_greetings(self, stream: Stream, value: Value) -> None:
         """A repeat may be of something old, until its origin has followed a greeting with something new."""
@@ -246,11 +255,6 @@ class Doubt:
         self._blind()
         self._save()
         return True
-
-
-def _came_later(accepted: dict[str, dict[bytes, int]], stream: Stream, value: Value) -> bool:
-    _, life, number = TAG.unpack(value.tag)
-    return bool(number > accepted.get(stream.name.origin, {}).get(life, number))
 
 
 def _seal(key: bytes, body: bytes) -> bytes:

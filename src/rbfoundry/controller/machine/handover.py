@@ -355,7 +355,10 @@ class Handover:
         if stream.taken == parcel.slot < stream.overtaken:
             return False  # the slot's own value must be fetched, or be reported as missed
         # Only the parcel's own proof of a dispute counts, since the others may have nothing in the slot.
-        return bool(parcel.rival) or not self._order.awaits(stream, parcel.slot, parcel.value)
+        order, value = self._order, parcel.value
+        return bool(parcel.rival) or not (
+            order.awaits(stream, parcel.slot, value) or order.by_time.holds_parcel(stream, value)
+        )
 
     def _place(self, carrier: str, parcel: Parcel) -> bool:
         """Returns False if its slot holds another value, or may have."""

@@ -5,14 +5,12 @@ it. That is so of a value that the protocol has decided in an open epoch. Any ot
 *stable*: n - f members report it, so more correct ones hold it than there can be liars, which is what
 catching up needs. A stable instance owes nothing more to anyone, and is closed.
 
-A value says which streams come before it, but a skip passes over such values. So once the peers have pruned
-what a member lacks in some stream, it delivers that flow's streams in the order of their values' times, until
-it lags in only one.
+A value says which streams come before it. Where a skip may have passed that, `by_time` keeps the order.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
+from rbfoundry.controller.machine.by_time import ByTime
 from rbfoundry.controller.machine.deferred import Deferred
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
@@ -41,6 +39,7 @@ class Order:
     ) -> None:
         self.delivering = False  # not before the peers have answered a member that has restarted
         self.deferred = Deferred(store)
+        self.by_time = ByTime(world, epochs, streams, payloads, self.awaits)
         # For the caller to collect.
         self.decided: dict[Stream, None] = {}  # streams that wait for `advance_decided`
         self.taken: dict[Stream, None] = {}  # streams whose `taken` has risen
@@ -55,11 +54,6 @@ class Order:
             each: None for each in streams if each.own and each.epoch is None
         }  # may hold own values
         self._followers: dict[bytes, dict[Stream, None]] = {}  # by the stream that they wait for
-        # The flows that are delivered by time, and since when. A restart may have come right after a skip.
-        edges = (each for each in streams if 0 < each.floor == each.delivered)
-        skipped = (each for each in edges if not streams.digests(each, each.floor - 1, each.floor))
-        self._by_time = {each.flow: world.monotonic() for each in skipped}
-        self._held_back: dict[Stream, None] = {}  # by that rule
 
     def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
         if instance.decided is None:
@@ -106,16 +100,16 @@ class Order:
     def note_overtaken(self, stream: Stream) -> None:
         """A correct peer has pruned values that this member has not delivered, so they are stable."""
         stream.stable = max(stream.stable, stream.overtaken)
-        self._by_time.setdefault(stream.flow, self._world.monotonic())
+        self.by_time.on_overtaken(stream)
 
     def tick(self) -> None:
-        held_back, self._held_back = self._held_back, {}
-        for stream in held_back:
+        for stream in self.by_time.tick():
             self.advance(stream)
 
     def skip(self, stream: Stream, floor: int) -> None:
         """Report the values below `floor` as missed. They are stable, and all that was taken is delivered."""
-        stream.stable, self._by_time[stream.flow] = max(stream.stable, floor), self._world.monotonic()
+        stream.stable = max(stream.stable, floor)
+        self.by_time.on_skip(stream)
         self._close(stream, stream.delivered)
         self._log.miss(stream, stream.taken, floor)
         if not self._doubt.was_never_sent(stream, stream.taken):
@@ -196,22 +190,16 @@ class Order:
             self.parcels[stream] = None
             return stream.delivered
         is_open = stream.epoch is not None and stream.epoch.delivers_at_once
-        others: list[Stream] = []
-        if stream.flow in self._by_time and stream.delivered < stream.taken:
-            if self._may_follow_unvouched(stream):
-                self._held_back[stream] = None
-                return stream.delivered
-            others = self._lagging_beside(stream)
-            if not others and stream.overtaken <= stream.delivered:
-                del self._by_time[stream.flow]
+        if (others := self.by_time.rivals(stream) if stream.delivered < stream.taken else []) is None:
+            return stream.delivered
         for slot in range(stream.delivered, stream.taken):
             instance = stream.instances[slot]
             if slot >= stream.stable and not (is_open and instance.delivered is instance.decided):
                 return slot
             value = _decided(instance).value
             earlier = self._awaited(stream, slot, value) if value.after else None
-            if earlier is None and others and (earlier := self._older(stream, value, others)):
-                self._held_back[stream] = None
+            if earlier is None and others:
+                earlier = self.by_time.older(stream, value, others)
             if earlier is not None:
                 self._followers.setdefault(earlier, {})[stream] = None
                 return slot
@@ -236,67 +224,20 @@ class Order:
                 return earlier
         return None
 
-    def _may_follow_unvouched(self, stream: Stream) -> bool:
-        """Whether a few peers report more of an earlier stream, and too few deny it.
-
-        If n - f members have a value, at most f others and the liars deny it. Liars alone cause no wait.
-        """
-        epoch = self._epochs.newest
-        patience = epoch.config.limits.timing.overdue
-        if not epoch.liars or self._world.monotonic() > self._by_time[stream.flow] + patience:
-            return False
-        present, claims = epoch.present(), Counter[bytes]()
-        for peer in present:
-            for earlier, (_, count) in peer.reports.items():
-                if earlier < stream.id and flow_of(earlier) == stream.flow:
-                    known = self._streams.by_id.get(earlier)
-                    if known is None or known.delivered >= max(known.witnessed, known.taken):
-                        claims[earlier] += count > (known.taken if known else 0)
-        return any(count and len(present) - count < epoch.roster.f + epoch.liars for count in claims.values())
-
-    def _lagging_beside(self, stream: Stream) -> list[Stream]:
-        """What a value names was stable, but may seem so only once it is fetched. The rest may never come."""
-        now, since = self._world.monotonic(), self._by_time[stream.flow]
-        patience, others = self._epochs.newest.config.limits.timing.overdue, []
-        for other in self._streams.by_origin[stream.name.origin]:
-            lags = other.delivered < max(other.witnessed, other.taken)
-            if (lags and other.flow == stream.flow and other is not stream) and (
-                now < max(since, other.moved_at) + patience or self._is_sure_to_come(other)
-            ):
-                others.append(other)
-        return others
-
-    def _is_sure_to_come(self, stream: Stream) -> bool:
-        """Its next value, or a skip past it. Where n <= 2f, all who had a stable value can be gone."""
-        epoch, slot = self._epochs.open[0], stream.delivered
-        holders = sum(peer.taken(stream.id) > slot for peer in epoch.present())
-        lasts = epoch.quorum > epoch.roster.f or holders > epoch.liars or slot < stream.taken
-        return slot < stream.overtaken or (slot < stream.stable and lasts)
-
-    def _older(self, stream: Stream, value: Value, others: Iterable[Stream]) -> bytes | None:
-        """One of those whose next value may be older, and does not wait for another."""
-        for other in others:
-            if other.delivered == other.taken:
-                return other.id  # also in a later epoch, where it may repeat what has been skipped here
-            first = _decided(other.instances[other.delivered]).value
-            older = (first.time, other.id) < (value.time, stream.id)
-            if older and self._awaited(other, other.delivered, first) is None:
-                return other.id
-        return None
-
     def _deliver(self, stream: Stream, stop: int) -> None:
         if stop > stream.delivered:
             is_stale = stream.epoch is None and self._epochs.is_stale(stream.name)
             for slot in range(stream.delivered, stop):
                 candidate = _decided(stream.instances[slot])
-                if stream.name.lane == CARRY or (
-                    stream.own and self.deferred.defers(stream, candidate.value)
-                ):
+                if stream.name.lane == CARRY:
+                    self._log.take(stream, slot, candidate.raw)
+                    continue
+                if candidate.value.after:
+                    self._losses.report(stream, candidate.value)
+                kind = self._doubt.kind(stream, slot, candidate.value)  # a deferred value may hold a greeting
+                if stream.own and self.deferred.defers(stream, candidate.value):
                     self._log.take(stream, slot, candidate.raw)
                 else:
-                    if candidate.value.after:
-                        self._losses.report(stream, candidate.value)
-                    kind = self._doubt.kind(stream, slot, candidate.value)
                     self._log.deliver(stream, slot, candidate, Kind.REPLAYED if is_stale else kind)
             stream.delivered, self._streams.changed[stream], self._commits.wanted = stop, None, True
 

@@ -72,7 +72,7 @@ class _Lane:
     unplaced: deque[bytes] = field(default_factory=deque)  # ids that have no slot in that stream
     next_slot: int = 0
     last_repeat: bytes = b""  # the highest id that this life has taken from `stranded`
-    greeted: dict[str, bytes] = field(default_factory=dict)  # each member's life that the stream has named
+    greeted: dict[str, tuple[bytes, int]] = field(default_factory=dict)  # each member's life, and its slot
     told: set[tuple[bytes, int]] = field(default_factory=set)  # the notices of losses that are in the stream
     greet: bool = True  # some may be missing there
     follow: bool = True  # the next value must say what comes before it
@@ -206,6 +206,7 @@ class Origin:
 
     def tick(self, now: float) -> None:
         for lane in self._programs if self.ready else ():
+            self._forget_passed_greetings(lane)
             self.stranded.tick(lane.flow, now)
             if self.stranded.has_more(lane.flow) and all(each > lane.last_repeat for each in lane.pending):
                 self._repeat_stranded(lane, now)
@@ -338,7 +339,7 @@ class Origin:
         value, notices = pending.value, self._notices(lane)
         if pending.sent or lane.greet or lane.follow or notices:
             after = (*self._after(lane), *notices)[-MAX_AFTER:]
-            value = replace(value, repeat=pending.sent, greets=self._greets(lane), after=after)
+            value = replace(value, repeat=pending.sent, greets=self._greets(lane, slot), after=after)
         if pending.sent:
             value = replace(value, highest=self._time)
         pending.sent = True
@@ -393,12 +394,22 @@ class Origin:
         lives = {peer.name: peer.life or self._lives.get(peer.name) for peer in self._epochs.newest.peers}
         return {name: life for name, life in lives.items() if life}
 
-    def _greets(self, lane: _Lane) -> tuple[bytes, ...]:
+    def _greets(self, lane: _Lane, slot: int) -> tuple[bytes, ...]:
         lives = self._peers_lives()
         lives[self._name] = self._life
-        news = tuple(life for name, life in lives.items() if lane.greeted.get(name) != life)
-        lane.greeted, lane.greet = lives, False
-        return news
+        news = {name: life for name, life in lives.items() if lane.greeted.get(name, (b"", 0))[0] != life}
+        lane.greeted |= {name: (life, slot) for name, life in news.items()}
+        lane.greet = False
+        return tuple(news.values())
+
+    def _forget_passed_greetings(self, lane: _Lane) -> None:
+        """A member whose history begins after its greeting may have skipped it, and would doubt the rest."""
+        if (stream := lane.stream) is not None:
+            floors = {peer.name: peer.floor(stream.id) for peer in self._epochs.newest.peers}
+            for name, floor in (floors | {self._name: stream.floor}).items():
+                if name in lane.greeted and lane.greeted[name][1] < floor:
+                    del lane.greeted[name]
+                    lane.greet = True
 
     def _notices(self, lane: _Lane) -> list[tuple[bytes, int]]:
         untold = [each for each in self.stranded.notices(lane.flow) if each not in lane.told]

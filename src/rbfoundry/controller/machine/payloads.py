@@ -112,6 +112,8 @@ class Payloads:
         wanted = self._wanted.setdefault(stream, {})
         if candidate not in wanted:
             wanted[candidate] = _Fetch(stream, slot, candidate)
+        elif wanted[candidate].source is None and not candidate.unobtainable:  # it has a new witness
+            wanted[candidate].deadline = 0.0
         self.stirred[stream] = None
 
     def hold(self, stream: Stream, slot: int, candidate: Candidate, payload: bytes, source: str) -> None:

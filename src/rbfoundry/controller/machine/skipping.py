@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.hearing import Hearing
 from rbfoundry.controller.machine.log import cost
 from rbfoundry.controller.machine.payloads import USUAL_BYTES_A_SECOND, Payloads
 from rbfoundry.controller.machine.peers import Peer
@@ -27,6 +28,13 @@ _STOPS = 3  # how often a peer that may lie can cut the skips in one gap short
 _SLOW_LINK = 8  # by this factor less must arrive while a correct peer is among the holders
 _PARDONS = 6  # how often a peer gets the time that it has earned while the gaps grew, until all are closed
 _RECOVERY = 0.1  # seconds that each peer gets back for a second in which nobody is waited for
+
+_Account = tuple[Peer, bool]
+
+
+def _account(peer: Peer) -> _Account:
+    """A peer has its time once to come, and once more to serve."""
+    return peer, peer.listed and peer.outbox is not None
 
 
 @dataclass
@@ -44,10 +52,10 @@ class Skipping:
         self._timing, self._epochs, self._payloads = limits.timing, epochs, payloads
         self._slots_at_once = min(limits.slots, BLOCK)
         self._gaps: dict[Stream, _Gap] = {}  # until the member is level in that stream
-        self._spent: defaultdict[Peer, float] = defaultdict(float)  # seconds
+        self._spent: defaultdict[_Account, float] = defaultdict(float)  # seconds
         self._withheld: defaultdict[Peer, float] = defaultdict(float)  # seconds, since its last pardon
         self._pardons: Counter[Peer] = Counter()
-        self._ticked_at = self._pinged_at = 0.0
+        self._hearing, self._ticked_at = Hearing(epochs, limits.timing.ask_again / 2), 0.0
 
     def note(self, stream: Stream, now: float) -> None:
         """The stream's `overtaken` has risen past what the member has."""
@@ -68,7 +76,7 @@ class Skipping:
         is_outrun = gap.growth > 0 and not self._has_correct_holder(stream)
         gap.growth -= is_outrun
         for_bytes = self._seconds_for(stream, cost(stream.name, candidate.raw, candidate.value))
-        usual_trip = self._round_trip(stream)
+        usual_trip = self._hearing.round_trip(stream)
         for peer in self._holders(stream):
             if peer.outbox is not None:
                 trips = 1 / self._slots_at_once
@@ -80,7 +88,8 @@ class Skipping:
                     self._earn(peer, seconds)
 
     def _earn(self, peer: Peer, seconds: float) -> None:
-        self._spent[peer] = max(self._spent[peer] - seconds, 0.0)
+        for account in (peer, False), (peer, True):
+            self._spent[account] = max(self._spent[account] - seconds, 0.0)
 
     def _pardon(self, peer: Peer) -> None:
         if peer in self._withheld and self._pardons[peer] < _PARDONS:
@@ -99,17 +108,13 @@ class Skipping:
             self._withheld.clear()
             self._pardons.clear()
         if not waiting:
-            left = ((peer, spent - _RECOVERY * seconds) for peer, spent in self._spent.items())
-            self._spent = defaultdict(float, {peer: spent for peer, spent in left if spent > 0})
+            left = ((each, spent - _RECOVERY * seconds) for each, spent in self._spent.items())
+            self._spent = defaultdict(float, {each: spent for each, spent in left if spent > 0})
             return
-        if now > self._pinged_at + timing.ask_again / 2:
-            self._pinged_at = now
-            for peer in self._peers(min(waiting, key=lambda stream: stream.name.epoch)):
-                if peer.outbox is not None:
-                    peer.outbox.sound()
+        self._hearing.sound(waiting, now)
         charged: dict[Peer, float] = {}
         for stream in waiting:
-            gap, heard = self._gaps[stream], self._heard_until(stream, now)
+            gap, heard = self._gaps[stream], self._hearing.until(stream, now)
             if heard > gap.charged_until:  # once for a whole round trip, though pings overlap
                 seconds, gap.charged_until = min(now - gap.charged_until, timing.ask_again), now
                 gap.waited += seconds
@@ -117,8 +122,8 @@ class Skipping:
                     if self._may_fail(peer, stream) and self._has_time(peer, stream):
                         charged[peer] = max(charged.get(peer, 0.0), seconds)
         for peer, seconds in charged.items():  # one that has not said what it holds gets less
-            self._spent[peer] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
-            if self._spent[peer] >= timing.overdue:
+            self._spent[_account(peer)] += seconds * (1 if peer.listed else timing.overdue / timing.stall)
+            if self._spent[peer, True] >= timing.overdue:
                 self._pardon(peer)
 
     def target(self, stream: Stream, now: float) -> int | None:
@@ -163,34 +168,17 @@ class Skipping:
         return self._liars(stream) > 0 and all(jury.liars or peer not in jury.members() for jury in judges)
 
     def _has_time(self, peer: Peer, stream: Stream) -> bool:
-        spent = self._spent.get(peer, 0.0) - self._timing.overdue
+        spent = self._spent.get(_account(peer), 0.0) - self._timing.overdue
         if spent < 0 or not self._may_fail(peer, stream):
             return True
         return peer.outbox is not None and spent < self._seconds_for(stream, self._payloads.received(stream))
 
     def _has_correct_holder(self, stream: Stream) -> bool:
-        holders = sum(peer.listed and peer.outbox is not None for peer in self._holders(stream))
+        holders = sum(is_there for _, is_there in map(_account, self._holders(stream)))
         return holders > self._liars(stream)
 
     def _seconds_for(self, stream: Stream, size: int) -> float:
         return size and size / USUAL_BYTES_A_SECOND * (_SLOW_LINK if self._has_correct_holder(stream) else 1)
-
-    def _round_trip(self, stream: Stream) -> float:
-        """Within which n - f members have last answered. Liars cannot make it longer than a correct one's."""
-        trips = []
-        for jury in self._epochs.judges(stream.name.epoch):
-            times = sorted([0.0, *(peer.outbox.round_trip for peer in jury.members() if peer.outbox)])
-            trips += times[jury.quorum - 1 : jury.quorum]
-        return min(trips, default=0.0)
-
-    def _heard_until(self, stream: Stream, now: float) -> float:
-        """n - f members have read, and answered, what this one said before that time."""
-        heard = -math.inf
-        for jury in self._epochs.judges(stream.name.epoch):
-            times = sorted([now, *(peer.outbox.heard_until for peer in jury.members() if peer.outbox)])
-            if len(times) >= jury.quorum:
-                heard = max(heard, times[-jury.quorum])
-        return heard
 
     def _peers(self, stream: Stream) -> list[Peer]:
         judges = self._epochs.judges(stream.name.epoch)
