@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from rbfoundry.controller.events import Delivery, Replayed
+from rbfoundry.controller.machine.wire import Status
 from rbfoundry.core.errors import InputError
 from tests.controller.rig import Rig, numbered, until
+from tests.controller.test_catching_up import group, numbers, send, tamper
 
 
 @pytest.mark.parametrize("crash", [False, True])
@@ -123,11 +125,39 @@ async def test_what_was_fetched_before_a_reader_came_gets_no_position_of_the_los
         assert (await anext(rig.nodes["b"].deliveries(after=2))).payload == b"more 0"
 
 
-async def test_positions_go_on_without_a_gap_for_a_program_that_passes_its_own(tmp_path):
+async def test_positions_go_on_without_a_gap_after_a_clean_stop_and_rise_after_a_crash(tmp_path):
     async with Rig(tmp_path) as rig:
-        for count, crash in enumerate([False, True, False], 1):
+        for count, crash in enumerate([False, False, True, False, False], 1):
             await rig.send("a", [b"line"])
             await until(lambda: len(rig.events["b"]) == count)  # noqa: B023
+            await rig.settle()
             await rig.stop("b", crash=crash)
             await rig.start("b")
-        assert [event.position for event in rig.events["b"]] == [1, 2, 3]
+        positions = [event.position for event in rig.events["b"]]
+        assert positions == [1, 2, 3, positions[3], positions[3] + 1]
+        assert 1 << 32 < positions[3] < 1 << 34
+
+
+@pytest.mark.parametrize("peers_restart", [False, True])
+def test_a_reader_with_an_older_position_does_not_make_a_lost_disks_later_one_count(peers_restart):
+    """The copy is of the last life, so no peer can show that it is old."""
+    world = group("bracha", "byzantine:1", "abcd")
+    node = world["b"]
+    send(world, "a", range(3))
+    copy = node.copy_disk()
+    tamper(world, lambda sender, _, section: [section] * (sender != "b" or not isinstance(section, Status)))
+    send(world, "c", range(3, 6))
+    older, later = node.events[2].position, node.events[4].position
+    for each in world.nodes if peers_restart else [node]:
+        each.crash()
+    del world.send
+    node.put_disk_back(copy)
+    node.position = older
+    for each in world.nodes:
+        if not each.up:
+            each.start()
+    world.run(10)
+    assert numbers(node)[6:] == [3, 4, 5]
+    assert not node.alarms
+    with pytest.raises(InputError):
+        node.machine.bookmark.begin(later)

@@ -2,7 +2,8 @@
 
 The program knows an entry by its *position*, which is its number in the log plus an offset. A disk that may
 be new or old fills its log in another order than the lost one did. So the positions that it has not given out
-then jump by a random amount, and one from the lost disk falls into the gap, whoever has read since.
+then jump by a random amount, and one from the lost disk falls into the gap, whoever has read since. Only a
+clean stop that all peers confirm rules that out. A program's position does not: another may have a later one.
 """
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from rbfoundry.controller.machine.store import Commits, Store, read_note, write_
 from rbfoundry.core.errors import InputError
 
 _LEAST_JUMP, _JUMP_BYTES = 1 << 32, 5  # thousands of jumps stay below 2 ** 53, which any JSON reader holds
+_SHORT_JUMP_BYTES = 4  # where nothing suggests a lost disk, as after each crash: a million of those do
 
 
 class Bookmark:
@@ -30,7 +32,7 @@ class Bookmark:
         self._reach = position if reach is None else reach
         write_note(store, "reach", (self._reach,))
         self._offsets = read_note(store, "offsets", list[tuple[int, int]], [(0, 0)])  # after which entry each
-        self._jump = _LEAST_JUMP + int.from_bytes(life[:_JUMP_BYTES])
+        self._life, self._has_jumped = life, False
         self._opened_at = 0  # the commit that notes a reader
         self._recovered = False
         self._ready_at: int | None = 0  # a commit, or None while the peers have not answered
@@ -75,9 +77,13 @@ class Bookmark:
             self._opened_at = self._commits.want()
 
     def _on_blind(self) -> None:
+        self._jump(_JUMP_BYTES)
+
+    def _jump(self, random_bytes: int) -> None:
         """An entry that is made from now on is committed with the new offset, or after it."""
         last, offset = self._log.position if self._opened_at else self._reach, self._offsets[-1][1]
-        self._offsets = [*(each for each in self._offsets if each[0] < last), (last, offset + self._jump)]
+        offset, self._has_jumped = offset + _LEAST_JUMP + int.from_bytes(self._life[:random_bytes]), True
+        self._offsets = [*(each for each in self._offsets if each[0] < last), (last, offset)]
         write_note(self._store, "offsets", self._offsets)
 
     @property
@@ -109,6 +115,8 @@ class Bookmark:
 
     def on_recovered(self) -> None:
         self._recovered = True
+        if not (self._has_jumped or self._doubt.disk_is_current):
+            self._jump(_SHORT_JUMP_BYTES)
         self._settle()
 
     def tick(self) -> None:

@@ -201,6 +201,10 @@ class Doubt:
         write_note(self._store, "closing", _Closing(self._life, settled, sorted(self.greeted)))
 
     @property
+    def disk_is_current(self) -> bool:
+        return self._first_start or self.closed_cleanly
+
+    @property
     def _settled(self) -> bool:
         return self._first_start or (self.closed_cleanly and self._closing.settled)
 
