@@ -5,11 +5,12 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.signatures import Parcel
-from rbfoundry.controller.machine.wire import CARRY, TAG, Status, StreamName, Value, read_value
+from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, read_value
 from testbed.controller.changes import ChangingRun
 from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import BRACHA, ONE, TWO, begin, change, come_back, is_sealed, turn
 from tests.controller.rig import value
+from tests.controller.test_catching_up import tamper
 from tests.controller.test_scenarios import SEVEN, A, B, C, payloads, stream
 
 
@@ -162,3 +163,33 @@ def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones(
     liar.vote("abc", lane(liar), 0, A, Value.of(bytes(TAG.size), 1, packed))
     world.run(30)
     assert payloads(world["c"]) == [b"%d" % number for number in range(missed(world["c"], "a"), 40)]
+
+
+def test_the_marks_on_a_doubled_value_add_up_across_restarts():
+    world = begin(BRACHA, TWO, SEVEN, history_bytes=20_000)
+    node = world["f"]
+    node.stop()
+    liar = turn(world, "g", 1, 2)
+    world.run(1)
+    flood(world, liar, "abcde", 100, 1)
+    node.start()
+    world.run(30)
+    change(world, BRACHA, TWO, SEVEN)
+    node.stop()
+    liar.vote("abcde", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    world.run(30)
+    for carrier in "abcde":
+
+        def hide_other_lanes(_, receiver, section, shown=carrier):
+            if receiver == "f" and isinstance(section, Report):
+                return [Report([item for item in section.items if StreamName.read(item[0]).origin == shown])]
+            return [section]
+
+        tamper(world, hide_other_lanes)
+        node.start()
+        world.run(5)
+        node.crash()
+    del world.send
+    node.start()
+    world.run(30)
+    assert missed(node, "g") + len(payloads(node)) == 101
