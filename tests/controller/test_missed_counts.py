@@ -29,7 +29,9 @@ class Story:
     def talk(self, names, seconds=1.0):
         for name in self.rng.sample(names, self.rng.randint(1, 2)):
             for _ in range(self.rng.choice((1, 10, 30))):
-                self.world[name].broadcast(bytes(self.rng.choice((0, 0, 700))), urgent=self.rng.random() < 0.2)
+                self.world[name].broadcast(
+                    bytes(self.rng.choice((0, 0, 700))), urgent=self.rng.random() < 0.2
+                )
                 self.world.run(0.003)
         self.world.run(seconds)
 

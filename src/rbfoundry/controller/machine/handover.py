@@ -25,6 +25,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine import summaries
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.marks import Marks
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.payloads import Payloads, read_payload
@@ -45,7 +46,6 @@ from rbfoundry.controller.machine.wire import (
 
 _VOTED, _DISPUTED, _ANSWERED = b"v", b"d", b"a"  # why a parcel is kept; it follows in the row
 _DIGEST_BYTES = len(digest(b""))
-_MOST_MARKED = 4096  # doubled values that are remembered in one epoch
 
 
 @dataclass
@@ -80,7 +80,7 @@ class Handover:
         self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
         self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
-        self._marked: dict[bytes, set[str]] = {}  # by key: who has carried it as doubled
+        self._marks = Marks(store)
         # By peer: where the log was when it last said that the oldest epoch here was open.
         self._met = read_note(store, "met", dict[str, int], {})
         self._checked_at = self._spread_at = now
@@ -101,7 +101,7 @@ class Handover:
         if self._epoch is not self._epochs.open[0]:
             self._epoch, self._carried, self._on_the_way = self._epochs.open[0], {}, {}
             self._origin.forget_parcels()
-            self._marked = {}
+            self._marks.clear()
         self._unheld, self._spread_at, self._lanes = {}, now, {}
         for stream in self._streams:
             self.on_taken(stream)
@@ -368,8 +368,9 @@ class Handover:
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
-        has_room = self._note_mark(carrier, parcel)
-        markers = self._marked.get(_key(parcel), set())
+        is_marked = parcel.doubled and not self._epochs.is_removed(carrier)
+        has_room = not is_marked or self._marks.add(_key(parcel), carrier)
+        markers = self._marks.carriers(_key(parcel))
         # A mark has no proof, so the liars' word is too little. Where nobody lies, one needs no count.
         is_doubled = len(markers) > self._epoch.liars or not (has_room or self._epoch.liars)
         if (there := self._digest(stream, slot)) is not None:
@@ -387,15 +388,6 @@ class Handover:
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits
-
-    def _note_mark(self, carrier: str, parcel: Parcel) -> bool:
-        """Remember who has carried its value as doubled. Returns False if there is no room for that."""
-        key = _key(parcel)
-        if parcel.doubled and not self._epochs.is_removed(carrier):
-            if key not in self._marked and len(self._marked) >= _MOST_MARKED:
-                return False
-            self._marked.setdefault(key, set()).add(carrier)
-        return True
 
     def _digest(self, stream: Stream, slot: int) -> bytes | None:
         """Of the value in the slot, if it is known."""
