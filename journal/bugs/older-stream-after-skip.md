@@ -14,18 +14,22 @@ On real processes with `--history 1`, members that had been there all along got 
 for the rest that they still held. A restart also made it forget the skip.
 
 **Fix.** After a skip, or a start that may follow one, a lane is delivered by the values' times until the member lags in only one of its streams
-(`Order._lagging_beside`). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. With
+(`machine/by_time.py`), also where a value [comes in a parcel](second-copy-after-skip.md). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. Those begin anew when n - f members
+have not answered for three, so the member's own pause does not use them up. With
 liars it also waits that long for an earlier stream that any peer reports, unless f more peers than can lie deny it. A
 line that was sent twice, and whose other slot was skipped, is `replayed` if it comes after a later one.
 
-**What stays.** An older line can still follow a skip, as `replayed` or `late` and with its right version, in two cases.
+**What stays.** An older line can still follow a skip, as `replayed` or `late` and with its right version, if too few peers in reach have it for ten seconds.
+Take a member that hears f peers report an earlier stream and f deny it, while f are silent.
 
-- Too few peers in reach report its stream for ten seconds. A liar that has made up such a report looks the same, and waiting for it would hold the lane for ever.
-- A newer line arrives in a parcel while the older is being fetched. A parcel that waited by time would let a lying origin hold up its carrier's other parcels.
+- In one run the deniers lie, and the silent ones are slow. The origin is correct, and the stream's lines will come.
+- In the other the silent ones are liars or dead. The origin lied, and left values with f correct members that nobody will ever deliver.
+
+Reports are the same in both. Waiting for ever would keep from this member what the others deliver in the second run, and dropping the late lines would lose them in the first.
 
 **Tried.** Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
 Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.
 Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
 
 **Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` and the two after it in
-[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is the first that stays, and is expected to fail.
+[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is what stays, and is expected to fail.

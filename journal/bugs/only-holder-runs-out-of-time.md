@@ -7,16 +7,17 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), about once
 **How it showed.** In a group with liars, one correct peer alone still holds what a member lacks. It serves all that it is asked for, uses up its time, and the member reports those
 lines as `missed`. With default limits, a round trip of 0.14 s and lines of 600 bytes were enough.
 
-**Cause.** The holder was charged for three things that are not its doing.
+**Cause.** The holder was charged for four things that are not its doing.
 
 - The member asked for each payload first of peers that had reported pruning it.
 - It asks for four payloads in a round trip, which on a long path is less than the 64 KiB a second that a holder must serve.
 - What only made up for the gap's growth earned nothing. So after a pause of the member, or a burst, the holder had ten seconds to serve all that the others had pruned meanwhile.
+- The time for which it had been away counted against it once it was back, and a payload then waited a second for its next round (changing seed 3003804).
 
-**Fix.** Peers that have pruned a payload are asked last. A value also earns its part of a round trip: that of n - f members, or the holder's shortest up to 0.15 s. A holder that runs out of time
+**Fix.** A peer has its time once to come and once to serve. Peers that have pruned a payload are asked last. A value also earns its part of a round trip: that of n - f members, or the holder's shortest up to 0.15 s. A holder that runs out of time
 gets what it has earned while the gap grew, six times until all gaps are closed (`machine/skipping.py`).
 
 **Cost.** A liar that is the only holder, and serves steadily but less than the origin sends, keeps a member behind for 70 seconds where it was 10. A correct holder that is slower than the
-load for that long looks the same, and the member then skips: it could not catch up while the load lasts.
+load for that long looks the same, and the member then skips: it could not catch up while the load lasts. So does one whose uplink is too busy to give this member 64 KiB a second.
 
 **Test.** [test_only_holder.py](../../tests/controller/test_only_holder.py). The last of them is the liar's side.

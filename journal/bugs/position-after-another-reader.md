@@ -13,10 +13,12 @@ new log, and it skips events.
 so on an empty folder without `--first-start`, when a peer's mark shows the disk to be old, and when a reader comes without a position, unless all peers confirm a
 clean stop. A position in a gap is refused. One from a lost disk is accepted by chance once in 2^40 / N cases, after N events on the new disk.
 
-**Cost.** Such positions have 13 digits or more. A program that always passes its own still gets consecutive ones, and a member takes that position as proof that its
-disk is current. So a second program, with an older position of its own, can still refill an old disk whose age no mark shows.
+A reader's position was at first taken as proof that the disk is current. But a second program, with an older position of its own, could then refill an old disk whose age no mark shows.
+So positions also jump, by up to 2^33, after every start but one that all peers confirm to follow a clean stop.
+
+**Cost.** Such positions have 10 digits or more, and are not consecutive across a crash.
 
 **Tried.** The clock was rejected as the source of the jump, since a controller without a battery starts at the same time after each boot.
 
-**Test.** `test_a_position_stays_refused_after_another_reader_has_read_the_new_disk` and the two after it in
+**Test.** `test_a_position_stays_refused_after_another_reader_has_read_the_new_disk` and the three after it in
 [test_positions.py](../../tests/controller/test_positions.py).

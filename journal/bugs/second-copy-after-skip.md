@@ -1,14 +1,17 @@
 # A line that was sent twice is missed, and then comes late from its other slot
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the [simulator](../testing/controller-simulator.md), in changing seeds 1001575 and 1003138 on 4db3d9b. Shown in simulated time only.
 
 **How it showed.** Histories are short, and an origin sends a line again after a restart or a seal. A member that catches up skips one slot of that line, and delivers later
 lines. The line then comes as `replayed`, with the right version. Connected peers held it at the skip, so the member could have had it in order.
 
-**Cause.** Not traced to the end. A skip is decided for each stream alone, and the member does not know which ids it has passed.
+**Cause.** In both seeds the later lines came in parcels. After a skip a flow is [delivered by time](older-stream-after-skip.md), and a parcel landed past that rule.
 
-**What was tried.** Nothing yet.
+**Fix.** A parcel waits by the same rule (`machine/by_time.py`). Where an origin may lie, it waits only for what is stable, or for ten seconds. So a liar cannot prolong the wait of its
+carrier's other parcels at the members that hold its lines.
 
-**Test.** [test_open_seeds.py](../../tests/controller/test_open_seeds.py), expected to fail.
+**Tried.** Dropping the late line would keep the order, but the member cannot tell that it is one of those that it has skipped.
+
+**Test.** [test_parcels_after_a_skip.py](../../tests/controller/test_parcels_after_a_skip.py).

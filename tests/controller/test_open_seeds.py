@@ -11,7 +11,6 @@ from testbed.controller.scenario import Run, simulate
 @pytest.mark.parametrize(
     ("seed", "kind"),
     [
-        pytest.param(1001575, ChangingRun, id="second-copy-after-skip"),
         pytest.param(252297, Run, id="own-lines-after-missed"),
         pytest.param(210263, ChangingRun, id="gap-before-handover"),
     ],

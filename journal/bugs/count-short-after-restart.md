@@ -1,0 +1,16 @@
+# A count in `missed` is short by one after a restart
+
+Status: fixed
+
+Rank 3. Found by reading the fix of [false-mark-on-a-parcel](false-mark-on-a-parcel.md). No release had it.
+
+**How it showed.** A liar has signed two values for a slot that a member has skipped. The others carry the second, marked as doubled, and the member restarts between their parcels.
+It never gets that line, and has been told of one too few.
+
+**Cause.** The marks were counted in memory, and each lands only once.
+
+**Fix.** They are rows on the disk (`machine/marks.py`).
+
+**Test.** `test_the_marks_on_a_doubled_value_add_up_across_restarts` in [test_parcels.py](../../tests/controller/test_parcels.py).
+[test_missed_counts.py](../../tests/controller/test_missed_counts.py) compares the counts of correct origins with the truth, over seeded skips, slow readers, restarts and changes. No count was short.
+They are exact where each broadcast has one slot. A skipped repeat or parcel counts too, since a member cannot know what a skipped slot held.
