@@ -32,6 +32,9 @@ A [third set](scripts/clients4/inventories.py) had all fifteen ordinary files ri
 | "Backup controllers: 2" was only named as not read | The title was not known | It objects |
 | Two dates in one export, or a row for each port, were added up | They are different names | Both give a problem |
 
+[Files aimed at these fixes](scripts/clients4/near_the_fixes.py) showed seven more misreadings of the same kinds, and 17 needless refusals that the fixes had added, such as
+"RTU-003 moved to panel 4" and "Byzantine: N/A". All are fixed.
+
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.
 

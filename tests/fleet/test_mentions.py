@@ -34,6 +34,11 @@ def with_remark(remark, title="Notes", old=""):
             for words in ("formerly RTU-007", "Also has RTU-003's modem", "Replaced 2 fuses")
         ),
         ("Uplink", "RTU-003", []),
+        *(("Notes", words, ["North"]) for words in ("RTU-003 replacement", "Replaces faulty unit RTU003")),
+        *(
+            ("Notes", words, [])
+            for words in ("Replaced RTU-003 battery", "Polls instead of RTU-003 on failover")
+        ),
     ],
 )
 def test_a_remark_that_names_another_controller(tmp_path, title, remark, groups):
@@ -60,6 +65,8 @@ def test_the_engineer_settles_a_row_that_is_named_as_replaced(tmp_path):
         ("Note: RTU-090 replaces RTU-009", ["South"]),
         ("Note: RTU-003 moved from South to North", []),
         ("Note: RTU-007 added to North", []),
+        ("Note: RTU-003 moved to panel 4", []),
+        ("Note: North also reports to RTU-009", []),
         ("Note: RTU-090 removed from North", []),
         ("Note: RTU-003 battery removed", []),
         ("Note: the spare RTU-090 is kept at North", []),
@@ -80,7 +87,16 @@ def test_a_fault_model_in_a_groups_own_remark_or_footnote(tmp_path, words):
 
 
 @pytest.mark.parametrize(
-    "words", ["Was Byzantine until 2024", "Downgraded from BFT", "Non-byzantine site", "f=3"]
+    "words",
+    [
+        "Was Byzantine until 2024",
+        "Downgraded from BFT",
+        "Non-byzantine site",
+        "Byzantine: N/A",
+        "Was 2 liars until 2023",
+        "BFT was ruled out",
+        "f=3",
+    ],
 )
 def test_one_that_asks_for_nothing_more(tmp_path, words):
     assert problems(tmp_path, TABLE.format(words)) == []
@@ -91,6 +107,8 @@ def test_one_that_asks_for_nothing_more(tmp_path, words):
     [
         ("Must survive 2 liars", ["North"]),
         ("North is now Byzantine", ["North"]),
+        ("North and South to be treated as Byzantine", ["North"]),
+        ("All groups were reviewed for Byzantine risk", []),
         ("Choices\n3 crashes\n2 liars", []),
         ("Byzantine groups are reviewed each year", []),
     ],

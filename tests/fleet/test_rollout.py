@@ -138,6 +138,45 @@ def test_a_group_that_cannot_move_keeps_its_folders(roll, lines, options, why):
     assert why in reason
 
 
+def test_a_group_that_keeps_another_protocol_than_the_reports_is_told(roll):
+    roll(NORTH)
+    assert roll(NORTH, "eager")["North"][2].startswith("it keeps its earlier protocol, with the key ")
+
+
+def test_a_group_that_gets_no_epoch_is_still_told_of_a_withdrawal(roll):
+    roll(NORTH + SOUTH, "eager")
+    got = roll(rows("North", 1, budget="TBD"), trust={"eager": "doubted"})
+    assert [got[name][0] for name in ("North", "south")] == ["blocked", "unlisted"]
+    assert all(why.endswith("its protocol was disputed or withdrawn") for _, _, why in got.values())
+
+
+def test_a_group_whose_epoch_is_not_signed_is_told_to_renew(tmp_path, roll):
+    roll(NORTH)
+    for path in tmp_path.glob("out/north/epoch-1/*/group.json"):
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"signers": {}}))
+    state, _, why = roll(NORTH)["North"]
+    assert (state, "--renew" in why) == ("unchanged", True)
+    assert "--renew north" in roll(rows("North", 1, size=5, kind="1 liar"))["North"][2]
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "columns", "address"),
+    [
+        ("IP address,Switch,Port", "10.1.1.{0},SW-01,{0}", {}, None),
+        ("IP address,Port", "10.1.1.{0},502", {"port": "F"}, "10.1.1.1:502"),
+        ("IP address,Broadcast port", "10.1.1.{0},7001", {}, "10.1.1.1:7001"),
+        ("Address", "00-30-A7-00-00-0{0}", {}, None),
+        ("Address", "0030.a700.000{0}", {}, None),
+        ("Address", "0x0{0}", {}, None),
+    ],
+)
+def test_what_is_not_where_a_controller_listens(tmp_path, titles, cells, columns, address):
+    lines = [f"North,N{number},1 crash,30,{cells.format(number)}" for number in (1, 2, 3)]
+    (tmp_path / "fleet.csv").write_text("\n".join([f"Group,Controller,Kind,Budget,{titles}", *lines]))
+    (group,) = read_inventory(tmp_path / "fleet.csv", ReadOptions(rosters=True, columns=columns)).groups
+    assert (None if group.problem else group.roster[0].address) == address
+
+
 def test_what_a_run_wrote_before_it_was_cut_short_is_reported_by_the_next(roll, monkeypatch):
     roll(NORTH + SOUTH)
     lines, write = rows("West", 3) + NORTH[:3] + SOUTH[:3], epochs.write_epoch

@@ -1,5 +1,6 @@
 """Makes one attempt at an HTTP call, on a kept-alive connection. It never retries or follows a redirect."""
 
+import os
 import ssl
 from http.client import BadStatusLine
 from pathlib import Path
@@ -24,19 +25,26 @@ def tls_context(ca_file: Path | str | None) -> ssl.SSLContext:
 
 
 class Connections:
-    """Safe to share between threads. Proxies named in the environment are not used."""
+    """Safe to share between threads, and across a fork. Proxies named in the environment are not used."""
 
     def __init__(self, token: str, tls: ssl.SSLContext | None) -> None:
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._pools = urllib3.PoolManager(
-            headers=headers, maxsize=MAX_IDLE_CONNECTIONS, retries=False, ssl_context=tls
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._tls = tls
+        self._by_process: dict[int, urllib3.PoolManager] = {}
+
+    @property
+    def _pools(self) -> urllib3.PoolManager:
+        """Processes that shared a connection would read each other's replies."""
+        return self._by_process.get(os.getpid()) or self._by_process.setdefault(
+            os.getpid(),
+            urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTIONS, retries=False, ssl_context=self._tls),
         )
 
     def close(self) -> None:
         self._pools.clear()
 
     def send(self, endpoint: Endpoint, call: Call, grace: float) -> Reply | Failure:
-        headers = {**self._pools.headers, "Prefer": "wait=1"} if call.may_stop_short else self._pools.headers
+        headers = {**self._headers, "Prefer": "wait=1"} if call.may_stop_short else self._headers
         pool = self._pools.connection_from_host(endpoint.host, endpoint.port, endpoint.scheme)
         try:
             response = pool.urlopen(

@@ -17,6 +17,8 @@ DEFAULT_PORT = 7600
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _HOST_NAME = re.compile(rf"({_LABEL}\.)*(?=[^.]*[a-z]){_LABEL}")
 _UNFINISHED = re.compile(r"\d+\.\d+(\.[^.]*){1,2}|(.*\.)?x+|.*\.[a-z]")  # 10.0.2.tbd, xx.xx.xx.xx, t.b.d
+_OTHER_ADDRESS = re.compile(r"([0-9a-f]{2}-){5}[0-9a-f]{2}|([0-9a-f]{4}\.){2}[0-9a-f]{4}|(.*\.)?0x[0-9a-f]*")
+_FIRST_OPEN_PORT = 1024
 _NO_HOST = re.compile(
     r"dhcp|auto(matic)?|dynamic|static|pending|reserved|spare|planned|later|todo|tb[acd]|na"
 )
@@ -99,9 +101,14 @@ def _member(entry: Entry) -> Member:
     host = (match[1] if match else text).strip("[]")
     try:
         ports = {whole_number(port) for port in (match and match[2], entry["port"]) if port}
-        if not _HOST_NAME.fullmatch(host) or _UNFINISHED.fullmatch(host):
+        if not _HOST_NAME.fullmatch(host) or _UNFINISHED.fullmatch(host) or _OTHER_ADDRESS.fullmatch(host):
             host = _usable_ip(host)
         (port,) = ports or {DEFAULT_PORT}
+        if 0 < port < _FIRST_OPEN_PORT and not match and "port" not in entry.layout.overrides:
+            raise Unsettled(
+                f"{entry.place}: the port {port} may be a switch's or another service's, and only root can "
+                f"listen on it; pass --column port=none, or --column port=NAME if it is meant"
+            )
         if port:
             return Member(file_name(entry["controller"]), f"{host}:{port}")
     except (ValueError, Unreadable, InputError):

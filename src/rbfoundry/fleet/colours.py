@@ -44,7 +44,7 @@ def key_labels(layout: Layout, entries: list[Entry]) -> dict[tuple[int, int], tu
         marks = sheet.marks.get(row.number, {})
         for column, mark in marks.items():
             is_outside = column >= gap if row.number in data else row.number != layout.header.number
-            is_sample = all(marks.get(one, Mark()).paper != mark.paper for one in (column - 1, column + 2))
+            is_sample = all(marks.get(one, Mark()).paper != mark.paper for one in (column - 1, column + 3))
             label = column if row.cell(column) else column + 1
             if mark.paper and mark.paper in used and is_outside and is_sample and row.cell(label):
                 labels[row.number, label] = mark.paper.name, row.cell(label)

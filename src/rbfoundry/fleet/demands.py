@@ -34,6 +34,12 @@ _FAILURE = re.compile(
     rf"(?:(?: of)?(?: up to| any)? (?P<after>{_HOW_MANY}) (?:of (?:the|its) )?{UNIT}s?\b)?"
 )
 _MODEL_WORD = re.compile(r"(?<!non-)\b(?:byzantine|bft|liars?)\b")
+_FORMER_MODEL = re.compile(
+    rf"\b(?:was|were|(?:graded|changed|moved|relaxed) from|formerly|previously) (?:\d )?{_MODEL_WORD.pattern}"
+)
+_DISMISSED = re.compile(
+    rf"^see |\b(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))\W*$|\b(?:ruled out|rejected|declined)\b"
+)
 _UNIFORM = re.compile(
     r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
     r"|(?<!not) be uniform\b"
@@ -102,21 +108,18 @@ def demanded(cell: str) -> Demand | None:
 def _mentioned(text: str) -> Iterator[Kind]:
     """Such as "Treat as Byzantine (f=2)". These words have no other use in an inventory."""
     for clause in re.split(r"[;.!?] |,? but ", text):
-        if _NEGATED.search(clause) and not _MODEL_WORD.search(_NEGATED.sub("", clause)):
-            continue
-        if not re.search(rf"\bnot (?:{_ORDER}|applicable|relevant)$", clause):
-            now = re.sub(rf"\b(?:was|were|from|formerly|previously) (?:{_MODEL_WORD.pattern})", "", clause)
-            count = re.search(r"\bf ?= ?(\d)\b", now)
-            kind = "byzantine" if _MODEL_WORD.search(now) else "crash"
-            if count or kind == "byzantine":
-                yield Kind(((kind, count and int(count[1])),))
+        now = "" if _DISMISSED.search(clause) else _FORMER_MODEL.sub("", _NEGATED.sub("", clause))
+        count = re.search(r"\bf ?= ?(\d)\b", now)
+        kind = "byzantine" if _MODEL_WORD.search(now) else "crash"
+        if count or kind == "byzantine":
+            yield Kind(((kind, count and int(count[1])),))
 
 
 def _kinds(clause: str) -> Iterator[Kind]:
     """Every failure after a word such as "survive". With no such word, only one that leaves no doubt."""
     if re.search(rf"\bnot (?:{_ORDER})$", clause):
         return
-    clause = re.sub(r"\bn-(\d)$", r"\1 failures", _NEGATED.sub("", clause))
+    clause = re.sub(r"\bn-(\d)$", r"\1 failures", _FORMER_MODEL.sub("", _NEGATED.sub("", clause)))
     verb = re.search(rf"\b(?:{_SURVIVE})\b|^(?=.*\bbe (?:tolerated|survived|withstood))", clause)
     order = re.search(rf"\b(?:{_ORDER})\b", clause)
     found: list[tuple[str, int | None]] = []
@@ -207,5 +210,6 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
         if any(len(cell) > 3 and names(cell) and not re.fullmatch(rf"{UNIT}|\d+", cell) for cell in own)
     ]
     is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
+    is_told = named or (is_for_all and re.search(rf"\b(?:as|is|are|be|to|now) {_MODEL_WORD.pattern}", text))
     meant = named + marked or (listings if is_for_all else described or listings)
-    return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_for_all and "crash" not in text))
+    return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_told and "crash" not in text))

@@ -63,13 +63,13 @@ def set_aside(
     """
     kept, judge = [], _Judge(listings, asides, meanings)
     mentions = Mentions(listings, asides)
-    mentions.doubt_the_unlisted()
     for listing in listings:
         doubtful = judge.by_type(listing) | judge.by_colour(listing)
         names = {fold(entry["controller"]) for entry in listing.entries}
         for entry in listing.entries:
             if why := judge.why(entry, names):
                 doubtful[id(entry)] = why
+        mentions.doubt_the_unlisted(listing)
         for entry, text in mentions.as_gone(listing):
             if id(entry) not in doubtful and (why := judge.by_mark("named", text)):
                 doubtful[id(entry)] = why

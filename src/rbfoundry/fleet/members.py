@@ -113,10 +113,10 @@ def _require_one_list(rows_by_name: list[list[Entry]]) -> None:
 def _require_no_interfaces(entries: list[Entry]) -> None:
     """Such as "RTU-1 (LAN A)" beside "RTU-1 (LAN B)"."""
     first: dict[str, Entry] = {}
-    for entry in entries:
-        name = fold(entry["controller"])
-        other = first.setdefault(_INTERFACE.sub("", name), entry)
-        if fold(other["controller"]) != name:
+    devices = [_INTERFACE.sub("", fold(entry["controller"])) for entry in entries]
+    for entry, device in zip(entries, devices, strict=True) if len(set(devices)) > 1 else ():
+        other = first.setdefault(device, entry)
+        if fold(other["controller"]) != fold(entry["controller"]):
             raise Unsettled(
                 f'"{other["controller"]}" in {other.place} and "{entry["controller"]}" in {entry.place} '
                 "may be two ports of one controller; keep one row for each controller, or name them apart"

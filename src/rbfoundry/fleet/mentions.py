@@ -1,10 +1,14 @@
 """Finds remarks that name a controller, and so speak against the rows that are counted."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import islice
+from typing import NamedTuple
 
 from rbfoundry.fleet import wording as words
+from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.entries import Entry, Listing, rows_outside, stem
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, all_words, plain_name
@@ -12,124 +16,162 @@ from rbfoundry.fleet.titles import REMARKS, all_words, plain_name
 _LONGEST = 300  # letters of a remark that are searched
 _MOST_REMARKS = 100
 _NAME_WORDS = 3
-_SUCCEEDS = re.compile(
-    r"\b(?:replaces|replacing|replaced(?! by| with)|replacement (?:for|of)|supersedes|successor (?:to|of)"
-    r"|in place of|instead of|swapped (?:in )?for|took over from|formerly|previously|ex|aka|renamed from"
-    r"|renumbered from|same (?:unit|device|controller) as|predecessor|alias|^was"
-    r"|(?:old|former|previous) (?:name|id|tag|unit|controller))\b:?(?: the)?(?: old)?"
+_FILLER = rf":?(?: (?:the|old|new|faulty|dead|broken|\w+ed|{UNIT}s?|\S*\d\S*(?:,| and| &)))* $"
+_REPLACES = (
+    r"replaces|replacing|replaced|replacement (?:for|of)|new for|supersedes|successor (?:to|of)|predecessor"
+    rf"|swapped (?:in )?for|(?:renamed|renumbered) from|same {UNIT} as|formerly|aka|alias"
+    rf"|(?:old|former|previous) (?:name|id|tag|{UNIT})"
 )
-_JOINS = re.compile(
-    r"\b(?:also|add(?:s|ed|itional)?|includ\w+|join\w+|member|part of|belongs|plus|missing|new|installed"
-    r"|commissioned|moved|transferred|not (?:yet )?(?:listed|shown|in the (?:table|list)))\b"
+_MAY_REPLACE = r"in place of|instead of|took over from|previously|ex|^was"  # or stands in for it
+_BEFORE_THE_OLD = re.compile(rf"\b(?:({_REPLACES})|{_MAY_REPLACE}){_FILLER}")
+_CLAUSE_ENDS = re.compile(r"$|\W\W|[.,;)]| (?:in|since|from|as of) ")
+_ADDS = r"add(?:s|ed)?|includes?|plus|also has|and also|missing"
+_BEFORE_A_MEMBER = re.compile(rf"\b(?:{_ADDS}){_FILLER}")
+_CUE = re.compile(rf"\b(?:{_REPLACES}|{_MAY_REPLACE}|{_ADDS}|replacement|successor)\b")
+_AFTER_A_MEMBER = re.compile(
+    r"(?: \w+){0,2}? (?:added|join(?:s|ed)?|belongs|member|part of|moved|transferred|installed|commissioned"
+    r"|missing|not (?:yet )?(?:listed|shown|in the (?:table|list)))\b"
 )
-_ALSO_HAS = re.compile(r"\b(?:(?:also|group) (?:includes|has)|also in (?:the|this) group|plus|and also):?")
+
+
+class _Mention(NamedTuple):
+    """Words of a remark that may be a controller's name, and the text on each side."""
+
+    before: str
+    name: str
+    after: str
+
+    @property
+    def is_of_a_part(self) -> bool:
+        word = re.match(r"(['\u2019]s)?( \w+)?", self.after)
+        return bool(word and (word[1] or words.is_of_a_part(word[0]) or word[0] == " spares"))
+
+    @property
+    def is_replaced(self) -> bool:
+        if re.fullmatch(r"(?:['\u2019]s)? (?:replacement|successor)\W*", self.after):
+            return not self.before
+        cue = _BEFORE_THE_OLD.search(self.before)
+        return bool(cue and (cue[1] or _CLAUSE_ENDS.match(self.after))) and not self.is_of_a_part
+
+    @property
+    def is_added(self) -> bool:
+        return bool(_BEFORE_A_MEMBER.search(self.before)) and not self.is_of_a_part
 
 
 @lru_cache(maxsize=4096)
-def _phrases(text: str) -> tuple[str, ...]:
-    """Each run of words that could be a name, the first ones first."""
-    parts = [word.rstrip("./") for word in re.findall(r"\w[\w./-]*", text[:_LONGEST])]
-    ends = range(1, _NAME_WORDS + 1)
-    return tuple(" ".join(parts[start : start + end]) for start in range(len(parts)) for end in ends)
+def _mentions(text: str) -> tuple[_Mention, ...]:
+    spans = [word.span() for word in re.finditer(r"\w(?:[\w./-]*\w)?", text[:_LONGEST])]
+    return tuple(
+        _Mention(text[:start], _plain(text[start:end]), text[end:])
+        for index, (start, _) in enumerate(spans)
+        for _, end in spans[index : index + _NAME_WORDS]
+    )
 
 
-def _name_after(cue: re.Pattern[str], text: str) -> tuple[str, ...]:
-    found = cue.search(text[:_LONGEST])
-    return _phrases(text[found.end() :])[: _NAME_WORDS + 1] if found else ()
-
-
-def _remarks_of(entry: Entry) -> Iterator[str]:
-    """A cell under a title such as "Replaces" is read with its title."""
-    for column in entry.layout.unread:
-        if cell := entry.row.cell(column):
-            title = entry.layout.header.cell(column)
-            if _is_a_cue(title):
-                yield fold(f"{all_words(title)} {cell}")
-            elif " " in cell and words.subject(title) != "part":
-                yield fold(cell)
-    yield from map(fold, entry.comments.values())
-
-
-@lru_cache(maxsize=256)
-def _is_a_cue(title: str) -> bool:
-    return bool(_SUCCEEDS.match(plain_name(title))) and not REMARKS.fullmatch(plain_name(title))
+def _plain(name: str) -> str:
+    """Both "RTU-3" and "RTU 3" are "rtu3"."""
+    return re.sub(r"(?<!\d)[\W_]|[\W_](?!\d)", "", name)
 
 
 def _is_a_tag(name: str) -> bool:
     return bool(re.search(r"\d", name) and re.search(r"[^\W\d_]", name))
 
 
-def _has_left(name: str, listing: Listing, text: str) -> bool:
-    rest = text.partition(name)[2].strip(" :,-")
-    if words.is_of_a_part(rest) or fold(listing.name) in (to := words.destinations(rest)):
-        return False
-    return bool(words.wording(rest) or to or name in _name_after(_SUCCEEDS, text))
+def _remarks_of(entry: Entry) -> Iterator[str]:
+    """Those that may name a controller. A cell under a title such as "Replaces" is read with its title."""
+    texts = list(entry.comments.values())
+    for column in entry.layout.unread:
+        if cell := entry.row.cell(column):
+            texts.append(_as_a_remark(entry.layout.header.cell(column), cell))
+    return (text for text in map(fold, filter(None, texts)) if _CUE.search(text))
+
+
+def _as_a_remark(title: str, cell: str) -> str:
+    if _is_a_cue(title):
+        return f"{all_words(title)} {cell}"
+    return cell if " " in cell and words.subject(title) != "part" else ""
+
+
+@lru_cache(maxsize=256)
+def _is_a_cue(title: str) -> bool:
+    name = plain_name(title)
+    return bool(_BEFORE_THE_OLD.match(f"{name} ")) and not REMARKS.fullmatch(name)
 
 
 class Mentions:
     """`asides` are other sheets, which hold no table."""
 
     def __init__(self, listings: list[Listing], asides: list[Sheet]) -> None:
-        self._listings = listings
+        self._groups = {fold(listing.name): listing for listing in listings}
         self._rows = {
-            id(listing): {name: entry for entry in listing.members if (name := fold(entry["controller"]))}
+            id(listing): {
+                name: entry for entry in listing.members if (name := _plain(fold(entry["controller"])))
+            }
             for listing in listings
         }
-        self._homes: dict[str, list[Listing]] = {}
-        for listing in listings:
-            for name in filter(_is_a_tag, self._rows[id(listing)]):
-                self._homes.setdefault(name, []).append(listing)
-        self._stems = set(map(stem, self._homes))
-        self._outside = [
-            (place, text, self._named(text))
+        self._tags = Counter(name for rows in self._rows.values() for name in filter(_is_a_tag, rows))
+        self._stems = set(map(stem, self._tags))
+        texts = (
+            (place, fold(" ".join(filter(None, row.cells))[:_LONGEST]))
             for place, _, row in rows_outside(listings, asides)
-            for text in [fold(" ".join(filter(None, row.cells))[:_LONGEST])]
-            if any(stem(name) in self._stems for name in _phrases(text))
-        ][:_MOST_REMARKS]
+        )
+        naming = ((place, text) for place, text in texts if any(map(self._is_like_a_tag, _mentions(text))))
+        self._outside = [(place, text, self._named(text)) for place, text in islice(naming, _MOST_REMARKS)]
 
-    def _named(self, text: str) -> list[Listing]:
-        return [
-            one
-            for one in self._listings
-            if fold(one.name) in text and re.search(rf"(?<!\w){re.escape(fold(one.name))}(?!\w)", text)
-        ]
+    def _is_like_a_tag(self, mention: _Mention) -> bool:
+        return stem(mention.name) in self._stems
+
+    def _named(self, text: str) -> set[str]:
+        there = (name for name in self._groups if name in text)
+        return {name for name in there if re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text)}
 
     def as_gone(self, listing: Listing) -> Iterator[tuple[Entry, str]]:
         """The rows that a remark on another row, or outside the table, says are replaced or gone."""
-        rows = self._rows[id(listing)]
+        rows, group = self._rows[id(listing)], fold(listing.name)
         for entry in listing.members:
             for text in _remarks_of(entry):
-                for name in _name_after(_SUCCEEDS, text):
-                    if rows.get(name, entry) is not entry and not name.isdigit():
-                        yield rows[name], f'is named by "{text[:40]}" in {entry.place}'
+                for one in _mentions(text):
+                    if rows.get(one.name, entry) is not entry and not one.name.isdigit() and one.is_replaced:
+                        yield rows[one.name], f'is named by "{text[:40]}" in {entry.place}'
         for place, text, named in self._outside:
-            for name in _phrases(text):
-                homes = self._homes.get(name, [])
-                is_its = name in rows and homes and (len(homes) == 1 or any(one is listing for one in named))
-                if is_its and _has_left(name, listing, text):
-                    yield rows[name], f'is named by "{text[:40]}" in {place}'
+            for one in _mentions(text):
+                is_its = (
+                    one.name in rows
+                    and self._tags[one.name]
+                    and (self._tags[one.name] == 1 or group in named)
+                )
+                if is_its and (one.is_replaced or self._has_left(group, one.after.strip(" :,-"))):
+                    yield rows[one.name], f'is named by "{text[:40]}" in {place}'
 
-    def doubt_the_unlisted(self) -> None:
-        """For a controller that a remark gives to a group in which it has no row."""
-        for listing in self._listings:
-            for entry in listing.members:
-                for text in _remarks_of(entry):
-                    self._doubt(listing, _name_after(_ALSO_HAS, text), entry.place, text)
+    def _has_left(self, group: str, said: str) -> bool:
+        if to := [name for name in words.destinations(said) if name in self._groups]:
+            return group not in to
+        return bool(words.wording(said)) and not words.is_of_a_part(said)
+
+    def doubt_the_unlisted(self, listing: Listing) -> None:
+        """For a controller that a remark gives to the group, in which it has no row."""
+        group = fold(listing.name)
+        added = [
+            (entry.place, text, one)
+            for entry in listing.members
+            for text in _remarks_of(entry)
+            for one in _mentions(text)
+            if one.is_added
+        ]
         for place, text, named in self._outside:
-            to = words.destinations(text)
-            if _JOINS.search(text) and not words.mentions_gone(text):
-                for listing in named:
-                    if not to or fold(listing.name) in to:
-                        old = _name_after(_SUCCEEDS, text)
-                        self._doubt(
-                            listing, tuple(one for one in _phrases(text) if one not in old), place, text
-                        )
-
-    def _doubt(self, listing: Listing, names: tuple[str, ...], place: str, text: str) -> None:
-        rows = self._rows[id(listing)]
-        lacking = [one for one in names if stem(one) in self._stems and one not in rows]
-        if lacking and not any(entry["size"] for entry in listing.entries):
-            listing.doubts.append(
-                f'{place} says "{text[:60]}", and "{lacking[0]}" has no row in this group; '
-                "give it one, or delete that remark"
-            )
+            if (
+                group in named
+                and not words.mentions_gone(text)
+                and group in (words.destinations(text) or named)
+            ):
+                added += [
+                    (place, text, one)
+                    for one in _mentions(text)
+                    if one.is_added or (_AFTER_A_MEMBER.match(one.after) and not one.is_of_a_part)
+                ]
+        for place, text, one in () if any(entry["size"] for entry in listing.entries) else added:
+            if self._is_like_a_tag(one) and one.name not in self._rows[id(listing)]:
+                listing.doubts.append(
+                    f'{place} says "{text[:60]}", and that controller has no row in this group; '
+                    "give it one, or delete that remark"
+                )

@@ -25,6 +25,8 @@ from rbfoundry.fleet.solve import Result
 
 Trust = Literal["verified", "doubted", "unknown"]
 
+_DOUBTED = "its protocol was disputed or withdrawn"
+
 
 def trust_in(report: KeyReport | None) -> Trust:
     """A key is unknown if it is from another ledger, or a restore has left it unproven."""
@@ -113,7 +115,10 @@ class Rollout:
             epochs.write_epoch(self._folder, plan.roster, plan.keys, plan.bundle, self._key, news)
             changes[group] = self._standing(group)
         gone = [name for name in epochs.groups_in(self._folder) if name not in names]
-        unlisted = [Change(name, "unlisted", epochs.epochs_of(self._folder, name)[-1]) for name in gone]
+        unlisted = [
+            Change(name, "unlisted", epochs.epochs_of(self._folder, name)[-1], self._doubt_of(name))
+            for name in gone
+        ]
         return [changes[result.group] for result in results] + unlisted
 
     def mark_reported(self) -> None:
@@ -136,7 +141,17 @@ class Rollout:
         last = next(reversed(epochs.epochs_of(self._folder, file_name(group.name))), None)
         if last and isinstance(error, _MustFollow):
             self._told.append(last)
-        return Change(group.name, "blocked", last, str(error))
+        doubt = "" if _DOUBTED in str(error) else self._doubt_of(file_name(group.name))
+        return Change(group.name, "blocked", last, _joined([str(error), doubt]))
+
+    def _doubt_of(self, name: str) -> str:
+        """A group that gets no new epoch runs on, whatever has become of its protocol."""
+        for epoch in epochs.in_service(self._folder, name):
+            with suppress(InputError):
+                proofs = epochs.bundle_of(epoch, epochs.roster_of(epoch)).proofs
+                if any(self._trust(proof.key) == "doubted" for proof in proofs):
+                    return _DOUBTED
+        return ""
 
     def _decide(self, result: Result, renew: bool) -> Change | _Plan:
         group, winner, before, why = result.group, result.winner, None, ""
@@ -151,6 +166,10 @@ class Rollout:
                 )
                 if winner and winner.messages < bundle.proofs[0].messages:
                     hints.append(f"--renew would move it to {winner.messages} messages")
+                elif winner and {one.key for one in winner.proofs} != {one.key for one in bundle.proofs}:
+                    hints.append(f"it keeps its earlier protocol, with the key {bundle.proofs[0].key[:12]}")
+                if not before.signers:
+                    hints.append("its broadcasts are not signed, as in release 0.4.0, until you --renew it")
                 return self._standing(group, *hints)
             _require_continuity(running, group)
         if winner is None or live_result(winner) != "confirmed":
@@ -192,7 +211,7 @@ class Rollout:
         if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):
             yield f"its limit on steps is now {group.max_steps}"
         if "doubted" in trusts:
-            yield "its protocol was disputed or withdrawn"
+            yield _DOUBTED
         elif "unknown" in trusts:
             try:
                 self._prove(bundle.source, tuple(before.models))
@@ -264,11 +283,10 @@ def _require_continuity(running: list[Path], group: Group) -> None:
                     f"a run that was cut short wrote {running[-1]}, which the controllers need before "
                     "their next change. Copy it out, and then run again"
                 ) from None
-            step = (
-                "If controllers were only renamed, restore the names"
-                if {member.name for member in group.roster} != set(before.names)
-                else f"For that, put the model back and pass --renew {before.name}"
-            )
+            step = "If controllers were only renamed, restore the names"
+            with suppress(InputError):
+                check_change(before, [member.name for member in group.roster], before.faults)
+                step = f"For that, put the model back and pass --renew {before.name}"
             raise InputError(
                 f"{error}. {step}. "
                 f"Or move {epoch.parent} away to start a new group, and empty every controller's data folder"

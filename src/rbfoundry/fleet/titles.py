@@ -115,7 +115,7 @@ _NAMES = {
         rf"(?!({_ANOTHER_HOST}) )(\w+ )?{_IP}|endpoint|host port",
         r"(network )?addr(ess)?|host( ?name)?",
     ),
-    "port": (r"(tcp |listen(ing)? )?port( number)?",),
+    "port": (r"(tcp |listen(ing)? |broadcast |rbfoundry )?port( number)?",),
 }
 ROLES = tuple(_NAMES)
 _PATTERNS = {role: [re.compile(pattern) for pattern in patterns] for role, patterns in _NAMES.items()}

@@ -33,7 +33,7 @@ _PART = re.compile(
     r"\b(?:warrant|licen[cs]|support|contract|cert|patch|firmware|software|alarm|breaker|switch|batter|backup"
     r"|audit|review|approv|complian|link|comm(?:s|unication|\b)|network|port|sync|ntp|gps|vpn|monitor|ticket"
     r"|protection|redundan|ha\b|psu|ups\b|modem|card|module|fuse|fan\b|antenna|cable|fib(?:re|er)|sim\b"
-    r"|charger|supply|parts?\b|upgrade|replacement|spares? \w|(?:auto ?)?reclos|budget)"
+    r"|charger|supply|parts?\b|upgrade|replacement|spares? \w|(?:auto ?)?reclos|budget|password)"
 )
 _OWN = (
     rf"{UNIT}|equipment|hardware|service|operational|operating|current|life ?cycle|status|state|stage|phase"
