@@ -201,6 +201,37 @@ def test_a_revoked_token_says_why_and_leaves_no_stale_notice(console, service):
     expect(console.get_by_label("Label", exact=True)).to_have_value("Harbour")
 
 
+@pytest.mark.parametrize("how", ["revoked", "link", "slow link"])
+def test_the_next_engineer_in_a_tab_gets_nothing_that_the_last_one_typed(console, service, address, how):
+    service.troubles.append(api.Unavailable("the ledger did not answer"))
+    console.get_by_label("Label", exact=True).fill("Harbour")
+    ask(console)
+    expect(console.locator("#news")).to_contain_text("may have been saved")
+
+    def authenticate(token):
+        if how == "revoked" and token == TOKEN:
+            raise api.Unauthorized("the token was revoked")
+        return api.Engineer("engineer" if token == TOKEN else "ada")
+
+    service.authenticate = authenticate
+    if how == "revoked":
+        console.get_by_label("Token").fill("adas-token")
+        console.get_by_role("button", name="Sign in").click()
+    elif how == "link":
+        console.goto(f"http://{address}/#token=adas-token")
+    else:
+        console.route("**/api/v1/me", lambda route: route.abort())
+        console.goto(f"http://{address}/#token=adas-token")
+        expect(console.locator("#sign-in")).to_contain_text("does not answer")
+        assert go(console, "requests?n=7").inner_html() == ""
+        console.unroute("**/api/v1/me")
+        console.reload()
+    expect(console.get_by_role("button", name="Sign out ada")).to_be_visible()
+    assert "Harbour" not in console.evaluate("JSON.stringify(sessionStorage)")
+    assert console.get_by_label("Label", exact=True).input_value() == ""
+    expect(console.locator("#news")).to_be_hidden()
+
+
 def test_what_is_no_key_is_quoted_as_it_was_typed(console):
     console.get_by_label("Find a key").fill("my key/1")
     console.keyboard.press("Enter")

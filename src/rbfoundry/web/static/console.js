@@ -12,6 +12,7 @@ const find = (selector, root = document) => root.querySelector(selector);
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const page = find("#page");
 let visit = 0; // counts navigations, so that a page that was left stops refreshing
+let isSignedIn = false; // true once the cluster has said whose the token is
 let pressing = Promise.resolve();
 
 class Refused extends Error {} // The cluster did nothing. After any other error it may have acted.
@@ -52,21 +53,32 @@ function tell(text, hash) {
   if (hash) news.append(" ", Object.assign(document.createElement("a"), { href: hash, textContent: "Open it" }));
 }
 
-function signOut(reason) {
+function clearScreen() {
+  isSignedIn = false;
   visit += 1;
   report(null);
   tell(null);
+  page.replaceChildren();
+  find("nav form").reset();
+  find("nav").hidden = true;
+}
+
+function signOut(reason) {
+  clearScreen();
   say(find("#sign-in [data-error]"), reason);
   sessionStorage.removeItem("token");
-  page.replaceChildren();
-  find("nav").hidden = true;
   find("#sign-in").hidden = false;
 }
 
-async function signIn(token) {
+async function signIn(pasted) {
+  clearScreen();
   // Mail and chat programs wrap a token in curly quotes, break its line and add invisible characters.
-  sessionStorage.token = token.replace(/[^!-~]|["'`<>]/g, "");
+  const token = (sessionStorage.token = pasted.replace(/[^!-~]|["'`<>]/g, ""));
   const { name } = JSON.parse(await call("GET", "/api/v1/me"));
+  if (token !== sessionStorage.token) return;
+  if (name !== sessionStorage.engineer) sessionStorage.clear(); // All that the tab keeps is one engineer's.
+  Object.assign(sessionStorage, { token, engineer: name });
+  isSignedIn = true;
   find("#sign-out").textContent = `Sign out ${name}`;
   find("nav").hidden = false;
   find("#sign-in").hidden = true;
@@ -77,7 +89,7 @@ async function signIn(token) {
 }
 
 async function countAlarms() {
-  if (!sessionStorage.token || document.hidden) return;
+  if (!isSignedIn || document.hidden) return;
   try {
     const [latest] = JSON.parse(await call("GET", "/api/v1/alarms?limit=1"));
     say(find("#alarm-count"), latest && "!");
@@ -87,7 +99,7 @@ async function countAlarms() {
 }
 
 async function showPage() {
-  if (!sessionStorage.token) return;
+  if (!isSignedIn) return;
   const thisVisit = ++visit;
   const route = /^#\/([a-z]+)(\/(?!\.\.?(?:\?|$))[\w.@-]+)?(\?.*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
   for (const link of document.querySelectorAll("nav a")) {
@@ -144,7 +156,7 @@ function draw(html, isNewPage, path) {
   if (find("[data-stepper]")) stepTo(0, false);
 }
 
-// What was typed into a page's form is kept for this tab, until its engineer signs out.
+// What was typed into a page's form is kept for this tab, until its engineer signs out or another signs in.
 function saveDraft(form) {
   try {
     sessionStorage[form.dataset.draft] = JSON.stringify(Object.fromEntries(new FormData(form)));
