@@ -12,8 +12,8 @@ Rank 1. Found by the testing of clients and connectors, on release 0.4.0.
 - every other row has a pale band, and the row has a dark fill in place of its band;
 - all text is charcoal (#595959), and the row has a dark fill or pale text.
 
-**Cause.** `fleet/marks.py` knows three theme colours and does not read the workbook's theme. `_styles` keeps one mark for a cell, with no shade, and lets a grey
-font hide the fill. `_greyed_out` in `fleet/inactive.py` then sees rows that are all alike, or plain bands.
+**Cause.** The reader knew three theme colours and did not read the workbook's theme. It kept one mark for a cell, with no shade, and let a grey
+font hide the fill. So it saw rows that were all alike, or plain bands.
 
 **Fix.** The theme is read, and a cell's text and fill are judged apart, each with its lightness. Only the lightest fill of a table or band, and its darkest
 text, are a style.

@@ -1,16 +1,9 @@
-# A replica that met a corrupt block in a scan never rejoined
+# A replica with a rotten table never rejoined
 
 Status: fixed
 
 Rank 1. Found by the testing of the cluster under faults, on release 0.4.0.
 
-**How it showed.** A bit flipped in the leader's table, and a listing read it. The replica set its disk aside, and then stayed in `disk fault` with a
-lock error.
+It is the same bug as [replica-never-rejoins-after-scan-error](replica-never-rejoins-after-scan-error.md), which has the cause and the fix.
 
-**Cause.** The error's traceback kept a RocksDB cursor alive, which kept the database open and its path locked.
-
-**Fix.** A scan drops its cursor however it ends, and closing a table closes the scans that are still open.
-
-**Tests.**
-
-- `test_a_table_opens_again_while_the_error_that_closed_it_is_alive` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+**Test.** `test_a_table_opens_again_while_the_error_that_closed_it_is_alive` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
