@@ -35,7 +35,7 @@ _FAILURE = re.compile(
 )
 _MODEL_WORD = re.compile(r"(?<!non-)\b(?:byzantine|bft|liars?)\b")
 _FORMER_MODEL = re.compile(
-    rf"\b(?:was|were|(?:graded|changed|moved|relaxed) from|formerly|previously) (?:\d )?{_MODEL_WORD.pattern}"
+    rf"\b(?:was|were|(?:\w*graded|changed|moved) from|formerly|previously) (?:\d )?{_MODEL_WORD.pattern}"
 )
 _DISMISSED = re.compile(
     rf"^see |\b(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))\W*$|\b(?:ruled out|rejected|declined)\b"
