@@ -29,7 +29,7 @@ seconds_option = click.option(
     type=float,
     help=(
         "Search this long, unless the answer is optimal sooner; 0 answers from the ledger alone.  "
-        "[default: 0.5 to 3.5 s, or up to 24 s if nothing fits, once for each size and set of models]"
+        "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models]"
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")

@@ -20,10 +20,7 @@ cluster_option = click.option(
     metavar="ADDRESS",
     help="Use the running cluster at HOST:PORT, and not the local one, which is started if need be.",
 )
-data_option = folder_option(
-    "--data",
-    help="The local cluster's folder. An empty one is an empty ledger.  [default: ~/.local/share/rbfoundry]",
-)
+data_option = folder_option("--data", help="The local cluster's folder.  [default: ~/.local/share/rbfoundry]")
 workers_option = click.option(
     "--workers",
     metavar="W",
