@@ -9,7 +9,7 @@ It never gets that line, and has been told of one too few.
 
 **Cause.** The marks were counted in memory, and each lands only once.
 
-**Fix.** They are rows on the disk (`machine/marks.py`).
+**Fix.** [One mark is enough](second-value-uncounted.md), and it is saved (`machine/marks.py`).
 
 **Test.** `test_the_marks_on_a_doubled_value_add_up_across_restarts` in [test_parcels.py](../../tests/controller/test_parcels.py).
 [test_missed_counts.py](../../tests/controller/test_missed_counts.py) compares the counts of correct origins with the truth, over seeded skips, slow readers, restarts and changes. No count was short.

@@ -24,7 +24,15 @@ made a correct origin's lines `missed` or put them out of order. If they never d
 
 An origin that has turned liar and stays silent looks like the one that is switched off. The simulator fails on that, in changing seed 210263 on 0f7fc0f.
 
+No proof that b could show would help. All that b has from a is the same in both runs, since a cannot know how long b's history is, and whatever b signs a liar can sign.
+Pruning only what others have would end the first run, but under `crash:3` a and b must go on alone for any time, with a bounded history. The newer history
+[no longer makes such a gap](sleeper-prunes-its-lines.md) at a holder that returns.
+
+A liar can reach the same state with a gap of its own that [one member has skipped](skip-that-never-spreads.md) before more liars are allowed. Agreeing on the gap in a parcel, which
+could be carried on, would close that way. It was not built, since the liar can as well flood two members until they have pruned.
+
 A liar that claims to hold the next slot also keeps the gap open, until it is replaced: it looks like a correct holder that is slow.
 
 **Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py). In
 [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py), the three that follow `outlive_the_origin` are the removal, the first run, which is expected to fail, and the second.
+The liar's own gap is expected to fail in [test_endorsements.py](../../tests/controller/test_endorsements.py).

@@ -14,7 +14,10 @@ later witness a made-up value in that epoch, and it delivers that.
 That showed another fault. A stream of a closed epoch kept the counts that peers had reported. If those were higher, as for a stranded line, the origin's later lines
 waited for it for ever. Such counts now end at what the member has.
 
+Following at once also made an old race likely (cunning seed 3030867). A member said that it had closed the epoch before its last counts were saved and reported, and a second
+new member closed it with less. Each now says so only once that is on its disk.
+
 **What is left.** A member that falls asleep before it has the whole unsigned history has only witnesses for the rest, as in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
 
-**Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py), and
+**Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` and the next, in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py), and
 `test_nor_does_it_once_the_stranded_lines_are_pruned` in [test_stranded.py](../../tests/controller/test_stranded.py).

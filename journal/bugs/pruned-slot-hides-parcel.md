@@ -11,7 +11,7 @@ and get no `missed`. A member that had skipped the slot lacked two broadcasts, a
 that had only the first value's digest could give no such proof.
 
 **Fix.** A parcel for a slot that was taken, and whose digest is gone, is delivered as `replayed`. A member that has only the digest carries the new value
-again, marked as doubled, and one that skipped the slot delivers it once [more have than can lie](false-mark-on-a-parcel.md). The mark proves nothing, so it does not void the value's order.
+again, marked as doubled, and one that skipped the slot [reports it as `missed`](second-value-uncounted.md). The mark proves nothing, so it does not void the value's order.
 
 **Cost.** A liar that has not handed over can have a real broadcast `replayed` at a member that has pruned more than 1,024 later ones.
 

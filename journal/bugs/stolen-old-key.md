@@ -9,13 +9,33 @@ only while the liar has never said that it has nothing to carry, so health shows
 alone can do the same through a member that runs on, cut off and unaware of the seal.
 A parcel that lands lets every member carry until it has said so again, since it may have to answer. A liar with such a key can use that moment too.
 
-**Why there is no fix.** Four members move from `crash:1` to `byzantine:1` while d is away. d returns with a value that a's old key has signed, and a denies it.
+**Why no design closes it.** Each pair of runs below gives a correct member the same files, disk, clock and messages, so it acts alike in both, whatever its code. In the first
+of each pair the promises make it deliver. In the second that is a forgery. Neither pair assumes how values are signed or handed over.
 
-- In one run d is correct. a sent the value to d alone, d delivered it, and a has turned liar since. b and c must deliver it.
-- In the other a is correct. d lies, and has signed with a's stolen file. b and c must not deliver it.
+*A sleeper.* Four members run `byzantine:1`. c was switched off before it ever met a.
 
-b and c hear the same in both. The first run is inside the model, with one liar and no key astray. The second needs a liar and a second member's secret. So the
-value is delivered. The same two runs exist after any removal, since removed members can give a sleeper all the votes that it needs.
+1. Nothing has changed, and b is dead. a starts for the first time and broadcasts X. c is switched on, and must deliver X after some time T, having heard only a and d.
+2. The group has moved to new keys. c is switched on with its old files, and its links to a and b are slow until T. The liar d runs two unmodified nodes on empty folders, one
+   with its own old file and one with a's, and gives the second X.
+
+The thief has all that a had in run 1, so no scheme of keys tells the two apart. In any group the same works with the old files of n - f - 1 members, which is one
+where n - f is 2, liars or not. Only files that expire would stop it, and they would stop run 1 too once nobody renews them.
+
+*The whole group.* Four members move from `crash:3` to `byzantine:1` while d is away. d then returns with X, and a denies it.
+
+1. a started for the first time, cut off with d, and broadcast X. d had to deliver it, since the others might have been dead. a has turned liar since. b and c must deliver X.
+2. a is correct. d lies, and has made the same disk by running a's stolen file beside its own.
+
+b and c hear the same in both, for ever. Run 1 is inside the model, with one liar and no key astray. Run 2 needs a liar and a second member's secret. So the value is delivered.
+With a larger quorum the same holds wherever the protocol lets a member deliver on the votes of members that the new epoch has removed or allows to lie.
+
+**What those runs leave.** They do not cover a group with more than f + 2 members in a quorum that only renews its keys, and loses one file. Three designs would help there:
+
+| Design | Why it is not in the product |
+|---|---|
+| Deliver only what is stable, so that such a change carries nothing | It adds a round and n(n - 1) messages to each broadcast, [which voids the protocol's budget](../controller/controller-redesign.md). Every other change still needs parcels. |
+| Sign with a key that a member makes for itself and keeps off the file | A member with an empty disk must be able to name a new one with its file alone, and so can the thief, to a sleeper. Refusing that key later splits the set. A copy of the data folder still has it. |
+| Believe a parcel only from enough of its old voters | It was built, and split the set: see below. |
 
 **What was tried.** A member that has handed over is ignored as a carrier, so one that turns liar later can do nothing by itself. It
 [cannot keep a parcel in reserve](parcel-in-reserve.md) unseen. A removed member's values are `replayed` after a minute.

@@ -21,7 +21,8 @@ A closed epoch could also be made to skip slots that nobody had filled (changing
 - In one run nothing has changed since. b is correct and has delivered the value, and the others are dead, so d must deliver it.
 - In the other the group has removed b while d slept, and b has made the value up.
 
-d hears the same in both. The same holds of any member, until d has compared the epoch once: for about six seconds after the seal, or for as long as
+d hears the same in both, and has the same disk. Release 0.4.0 gave a no key that b lacks on their link, so b can make up whatever a could have left with it. No new format
+can add a proof afterwards, and d cannot wait for a third member, since in the first run there is none. The same holds of any member, until d has compared the epoch once: for about six seconds after the seal, or for as long as
 an old member that has shown new keys is down. So the manual's step stays: run the first new epoch with every member up, or remove the one that is not.
 
 **What was tried.** Closing without the absent members needs no signature, and splits the set when one of them returns with a value that only it has delivered.

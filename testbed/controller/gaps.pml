@@ -16,6 +16,7 @@ byte endorsed[N], saved[N];
 byte heard[N * N]; /* by hearer and teller, on their present connection */
 byte passed[N];    /* it has skipped or pruned them, and reports that */
 bit rising[N];
+bit blocked; /* the first member has taken a value of the liar in the gap, which waits for ever */
 bit calm;
 
 #define LIAR (!calm)
@@ -58,12 +59,18 @@ bit calm;
 #define TELLS(i) saved[i]
 #endif
 
+#ifdef PLANT_BLOCKED_NEVER_SKIPS
+#define MAY_SKIP(i, count) (passed[i] < count && !(blocked && i == 0))
+#else
+#define MAY_SKIP(i, count) (passed[i] < count)
+#endif
+
 #define TELL(i, j) :: d_step { TELLS(i) > HEARD(j, i) -> HEARD(j, i) = TELLS(i) }
 
 #define STEPS(i, count) \
     :: d_step { endorsed[i] < count && (IS_TOLD(count) || FOLLOWS(i, count)) -> endorsed[i] = count } \
-    :: d_step { passed[i] < count && endorsed[i] >= count && AGREED(i, count) -> passed[i] = count } \
-    :: d_step { passed[i] < count && FLOORS(i, count) >= 2 -> passed[i] = count }
+    :: d_step { MAY_SKIP(i, count) && endorsed[i] >= count && AGREED(i, count) -> passed[i] = count } \
+    :: d_step { MAY_SKIP(i, count) && FLOORS(i, count) >= 2 -> passed[i] = count }
 
 active [N] proctype member() {
 end:
@@ -86,6 +93,8 @@ end:
 active proctype judge() {
 #ifdef HOLDER
     passed[0] = (passed[0] -> passed[0] : 1);
+#else
+    blocked = !passed[0];
 #endif
     calm = 1;
     timeout -> assert(passed[0] == passed[1] && passed[1] == passed[2])

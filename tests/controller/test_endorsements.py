@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report, Witness, read_value
+from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report, Votes, Witness, read_value
 from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, is_sealed, turn
+from tests.controller.test_catching_up import tamper
 from tests.controller.test_lone_pruner import missed, tell_some_of_a_gap
-from tests.controller.test_scenarios import SEVEN, A, payloads, stream, value
+from tests.controller.test_scenarios import SEVEN, A, B, C, payloads, stream, value
 
 MOMENTS = pytest.mark.parametrize("seconds", [0, 0.003, 0.02, 0.1, 0.2, 0.3, 0.5])
 
@@ -125,6 +126,35 @@ def test_a_liar_that_tells_each_member_of_another_gap_splits_nothing():
     world.run(30)
     assert len({(missed(node), *sorted(payloads(node))) for node in world.nodes}) == 1
     assert payloads(world["a"])
+
+
+@pytest.mark.parametrize("holders", ["a", "ab", "abc"])
+def test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever(holders):
+    world = begin(BRACHA, ONE, "abcd")
+    liar, claimed = turn(world, "d", 1, 2), stream("d")
+    world.run(1)
+
+    def hide(_, receiver, section):
+        is_hidden = isinstance(section, Votes | Witness) and section.stream == claimed
+        return [] if is_hidden and receiver not in holders and not is_echo(section) else [section]
+
+    tamper(world, hide)
+    for kind in A, B, C:
+        liar.vote("abc", claimed, 0, kind, following(stream("d", 1), 1))
+    world.run(1)
+    assert [bool(node.machine.streams.by_id[claimed].taken) for node in world.nodes] == [
+        name in holders for name in "abc"
+    ]
+    change(world, BRACHA, ONE, "abcd")
+    liar.say("abc", Report([(claimed, 5, 5)]), Last(claimed, 4, world.signed(claimed, 4, value(1, b"x"))))
+    liar.vote("abc", stream("d", epoch=2), 0, A, following(claimed))
+    world.run(60)
+    assert [(missed(node), payloads(node)) for node in world.nodes] == [(5, [b"open"])] * 3
+    assert all_up(world, "abc")
+
+
+def is_echo(section):
+    return isinstance(section, Votes) and all(kind != C for _, kind, *_ in section.items)
 
 
 def skip_at_one():

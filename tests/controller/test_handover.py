@@ -1,6 +1,7 @@
 """What one member has delivered in an epoch reaches all, whatever follows that epoch."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine import health
@@ -466,3 +467,24 @@ def test_what_a_liar_made_one_deliver_reaches_all_though_it_is_wiped_and_the_oth
     come_back(world["a"])
     world.run(400)
     assert [payloads(node) for node in world.nodes] == [[b"open"]] * 3
+
+
+def test_a_member_says_that_it_has_handed_over_only_once_that_is_on_its_disk():
+    world = begin(BRACHA, ONE, "abcd")
+    world.sync_seconds = lambda name: 1.0
+    change(world, BRACHA, ONE, "abcd", seconds=0)
+    assert world.until(lambda: "a" in world["b"].machine.epochs.newest.handed_over, step=0.001)
+    world["a"].crash(keep_unsynced=False)
+    world["a"].start()
+    assert "a" in world["a"].machine.epochs.newest.handed_over
+
+
+def test_a_vote_behind_a_value_that_waits_for_ever_keeps_nobody_from_handing_over():
+    world = begin(BRACHA, "byzantine:1,uniform", "abcd")
+    liar = turn(world, "d", 1, 2)
+    world.run(1)
+    liar.vote("abc", stream("d"), 0, A, replace(read_value(value(1, b"x")), after=((stream("d", 1), 1),)))
+    liar.vote("a", stream("d"), 1, A, value(2, b"y"))
+    world.run(1)
+    change(world, BRACHA, "byzantine:1,uniform", "abcd", seconds=60)
+    assert world["b"].machine.health().members["a"] == "up"

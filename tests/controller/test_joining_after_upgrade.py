@@ -38,3 +38,18 @@ def test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history(movers):
     world["e"].start()
     world.run(30)
     assert payloads(world["e"]) == [b"old"]
+
+
+def test_a_member_that_follows_another_new_one_in_closing_the_epoch_gets_all_of_it():
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world["a"].broadcast(b"old")
+    world.signs = True
+    change(world, RING, "crash:3", "abcd")
+    change(world, RING, "crash:3", "abcdef", seconds=0)
+    world.partition(("f", name) for name in "abcd")
+    world.sync_seconds = lambda name: 2.0 if name == "e" else 0.001
+    world.run(30)
+    world["a"].crash()  # or it would send the line again
+    world.partition([])
+    world.run(30)
+    assert payloads(world["f"]) == [b"old"]

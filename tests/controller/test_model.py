@@ -28,7 +28,7 @@ def test_each_rule_is_needed(plant):
     assert run_spin(MODEL, [plant, "EPOCHS"] if "SEALED" in plant else [plant]).outcome == "violated"
 
 
-@pytest.mark.parametrize(("macros", "states"), [([], 304_980), (["HOLDER"], 350_791)])
+@pytest.mark.parametrize(("macros", "states"), [([], 457_452), (["HOLDER"], 350_791)])
 def test_all_skip_a_gap_or_none_does(macros, states):
     assert run_spin(GAPS, macros) == ("holds", states)
 

@@ -5,7 +5,7 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.signatures import Parcel
-from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, read_value
+from rbfoundry.controller.machine.wire import CARRY, TAG, Report, Status, StreamName, Value, Votes, read_value
 from testbed.controller.changes import ChangingRun
 from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import BRACHA, ONE, TWO, begin, change, come_back, is_sealed, turn
@@ -26,6 +26,11 @@ def parcel(world, source, slot, raw, number=0, doubled=False):
 
 def missed(node, origins):
     return sum(each.count for each in node.events if isinstance(each, Missed) and each.origin in origins)
+
+
+def accounted(node):
+    """For g's lines. A mark has no proof, so what it says is missed has no origin."""
+    return missed(node, ("g", None)) + len(payloads(node))
 
 
 def test_a_second_value_for_a_slot_that_one_member_has_taken_lands_at_all_or_none():
@@ -84,8 +89,62 @@ def test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_an
     change(world, BRACHA, TWO, SEVEN)
     liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other"), 0, doubled))
     world.run(30)
-    assert missed(world["f"], "g")
-    assert [missed(node, "g") + len(payloads(node)) for node in world.nodes] == [101] * 6
+    assert missed(world["f"], ("g",))
+    assert [accounted(node) for node in world.nodes] == [101] * 6
+
+
+def skip_the_first(history):
+    """f has skipped the liar g's first slot, and the others keep that much history."""
+    world = begin(BRACHA, TWO, SEVEN, history_bytes=history)
+    world["f"].stop()
+    liar = turn(world, "g", 1, 2)
+    world.run(1)
+    flood(world, liar, "abcde", 100, 1)
+    return world, liar
+
+
+def test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_first():
+    world, liar = skip_the_first(20_000)
+    world["f"].start()
+    for name in "cde":
+        world.run(30)
+        world[name].crash()
+        world[name].put_disk_back()
+        world[name].start()
+    world.run(30)
+    change(world, BRACHA, TWO, SEVEN)
+    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    world.run(30)
+    assert b"other" in payloads(world["a"])
+    assert accounted(world["f"]) == 101
+
+
+def test_so_are_a_third_and_a_fourth_value_where_the_others_still_have_the_first():
+    world, liar = skip_the_first(1 << 30)
+    for name in "abcde":
+        world[name].stop()
+        world[name].limits = Limits(history_bytes=20_000 if name in "cde" else 1 << 30)
+        world[name].start()
+    world.run(5)
+    world.partition(["fa", "fb"])
+    world["f"].start()
+    world.run(30)
+    assert missed(world["f"], ("g",))
+    world.partition([])
+    change(world, BRACHA, TWO, SEVEN)
+    tamper(world, lambda _, __, section: [] if is_mark(section) else [section])
+    for slot in range(3):
+        other = parcel(world, stream("g"), 0, value(2000 + slot, b"other"), slot)
+        liar.vote("abcdef", lane(liar), slot, A, other)
+    world.run(30)
+    assert accounted(world["a"]) == 103
+    assert accounted(world["f"]) >= 103
+
+
+def is_mark(section):
+    """Whether it has votes in the carry lane of a member that has pruned the first."""
+    name = StreamName.read(section.stream) if isinstance(section, Votes) else None
+    return name is not None and name.lane == CARRY and name.origin in "cde"
 
 
 def test_the_answers_to_it_take_nothing_of_a_correct_origins_history():
@@ -162,7 +221,7 @@ def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones(
     packed = Parcel(source.id, 0, raw, read_value(raw), b"", doubled=doubled).packed()
     liar.vote("abc", lane(liar), 0, A, Value.of(bytes(TAG.size), 1, packed))
     world.run(30)
-    assert payloads(world["c"]) == [b"%d" % number for number in range(missed(world["c"], "a"), 40)]
+    assert payloads(world["c"]) == [b"%d" % number for number in range(missed(world["c"], ("a",)), 40)]
 
 
 def test_the_marks_on_a_doubled_value_add_up_across_restarts():
@@ -192,4 +251,4 @@ def test_the_marks_on_a_doubled_value_add_up_across_restarts():
     del world.send
     node.start()
     world.run(30)
-    assert missed(node, "g") + len(payloads(node)) == 101
+    assert accounted(node) == 101

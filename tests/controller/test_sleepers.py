@@ -3,9 +3,10 @@
 import itertools
 
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.machine.wire import Report
+from rbfoundry.controller.machine.wire import Report, Status, Votes, Witness
 from testbed.controller.world import World
-from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, come_back, turn
+from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, come_back, is_sealed, turn
+from tests.controller.test_catching_up import tamper
 from tests.controller.test_scenarios import payloads, stream, value
 
 
@@ -115,3 +116,30 @@ def test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep():
         kept = [event.payload for event in world["b"].machine.read(0)[0] if not isinstance(event, Missed)]
         assert set(kept) <= set(payloads(world["c"]))
         world["c"].stop()
+
+
+def test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_heard_of_it():
+    world = begin(RING, "crash:3", "abcd")
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+
+    def is_news(section):
+        is_ready = isinstance(section, Status) and max(section.ready, section.oldest_open) > 1
+        return is_ready or isinstance(section, Votes | Witness)
+
+    tamper(world, lambda _, receiver, section: [] if receiver == "d" and is_news(section) else [section])
+    change(world, BRACHA, ONE, "abde", seconds=9)
+    world["c"].broadcast(b"second")
+    world.run(6)
+    assert world["d"].machine.sealing.ready == 2 and is_sealed(world, "ab") and not is_sealed(world, "d")
+    world.partition(["da", "db", "de"])
+    del world.send
+    liar = turn(world, "c", 1)
+    world.run(5)
+    liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
+    world.run(1)
+    assert b"other" in payloads(world["d"])
+    world.partition([])
+    world.run(60)
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1

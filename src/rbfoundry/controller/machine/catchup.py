@@ -237,6 +237,14 @@ class CatchUp:
         elif stream.taken >= lag.covered and self._offered(stream, lag) > lag.offered:
             self._ask(stream, lag, everyone=lag.stalled)
 
+    def skip_if_blocked(self, stream: Stream) -> None:
+        """A liar's value may wait for ever in its own gap, which the members that lack it have skipped."""
+        floor = min(stream.overtaken, stream.taken)
+        if floor > stream.delivered and self._epochs.open[0].liars and self._order.is_blocked(stream):
+            self._streams.keep_last(Last(stream.id, floor - 1, self._streams.value(stream, floor - 1)))
+            self.missed.append((stream.name.origin, floor - stream.delivered))
+            self._order.skip(stream, floor)
+
     def _real_slots(self, stream: Stream) -> int:
         """No skip goes past what the origin has signed, since void keys may seem to be enough peers."""
         roster = self._epochs.rosters.get(stream.name.epoch)

@@ -83,6 +83,7 @@ class Handover:
         self._marks = Marks(store)
         # By peer: where the log was when it last said that the oldest epoch here was open.
         self._met = read_note(store, "met", dict[str, int], {})
+        self._met_at: dict[str, float] = {}  # and when that was, in this life
         self._checked_at = self._spread_at = now
         for key, row in store.scan(tables.PARCEL):
             stream, slot = read_slot_key(key[:-_DIGEST_BYTES])
@@ -116,18 +117,21 @@ class Handover:
             if roster is not None and roster.signers:
                 self._unheld.setdefault(stream, 0)
 
-    @property
-    def finished(self) -> int | None:
-        """After how many parcels this member last had nothing to carry into its oldest open epoch."""
-        epoch = self._epochs.open[0]
-        return epoch.handed_over.get(epoch.config.name)
-
-    def on_status(self, peer: Peer, status: Status, position: int) -> None:
+    def on_status(self, peer: Peer, status: Status, position: int, now: float) -> None:
         if status.handed_over is not None and status.oldest <= peer.epoch:
             self._on_finished(peer.name, status.oldest, status.handed_over)
-        if 0 < status.oldest_open <= self._epoch.number and self._met.get(peer.name) != position:
-            self._met[peer.name] = position
-            write_note(self._store, "met", self._met)
+        if 0 < status.oldest_open <= self._epoch.number:
+            self._met_at[peer.name] = now
+            if self._met.get(peer.name) != position:
+                self._met[peer.name] = position
+                write_note(self._store, "met", self._met)
+
+    def was_away(self, left: Epoch, now: float) -> bool:
+        """Whether a peer had sealed that epoch first, and no correct one has lately said that it was open."""
+        peers, since = self._epoch.peers, now - self._limits.timing.stall
+        met = [self._met_at.get(peer.name, -math.inf) for peer in peers if peer.name in self._met]
+        is_last = any(peer.status and peer.status.oldest_open > left.number for peer in peers)
+        return is_last and sum(when > since for when in met) < min(self._epoch.liars + 1, len(met))
 
     def on_overslept(self) -> None:
         """Void keys may have given it other values than its peers have, which no count would show.
@@ -242,7 +246,9 @@ class Handover:
             or any(
                 kept.slot < kept.stream.delivered
                 if kept.why == _DISPUTED
-                else kept.why == _VOTED and kept.stream.delivered < kept.stream.stable
+                else kept.why == _VOTED
+                and kept.stream.delivered < kept.stream.stable
+                and not self._order.is_blocked(kept.stream)
                 for kept in self._kept.values()
             )
         )
@@ -331,7 +337,7 @@ class Handover:
         if not all(map(may_land, layers)):
             self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
             return False
-        fits = [self._place(lane.name.origin, parcel) for parcel in reversed(layers)]
+        fits = [self._place(lane, parcel) for parcel in reversed(layers)]
         self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
         self._count_landed()
         outer, carrier = layers[0], lane.name.origin
@@ -360,7 +366,7 @@ class Handover:
             order.awaits(stream, parcel.slot, value) or order.by_time.holds_parcel(stream, value)
         )
 
-    def _place(self, carrier: str, parcel: Parcel) -> bool:
+    def _place(self, lane: Stream, parcel: Parcel) -> bool:
         """Returns False if its slot holds another value, or may have."""
         stream, slot = self._streams.by_id[parcel.stream], parcel.slot
         if stream.taken == slot:
@@ -368,26 +374,30 @@ class Handover:
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
-        is_marked = parcel.doubled and not self._epochs.is_removed(carrier)
-        has_room = not is_marked or self._marks.add(_key(parcel), carrier)
-        markers = self._marks.carriers(_key(parcel))
-        # A mark has no proof, so the liars' word is too little. Where nobody lies, one needs no count.
-        is_doubled = len(markers) > self._epoch.liars or not (has_room or self._epoch.liars)
+        is_marked = _key(parcel) in self._marks
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
         else:  # if it was skipped, it has been counted as missed, unless the slot had two
-            fits = not (parcel.rival or is_doubled or summaries.is_folded(self._store, stream, slot))
-        # A mark that is not remembered would be answered, and answered again, for ever.
-        is_known = is_doubled or self._epoch.config.name in markers or not has_room
+            fits = not (parcel.rival or summaries.is_folded(self._store, stream, slot))
+            if fits and parcel.doubled and not is_marked:
+                self._order.miss_doubled(lane)
+        if parcel.doubled:
+            self._marks.add(_key(parcel))
+        is_known = parcel.rival or parcel.doubled or is_marked
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
-            own = self._parcel(stream, slot, self._streams.value(stream, slot))
-            self._keep(own._replace(rival=parcel.raw), _DISPUTED)
-        elif not fits and there and stream.name.lane != CARRY and not (parcel.rival or is_known):
+            self._answer(self._parcel(stream, slot, self._streams.value(stream, slot)), parcel)
+        elif not fits and there and stream.name.lane != CARRY and not is_known:
             self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that have skipped the slot
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits
+
+    def _answer(self, own: Parcel, other: Parcel) -> None:
+        """A member that has skipped the slot has counted one value, so it needs proof of all the others."""
+        if _key(own) in self._kept and not other.rival:
+            self._keep(other._replace(rival=own.raw, doubled=False), _DISPUTED)
+        self._keep(own._replace(rival=other.raw), _DISPUTED)
 
     def _digest(self, stream: Stream, slot: int) -> bytes | None:
         """Of the value in the slot, if it is known."""

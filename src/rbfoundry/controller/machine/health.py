@@ -189,11 +189,12 @@ class Watch:
     def _is_offered(self, stream: Stream, slot: int) -> bool:
         """With f members down, a value is stable only once this member has it, so it cannot go by that.
 
-        What few have taken in an epoch that has ended may never be delivered by anyone.
+        Among liars, what few have taken in an epoch that has ended may never be delivered by anyone.
         """
         epoch = self._epochs.newest
         have = [peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox]
-        is_due = stream.epoch in self._epochs.open or (all(have) and len(have) + 1 >= epoch.config.quorum)
+        is_with_all = all(have) and len(have) + 1 >= epoch.config.quorum
+        is_due = stream.epoch in self._epochs.open or is_with_all or not epoch.config.liars
         has_room = slot < stream.base + epoch.config.limits.slots  # or else it waits for another stream
         return has_room and (slot < stream.overtaken or (is_due and sum(have) > epoch.config.liars))
 

@@ -1,36 +1,24 @@
-"""Who has carried a value as doubled, in the oldest open epoch.
-
-A mark has no proof, so it takes more of them than there can be liars. Each lands once, so they are saved.
-"""
-
-import msgspec
+"""The values that have been carried as doubled in the oldest open epoch, so that each counts once."""
 
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import encode
 
-_MOST_MARKED = 4096  # values
-
-_decode_carriers = msgspec.msgpack.Decoder(list[str]).decode
+_MOST_MARKED = 4096  # values; a further one may be counted once for each member that marks it
 
 
 class Marks:
     def __init__(self, store: Store) -> None:
-        self._store = store
-        self._carriers = {key: _decode_carriers(row) for key, row in store.scan(tables.MARKED)}
+        self._store, self._keys = store, {key for key, _ in store.scan(tables.MARKED)}
 
-    def carriers(self, key: bytes) -> list[str]:
-        return self._carriers.get(key, [])
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._keys
 
-    def add(self, key: bytes, carrier: str) -> bool:
-        """Returns False if there is no room for it."""
-        if key not in self._carriers and len(self._carriers) >= _MOST_MARKED:
-            return False
-        self._carriers[key] = sorted({*self.carriers(key), carrier})
-        self._store.put(tables.MARKED + key, encode(self._carriers[key]))
-        return True
+    def add(self, key: bytes) -> None:
+        if len(self._keys) < _MOST_MARKED:
+            self._keys.add(key)
+            self._store.put(tables.MARKED + key, b"+")
 
     def clear(self) -> None:
-        for key in self._carriers:
+        for key in sorted(self._keys):
             self._store.put(tables.MARKED + key, None)
-        self._carriers = {}
+        self._keys = set()

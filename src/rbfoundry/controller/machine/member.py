@@ -32,6 +32,7 @@ from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.outbox import Outbox
 from rbfoundry.controller.machine.parts import Effects, Parts
 from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.reporter import Standing
 from rbfoundry.controller.machine.store import Store, Surroundings
 from rbfoundry.controller.machine.streams import Stream
 from rbfoundry.core.errors import InputError
@@ -47,7 +48,7 @@ class _Commit:
     position: int
     taken: list[tuple[Stream, int]]
     accepted: list[str]
-    oldest_open: int
+    standing: Standing
     newest: int
 
 
@@ -123,7 +124,7 @@ class Machine(Parts):
             case wire.Status():
                 self.recovery.on_mark(peer, section.mark)
                 peer.status = section
-                self.handover.on_status(peer, section, self.log.position)
+                self.handover.on_status(peer, section, self.log.position, self._world.monotonic())
                 self._seal_due = True
                 if self.unsigned.on_arrivals(section.arrivals):
                     self._reporter.report(self._world.monotonic(), arrivals=True)
@@ -270,7 +271,10 @@ class Machine(Parts):
             )
         self.payloads.tick(now)
         self.catch_up.reported |= dict.fromkeys(self._lone_word.tick(now))
-        for stream in self._rechecks.tick(now):
+        refuted, waiting = self._rechecks.tick(now)
+        for stream in waiting:
+            self.catch_up.skip_if_blocked(stream)
+        for stream in refuted:
             self.order.give_back(stream)
             self.handover.on_given_back(stream)
             self.catch_up.reported[stream] = None
@@ -318,7 +322,7 @@ class Machine(Parts):
             raise RuntimeError("a sync has ended that was never begun")
         self._commits.durable, self.log.durable = commit.number, commit.position
         self._effects.accepted += commit.accepted
-        self._reporter.on_saved(commit.oldest_open)
+        self._reporter.on_saved(commit.standing)
         self.saved_epoch = commit.newest
         for stream, taken in commit.taken:
             self._reporter.note(stream, taken - stream.saved)
@@ -353,8 +357,8 @@ class Machine(Parts):
 
     def _commit(self, now: float) -> None:
         commits, taken = self._commits, [(stream, stream.taken) for stream in self.order.taken]
-        oldest_open, newest = self.epochs.seals.open_from, self.epochs.newest.number
-        self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, oldest_open, newest)
+        standing, newest = self._reporter.standing(), self.epochs.newest.number
+        self._syncing = _Commit(commits.next, self.log.position, taken, self._accepted, standing, newest)
         self.order.taken, self._accepted, self._committed_at = {}, [], now
         commits.next, commits.wanted = commits.next + 1, False
         self._watch.syncing_since = now

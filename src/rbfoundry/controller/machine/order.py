@@ -107,12 +107,14 @@ class Order:
             self.advance(stream)
 
     def skip(self, stream: Stream, floor: int) -> None:
-        """Report the values below `floor` as missed. They are stable, and all that was taken is delivered."""
+        """Report the values below `floor` as missed. They are stable, and none can be delivered here."""
         stream.stable = max(stream.stable, floor)
         self.by_time.on_skip(stream)
         self._close(stream, stream.delivered)
-        self._log.miss(stream, stream.taken, floor)
-        if not self._doubt.was_never_sent(stream, stream.taken):
+        for slot in range(stream.delivered, min(stream.taken, floor)):
+            self._store.put(stream.value_key + slot.to_bytes(8), None)
+        self._log.miss(stream, stream.delivered, floor)
+        if not self._doubt.was_never_sent(stream, stream.delivered):
             self._log.doubt_gap(stream.flow)
         for slot in [slot for slot in stream.instances if slot < floor]:
             if stream.own and (own := stream.instances[slot].broadcast):
@@ -177,6 +179,20 @@ class Order:
             )
         for each in (stream, *self._followers.pop(stream.id, ())):
             self.advance(each)
+
+    def miss_doubled(self, lane: Stream) -> None:
+        """A parcel says, with no proof, that a skipped slot had a second value. So no origin is named."""
+        self._log.miss_unseen(lane, 1)
+
+    def is_blocked(self, stream: Stream) -> bool:
+        """Whether its next value waits for something, and nothing of its flow is sure to come."""
+
+        def waits(each: Stream) -> bool:
+            slot = each.delivered
+            return slot < each.taken and self.awaits(each, slot, _decided(each.instances[slot]).value)
+
+        flow = (each for each in self._streams.by_origin[stream.name.origin] if each.flow == stream.flow)
+        return waits(stream) and all(waits(each) for each in flow if each.delivered < each.stable)
 
     def awaits(self, stream: Stream, slot: int, value: Value) -> bool:
         """Whether the value must come after something that has not been delivered."""

@@ -79,15 +79,7 @@ class Parts:
         self._rechecks = Rechecks(limits.timing, epochs, streams, now)
         self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, now)
         self._reporter = Reporter(
-            limits,
-            peers,
-            epochs,
-            doubt,
-            self.sealing,
-            self.handover,
-            self.unsigned,
-            lambda: self.recovering,
-            now,
+            limits, peers, epochs, doubt, self.sealing, self.unsigned, lambda: self.recovering, now
         )
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._seal_due = False  # something has been said that may let an epoch be sealed
@@ -190,7 +182,10 @@ class Parts:
             oldest = self.epochs.open[0]
             if self.sealing.step(now):
                 self._on_epochs_changed(now)
-                if self.epochs.open[0] is not oldest and self.sealing.ready < self.epochs.open[0].number:
+                was_ready = self.sealing.ready >= self.epochs.open[0].number
+                if self.epochs.open[0] is not oldest and (
+                    not was_ready or self.handover.was_away(oldest, now)
+                ):
                     self.handover.on_overslept()
 
     def _on_epochs_changed(self, now: float) -> None:

@@ -18,12 +18,12 @@ class Rechecks:
         self._timing, self._epochs, self._streams, self._checked_at = timing, epochs, streams, now
         self._answers: dict[tuple[bytes, int], dict[Peer, bytes]] = {}  # by stream and slot: digests
 
-    def tick(self, now: float) -> list[Stream]:
-        """Returns the streams in whose waiting slot some correct member has another value."""
+    def tick(self, now: float) -> tuple[list[Stream], list[Stream]]:
+        """Returns the streams where a correct member has another value, and the rest that still wait."""
         if now < self._checked_at + self._timing.stall:
-            return []
+            return [], []
         earlier, self._answers, self._checked_at = self._answers, {}, now
-        epoch, refuted = self._epochs.open[0], []
+        epoch, refuted, waiting = self._epochs.open[0], [], []
         for stream in filter(self._waits, self._streams):
             slot = stream.delivered
             answers = earlier.get((stream.id, slot), {})
@@ -33,10 +33,11 @@ class Rechecks:
                 refuted.append(stream)
                 continue
             self._answers[stream.id, slot] = answers
+            waiting += [stream] if (stream.id, slot) in earlier else []
             for peer in epoch.present() if (stream.id, slot) in earlier else ():
                 if peer not in answers and peer.taken(stream.id) > slot:
                     peer.say(Ask(stream.id, slot, slot + 1))
-        return refuted
+        return refuted, waiting
 
     def _waits(self, stream: Stream) -> bool:
         return (

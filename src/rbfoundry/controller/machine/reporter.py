@@ -1,6 +1,7 @@
 """Tells the peers what this member has on disk and how it stands: soon after a change, or as a heartbeat."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec import Raw
 
@@ -9,11 +10,20 @@ from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.catchup import reports
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
-from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.peers import Peers
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.streams import Stream
 from rbfoundry.controller.machine.unsigned import Unsigned
+
+
+class Standing(NamedTuple):
+    """What peers act on for good. So it is said only once it is on disk, with the counts that it rests on."""
+
+    oldest_open: int = 0
+    level_before: int = 0
+    paused_before: int = 0
+    epoch: int = 0  # the oldest that runs
+    handed_over: int | None = None  # in that one
 
 
 class Reporter:
@@ -24,17 +34,16 @@ class Reporter:
         epochs: Epochs,
         doubt: Doubt,
         sealing: Sealing,
-        handover: Handover,
         unsigned: Unsigned,
         is_recovering: Callable[[], bool],
         now: float,
     ) -> None:
         self._limits, self._peers, self._epochs, self._doubt = limits, peers, epochs, doubt
-        self._sealing, self._handover, self._unsigned = sealing, handover, unsigned
+        self._sealing, self._unsigned = sealing, unsigned
         self._is_recovering = is_recovering
         self.is_due = False  # the status has changed
         self._unreported: dict[Stream, int] = {}  # how many slots each has gained
-        self._oldest_open = 0  # as it is on disk
+        self._saved = Standing()
         self._said, self._reported_at = self._news, now - limits.timing.report
 
     @property
@@ -49,7 +58,8 @@ class Reporter:
     @property
     def _news(self) -> tuple[bool, int, int | None]:
         """What the peers must be told of when it changes."""
-        return self._is_recovering(), self._sealing.ready, self._handover.finished
+        finished = self._saved.handed_over if self._saved.epoch == self._epochs.open[0].number else None
+        return self._is_recovering(), self._sealing.ready, finished
 
     def check_news(self) -> None:
         self.is_due |= self._said != self._news
@@ -57,9 +67,15 @@ class Reporter:
     def note(self, stream: Stream, gained: int) -> None:
         self._unreported[stream] = self._unreported.get(stream, 0) + gained
 
-    def on_saved(self, oldest_open: int) -> None:
-        self.is_due |= oldest_open != self._oldest_open
-        self._oldest_open = oldest_open
+    def standing(self) -> Standing:
+        """For a commit."""
+        seals, epoch = self._epochs.seals, self._epochs.open[0]
+        handed_over = epoch.handed_over.get(epoch.config.name)
+        return Standing(seals.open_from, seals.level_before, seals.paused_before, epoch.number, handed_over)
+
+    def on_saved(self, standing: Standing) -> None:
+        self.is_due |= standing != self._saved
+        self._saved = standing
 
     def tick(self, now: float) -> None:
         timing = self._limits.timing
@@ -72,15 +88,15 @@ class Reporter:
         unreachable = [peer.name for peer in epochs.newest.peers if peer.outbox is None]
         recovering, ready, handed_over = self._news
         return wire.Status(
-            self._oldest_open,
+            self._saved.oldest_open,
             recovering,
             unreachable,
             self._doubt.mark(),
             epochs.open[0].number,
             ready,
             handed_over,
-            epochs.seals.level_before,
-            epochs.seals.paused_before,
+            self._saved.level_before,
+            min(self._saved.paused_before, epochs.seals.paused_before),
             self._unsigned.arrivals() if arrivals else [],
         )
 

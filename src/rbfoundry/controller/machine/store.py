@@ -24,7 +24,7 @@ PART = b"b"  # stream, slot, digest, number: part of a large payload
 ENTRY = b"l"  # position in the log
 SEEN = b"i"  # flow, id
 PARCEL = b"c"  # stream, slot, digest: a value of a sealed epoch that this member must carry
-MARKED = b"m"  # the key of a parcel: who has carried its value as doubled
+MARKED = b"m"  # the key of a parcel whose value has been carried as doubled
 PENDING = b"p"  # lane, tag: an own broadcast that is not confirmed yet
 
 Note = TypeVar("Note")

@@ -1,0 +1,17 @@
+# A sleeper that was ready for the seal keeps a void value to itself
+
+Status: fixed
+
+Rank 1: a split. Found by the [simulator](../testing/controller-simulator.md)'s scheming liars.
+
+**How it showed.** As in [other-value-after-seal](other-value-after-seal.md), but the member is ready for the new epoch when it learns of the seal. It was cut off just after it became
+ready, or it comes back in the middle of the next change.
+
+**Cause.** A member that was ready took it that it had not overslept.
+
+**Fix.** It has also overslept if a peer had sealed first, and no correct one has said in the last three seconds that the epoch was open.
+
+**What is left.** Void keys that reach a ready member within those three seconds go unnoticed. Carrying at every seal would close that, and would send the last tenth of a second of every
+origin's lines again from every member, in every change.
+
+**Test.** `test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_heard_of_it` in [test_sleepers.py](../../tests/controller/test_sleepers.py).

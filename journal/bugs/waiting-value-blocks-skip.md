@@ -1,0 +1,15 @@
+# A liar's value that waits for ever keeps one member from skipping a gap with the rest
+
+Status: fixed
+
+Rank 1: a split, by one liar. The [simulator](../testing/controller-simulator.md)'s scheming liars showed every member `behind` for good, and a test of the neighbours showed the split.
+
+**How it showed.** A liar has some members take a value that names a slot which will never be filled. After a change it claims a gap over that value, and
+[all endorse it](gap-told-to-one.md). Those that lack the value skip, and deliver what follows. The others never do.
+
+**Cause.** A member skipped only when it had delivered all that it had taken.
+
+**Fix.** In a sealed epoch, it also skips overtaken values that have waited for three seconds while nothing of their flow is sure to come.
+
+**Tests.** `test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever` in [test_endorsements.py](../../tests/controller/test_endorsements.py), and
+[gaps.pml](../../testbed/controller/gaps.pml).
