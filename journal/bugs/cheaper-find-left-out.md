@@ -20,6 +20,8 @@ find's space was swept at 48 states a second with a frontier of 11,000, so no li
 dearer answer, so a proof that moves to shards keeps the allowance. It goes on after the answer, and shows as `cheaper` if it passes. The same holds for a resized text that needs shards. A wait for hosts counts towards that allowance, since the checks ahead may last for hours.
 In one search each of 14 shapes, finds needed shards only at n=22 and n=32.
 
+Any bound on a sharded proof, in time or in states, leaves out the finds just past it, and without one the request above never ends. So a longer allowance would only move the fault.
+
 **Cost.** A request can wait for up to a minute of checking and ten of re-checking for each such find. `--first` does not. The usual wait is unchanged: in three alternating runs of
 `benchmarks/mixes.py open burst --unseen` on 32 idle cores, a burst's p99 was 4.5 to 5.4 s before and 4.5 to 4.7 s after. Those runs include the fixes to the search and the drills.
 

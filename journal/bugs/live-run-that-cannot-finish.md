@@ -13,6 +13,8 @@ Rank 2. Found by a reading of the fixes to jobs.
 **Why the rest stays.** Until the repair, a fault that lasts for good looks the same as one that is about to be repaired. So any rule that ends the request also ends it for a
 passing fault, which [let unconfirmed answers out](live-run-never-retried.md). The request is answered as soon as one worker is repaired, upgraded or added.
 
+Another protocol's run could serve as a control: if it ends on the same workers, the fault is this protocol's. But a disk or memory that is only nearly full passes a small run and fails a large one, so that too would let a fault decide the answer.
+
 We also looked for a sound protocol whose run cannot finish on healthy workers. The winners of 11 extreme shapes, from n=2 under `crash:0` to n=32 under `crash:31` and `byzantine:10`, were all confirmed.
 
 **Tests.**

@@ -17,6 +17,8 @@ Rank 2. Found by the check of a record of clients' calls (seed 9302), and then w
 **Fix.** Jobs stand in lanes, and a lane with nothing running goes first, in turn with others like it. What requests wait for and all other jobs have separate places on a worker, and a job on shards takes none.
 So the head of a lane waits for at most one job of each other lane. A lone worker puts its search off for at most half of the time. A check that has failed may go to any worker.
 
+Seed 9302 then held. A worker that `status` shows as idle under such a flood is between the end of a job and the next plan: that was so in 5% of 600 samples, and never in more than three in a row.
+
 **Cost.** A check, an audit or an overdue live run may now share a processor with a proof that a request waits for. A worker may compute eleven jobs at once, where it had eight.
 
 **What is left.** Live runs that follow their answers, and proofs to redo, are in nobody's name. Each of those two lanes is served oldest first.

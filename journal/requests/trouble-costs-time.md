@@ -31,3 +31,16 @@ The first command ran again in the same way, against 82f33f6, on an idle AMD EPY
 | The same, worst | 4.93 (4.52 to 5.00) | 5.67 (5.03 to 5.90) |
 
 So a settled cell takes about 50 ms longer, and a burst about 15% longer. In all six runs every answer was proved again, had a confirmed live run, and was no dearer than an earlier one.
+
+## With lanes
+
+The same again, against the commit that [gave each engineer's jobs a turn](../bugs/requests-starve-a-check.md).
+
+| Wait with default options | 0.4.0 | After |
+|---|---|---|
+| A settled cell, median | 0.26 (0.24 to 0.27) | 0.34 (0.29 to 0.35) |
+| An open cell, median | 1.95 (1.94 to 1.95) | 1.95 (1.94 to 2.11) |
+| A burst of 200, median | 1.12 (0.99 to 1.16) | 1.33 (1.11 to 1.55) |
+| The same, worst | 4.94 (4.54 to 5.11) | 5.35 (5.32 to 5.51) |
+
+Each range overlaps that of the table before, so these runs show no further cost. Every answer was again right, confirmed, and no dearer than an earlier one.

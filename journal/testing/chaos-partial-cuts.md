@@ -43,6 +43,11 @@ cut at once, or cuts the power as its verdict is acknowledged, and never repeats
 **One waited 180 s.** With voting before recovery the replicas' logs part, and the cluster then loses its quorum or keeps a cancelled search. The recorder is right to wait.
 The test now judges the history every 10 s, and stops the run once the symptom is there. That case takes about 15 s.
 
+## Two cuts at once
+
+`chaos` makes one at a time. On real processes we also tried all 34 pairs of nine cuts that leave a way to serve: between either coordinator, either of two sets of workers and the ledger, and between the
+coordinators. Under each, a check, a sharded check and a request ended, within 15 s. The last 14 requests could be answered from the ledger.
+
 ## What is still not judged
 
 - The judge runs the product's checker and re-checker. Only Bracha's protocol, a broken copy of it and the table of theorems are known apart from them.

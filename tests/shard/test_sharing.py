@@ -9,6 +9,7 @@ import zstandard
 
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard import balance
+from rbfoundry.shard.director import Director
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import open_space
 from rbfoundry.shard.messages import Batch, Bundle
@@ -69,6 +70,20 @@ def test_a_slow_shard_hands_its_ranges_to_the_others():
     even, world = keyed_world(), keyed_world(shard_class=Slow)
     assert assert_like_one_process(world).accounts == even.run().accounts
     assert world.now < 1.5 * even.now, "a fixed split would take five times as long, and the best 1.25"
+
+
+def test_even_shares_stay_as_they_are_however_slow_a_shard_is():
+    class Slow(Shard):
+        def work(self, now):
+            rests = self is world.shards["worker-0"] and world.random.random() < 0.8
+            return [] if rests else super().work(now)
+
+    world = keyed_world(shard_class=Slow)
+    world.directors[world.director_address] = world.director = Director(
+        LARGER, world.director_address, 1, world.addresses, TIMING, split=Split(world.key), even=True
+    )
+    assert_like_one_process(world)
+    assert not any(world.director.plan.tenures)
 
 
 def test_a_late_loss_costs_little_more_than_the_lost_share():

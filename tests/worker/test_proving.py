@@ -152,6 +152,16 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
 
 
+def test_a_fill_is_tried_again_if_its_hosts_turn_out_to_be_all_that_are_left(monkeypatch):
+    class Shrinking(Short):
+        check = Shards.check
+
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    cluster = Shrinking([4] * 20 + [2], [2])
+    cluster.endings = [Reason.MEMORY_LIMIT]
+    assert outcome(cluster, shards=4) == "verified"
+
+
 def test_a_check_that_has_lost_most_shards_waits_while_another_has_the_hosts(monkeypatch):
     class Ruined(Short):
         async def check(self, hosts, protocol, model, progress, **_):

@@ -1,5 +1,7 @@
 """Which ranges to move so that all shards finish together. A bad choice here costs time and nothing else.
 
+It may fill a shard, but that is believed only if it happens again without moves.
+
 A range that moves starts again, and every shard must expand its border again for it. So ranges move only when
 borders are thin, and mostly before they are begun.
 """

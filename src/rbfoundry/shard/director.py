@@ -79,7 +79,7 @@ class Director:
     """`workers` may be replaced at any time, and a member that stays out of them is let go.
 
     `identity` is unique, and higher for a later appointment. `split` is for the first plan. A check
-    that is already running keeps its own.
+    that is already running keeps its own. If it is `even`, no range moves to a faster shard.
     """
 
     def __init__(
@@ -91,6 +91,7 @@ class Director:
         timing: Timing,
         max_states: int | None = None,
         split: Split | None = None,
+        even: bool = False,
     ) -> None:
         self.workers = workers
         self.plan: Plan | None = None
@@ -101,7 +102,7 @@ class Director:
         self._address = address
         self._timing = timing
         self._max_states = max_states
-        self._split = split or Split()
+        self._split, self._even = split or Split(), even
         self._epoch = Epoch(0, identity, 0)
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
@@ -263,7 +264,7 @@ class Director:
         if is_lopsided(plan, reports):
             self.plan = replace(plan, key=WHOLE_STATE)
             return self.move(dict(enumerate(plan.owner_lives())))
-        return self.move(choose_moves(plan, reports))
+        return [] if self._even else self.move(choose_moves(plan, reports))
 
     def _silent(self) -> set[int]:
         """When most shards fall silent together, the director is the likelier one to be cut off.

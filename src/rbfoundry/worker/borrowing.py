@@ -49,20 +49,20 @@ class Loan:
             await asyncio.sleep(timing.ASK_AGAIN)
         self._begin_with(hosts)
 
-    async def borrow_more(self, had: int, hopeful: bool) -> list[str] | None:
-        """Waits for more hosts than it has kept, and unless `hopeful` for nearly all.
-
-        None if those that it `had` the use of were all that it can have.
-        """
-        tried = max(had, len(self.kept))
-        while had < (most := min(await self.count_workers(), self.ask.most)):
-            least = max(min(tried + 1, most), 0 if hopeful else math.ceil(WORTH_A_TRY * most))
+    async def borrow_more(self, hopeful: bool) -> None:
+        """Waits for more hosts than it has kept, if there are more, and unless `hopeful` for nearly all."""
+        kept = len(self.kept)
+        while True:
+            most = await self.most()
+            least = max(min(kept + 1, most), 0 if hopeful else math.ceil(WORTH_A_TRY * most))
             self.ask = replace(self.ask, least=least)
             if len(hosts := await self._call(self.ask) or []) >= least:
-                self._begin_with(hosts)
-                return hosts
+                return self._begin_with(hosts)
             await _wait(timing.ASK_AGAIN, f"it needs {least} workers, and some are away or in other checks")
-        return None
+
+    async def most(self) -> int:
+        """The hosts that it can ever have."""
+        return min(await self.count_workers(), self.ask.most)
 
     async def count_workers(self) -> int:
         """Those that a check could use, with any that have left only lately."""

@@ -124,6 +124,8 @@ class _Fills:
     async def judge(self, verdict: Verdict, last: Progress) -> Verdict | None:
         """The check's result, or None once it has the hosts for another try."""
         loan, stayed = self._loan, last.stayed if last.shards else self._loan.kept
+        if len(stayed) >= await loan.most():
+            return verdict
         self._count += 1
         if missing := set(loan.kept) - set(stayed):
             self._short_at.append(time.monotonic())
@@ -132,7 +134,8 @@ class _Fills:
             self._short_at.clear()
         if len(self._short_at) > QUICK_FILLS and (why := await self._give_up_or_rest(len(stayed))):
             return replace(verdict, detail=f"{verdict.detail}, and {why}")
-        return verdict if await loan.borrow_more(len(stayed), hopeful=self._count == 1) is None else None
+        await loan.borrow_more(hopeful=self._count == 1)
+        return None
 
     async def _give_up_or_rest(self, stayed: int) -> str | None:
         """Why it gives up the hosts that do not stay, if it does."""
@@ -272,6 +275,9 @@ class Prover:
             its_pace.advance(PROGRESS_SECONDS * (progress.states > last.states))
             its_pace.progress, last = progress.to_json(), progress
 
+        async def had_all(progress: Progress) -> bool:
+            return len(progress.stayed) >= await loan.most()
+
         verdict = await self._host.check(
             lambda: loan.hosts,
             protocol,
@@ -281,5 +287,7 @@ class Prover:
             progress=note,
             owner=loan.ask.job,
             apart=self.offload.in_child,
+            even=loan.ask.least > 0,
+            had_all=had_all,
         )
         return verdict, last

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import json
 import logging
+import math
 import secrets
 import socket
 import time
@@ -20,7 +21,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from rbfoundry.check import check
-from rbfoundry.check.conclude import Ending, conclude
+from rbfoundry.check.conclude import Ending, Stopped, conclude
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.deadline import Deadline, TimeUpError
@@ -45,6 +46,8 @@ PROGRESS_SECONDS = 0.5
 KEEP_CONNECTIONS_SECONDS = 10.0
 LONG_SLICE_SECONDS, REST_SECONDS = 0.1, 0.01
 """One state can outlast a slice. The loop then gets time for whole exchanges, such as a worker's poll."""
+SAME_POINT = 0.1
+"""Two tries whose states differ by less than this share have filled a shard at the same point."""
 
 Apart = Callable[[str, Callable[[], Any], Any], Awaitable[Any]]
 """Computes off the loop. It takes a name for the work, the work, and the type of its result."""
@@ -92,6 +95,21 @@ class _Alone:
 
 def _has_failed(alone: asyncio.Future[str] | None) -> bool:
     return alone is not None and alone.done() and bool(alone.result())
+
+
+async def _until_repeated(
+    direct: Callable[[bool], Awaitable[tuple[Ending, Progress]]],
+    even: bool,
+    had_all: Callable[[Progress], Awaitable[bool]] | None,
+) -> tuple[Ending, int]:
+    filled: list[int] = []
+    while True:
+        ending, last = await direct(even or bool(filled))
+        is_full = isinstance(ending, Stopped) and ending.reason is Reason.MEMORY_LIMIT
+        repeats = any(math.isclose(last.states, states, rel_tol=SAME_POINT) for states in filled)
+        if not is_full or repeats or (had_all and not await had_all(last)):
+            return ending, last.states
+        filled.append(last.states)
 
 
 def _as_text(verdict: Verdict) -> str:
@@ -166,11 +184,17 @@ class ShardHost:
         progress: Callable[[Progress], None] | None = None,
         owner: str = "",
         apart: Apart = on_thread,
+        even: bool = False,
+        had_all: Callable[[Progress], Awaitable[bool]] | None = None,
     ) -> Verdict:
         """Direct a check on the hosts at `workers`, or take over the one that they are already running.
 
         `workers` may be a function, which is asked again as the check runs. If this call is cancelled,
         the shards wait for another director for `Timing.abandon` seconds.
+
+        Whether a shard fills depends on timing too, since ranges move to fast shards and late batches unpack
+        finished ones. So it tries again with `even` shares, until a try stops about where an earlier one
+        did. It does not if it has not `had_all` the hosts that the caller could give it.
         """
         deadline, current = Deadline(seconds), workers if callable(workers) else lambda: workers
         draft = draft_job(protocol, model, reduce, owner)
@@ -183,7 +207,8 @@ class ShardHost:
             if ending is None:
                 if seconds is not None:  # Afterwards there would be no time for it.
                     beside = asyncio.ensure_future(apart("check", alone.failure, str))
-                ending, states = await self._direct(start, current, max_states, deadline, progress, beside)
+                direct = partial(self._direct, start, current, max_states, deadline, progress, beside)
+                ending, states = await _until_repeated(direct, even, had_all)
 
             def decide() -> str:
                 return _as_text(conclude(protocol, model, reduce, ending, states=states, deadline=deadline))
@@ -224,11 +249,12 @@ class ShardHost:
         deadline: Deadline,
         progress: Callable[[Progress], None] | None,
         beside: asyncio.Future[str] | None,
-    ) -> tuple[Ending, int]:
-        """Returns how the search ended, and after how many states."""
+        even: bool,
+    ) -> tuple[Ending, Progress]:
+        """Returns how the search ended, and how far it had come."""
         job = start.job
         director = Director(
-            job, self.address, time.time_ns(), current(), self._timing, max_states, start.split
+            job, self.address, time.time_ns(), current(), self._timing, max_states, start.split, even
         )
         if earlier := self._directors.get(job.name):
             earlier.stop(Reason.CANCELLED, "another director has taken this check over")
@@ -257,7 +283,7 @@ class ShardHost:
         latest = director.progress().after(latest, time.monotonic() - started)
         if progress:
             progress(latest)
-        return director.ending, latest.states
+        return director.ending, latest
 
     def _open_shard(self, job: Job) -> Shard:
         """A space can take seconds to build. One is built at a time, and kept for a shard that is fenced."""
