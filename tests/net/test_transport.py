@@ -171,6 +171,34 @@ def test_a_connection_given_up_while_its_server_hangs_up_logs_nothing(tmp_path, 
     assert caplog.messages == []
 
 
+def test_a_connection_given_up_as_its_handshake_ends_logs_nothing(tmp_path, caplog, monkeypatch):
+    """The client is paused in the turn in which it says hello. It wakes to the answer and to its timeout."""
+    ensure_credentials(tmp_path / "credentials")
+    credentials, wrap = Credentials(tmp_path / "credentials", Role.WORKER), ssl.SSLContext.wrap_bio
+
+    async def main(listener: socket.socket, accepted: contextlib.ExitStack) -> None:
+        channel = Channel(Address.of(listener), credentials, Role.WORKER)
+
+        def answered_at_once(context, incoming, hello, **options):
+            client, answer = wrap(context, incoming, hello, **options), ssl.MemoryBIO()
+            for end in (client, wrap(credentials.server_context, hello, answer, server_side=True)):
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    end.do_handshake()
+            accepted.enter_context(listener.accept()[0]).sendall(answer.read())
+            asyncio.get_running_loop().call_soon(channel.close)
+            return client
+
+        monkeypatch.setattr(ssl.SSLContext, "wrap_bio", answered_at_once)
+        with pytest.raises(Unreachable):
+            await channel.call(Echo("hello"), str, PATIENCE)
+        await asyncio.sleep(0.01)
+
+    with listen(Address("127.0.0.1", 0)) as listener, contextlib.ExitStack() as accepted:
+        uvloop.run(main(listener, accepted))
+    gc.collect()
+    assert caplog.messages == []
+
+
 def test_new_credentials_are_synced_with_their_folder_and_its_name(tmp_path, monkeypatch):
     synced = set()
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))

@@ -12,6 +12,7 @@ import logging
 import socket
 import ssl
 import struct
+import traceback
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from functools import cache, partial
@@ -42,9 +43,17 @@ Reply = TypeVar("Reply")
 
 
 def _is_news(record: logging.LogRecord) -> bool:
-    """uvloop reports a reset as overlooked if it ends a handshake that was being given up anyway."""
-    reset = ConnectionResetError in (record.exc_info or ())
-    return not (reset and record.getMessage().startswith("Future exception was never retrieved"))
+    """uvloop reports two ends of a handshake that was being given up anyway.
+
+    It calls a reset overlooked. And if the handshake succeeds in that turn, it sends its last message on the
+    socket that it has just closed.
+    """
+    _, error, trace = record.exc_info or (None, None, None)
+    if isinstance(error, RuntimeError) and str(error).endswith("the handler is closed"):
+        steps = [frame.f_code.co_name.rpartition(".")[2] for frame, _ in traceback.walk_tb(trace)]
+        return steps[:2] != ["_do_read", "_process_outgoing"]
+    is_reset = type(error) is ConnectionResetError
+    return not (is_reset and record.getMessage().startswith("Future exception was never retrieved"))
 
 
 logging.getLogger("asyncio").addFilter(_is_news)
