@@ -91,11 +91,11 @@ The corrections for seeds 206183 and 224732 are upheld in the part above.
 | `check_clocks` asks only of lives that over half of the group had answered | **Weaker.** It counts the answers at the moment that the member chooses to settle its versions. With a plant that settles them before any answer, its old form fails 31 of 285 seeds and its new form none. Other checks fail 3 of those seeds |
 | The rule that it follows | **It leaves more of [lost-disk-wrong-clock](../bugs/lost-disk-wrong-clock.md) open.** With three of seven or eight members down, the older setting wins, though the first clock was true and every running peer has answered. The earlier rule got that right, and [spread a wrong clock](../bugs/one-wrong-clock-spreads.md). The manual allows it, and no test shows it |
 | Settings while some members are away (seed 247680) | Upheld. Sets were already compared that way, and both are compared again once all are back |
-| Planted runs of `chaos` stop at their symptom | Upheld. Each symptom needs the final reading or a lost verdict that is taken for new, so a history that is cut short cannot fake one. A run that stops early no longer shows that `chaos` itself ends on a broken cluster |
+| Planted runs of `chaos` stop at their symptom | Upheld. Each symptom needs the final reading or a lost verdict that is taken for new, so a history that is cut short cannot fake one. A run that stops early no longer showed that `chaos` itself ends on a broken cluster. Each plant now has a second run, to its end, with 20 s of patience. With 180 s the five took 22 to 660 s, and all ended |
 | A partial cut's patience starts again | Upheld. Only the end of a job that the cut met restarts it, once for each, so a stranded job still fails the run. It is laxer on time: each such job may add one patience |
-| The other judges and faults of `chaos` | Stricter, or the same. No test runs it without `--only`, and `chaos controllers` no longer has the tested model in a group's first epoch |
+| The other judges and faults of `chaos` | Stricter, or the same. The main test runs it without `--only` again, which showed [an error in a log](../bugs/abandoned-handshake-logs-error.md). `chaos controllers` no longer has the tested model in a group's first epoch |
 | `too_large_check_never_ends` waits 750 s, not 150 | **Laxer on time.** It still catches a check that never ends. The ten minutes are in the manual, and are a cost of the fix |
-| The test of 5 GB a day | **Slightly weaker.** It covers short searches again, but counts only the second day. Each worker may sample 512 KiB ahead, so the bound for a first day is 4.6 GB with 500 workers and 5.4 GB with 2,000 |
+| The test of 5 GB a day | **Slightly weaker.** It covers short searches again, but counts only the second day. Each worker may sample 512 KiB ahead, so the bound for a first day is 4.6 GB with 500 workers and 5.4 GB with 2,000. It now counts both days, from 6 to 2,000 workers, and more than 500 share their bursts |
 | `replication.pml` | Upheld. Without invitations its assertions and state counts are the same. With them, a view may be used again only if no disk holds its entry |
 | Hosts that do not stay; the count of workers; CPU time before shards; a peer's wrong clock; an origin's own lines | Upheld, or stricter |
 | `shortage_of_hosts_is_the_verdict` asks a larger check | Its verdict is the same. It was not run |

@@ -12,7 +12,7 @@ import msgspec
 import psutil
 
 import rbfoundry
-from rbfoundry.chaos.history import History
+from rbfoundry.chaos.history import History, Struck
 from rbfoundry.chaos.judge.findings import Report
 from rbfoundry.core.errors import InputError
 
@@ -41,6 +41,10 @@ def run_chaos(folder: Path, *options: str, source: Path | None = None) -> tuple[
 
 def only(faults: Iterable[str]) -> list[str]:
     return [f"--only={fault}" for fault in faults]
+
+
+def is_partial_cut(struck: Struck) -> bool:
+    return struck.fault.startswith(("cut off from the", "cut off from coordinator"))
 
 
 def run_until(

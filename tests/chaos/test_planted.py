@@ -9,7 +9,7 @@ from rbfoundry.chaos.history import History
 from rbfoundry.chaos.judge import PROMISES
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
-from tests.chaos.runs import breaches, planted, run_until
+from tests.chaos.runs import breaches, planted, run_chaos, run_until
 
 
 class Bug(NamedTuple):
@@ -76,3 +76,12 @@ def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_chaos_ends_by_itself_on_a_broken_cluster(name: str, tmp_path: Path) -> None:
+    """It may wait out its patience several times, so that is short. Running out of it is a breach too."""
+    bug = BUGS[name]
+    source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
+    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, "--patience", "20", source=source)
+    assert code == 10, report

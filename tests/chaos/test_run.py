@@ -1,4 +1,4 @@
-"""One real run with each fault of the ledger, then the judge on that history with one thing made wrong."""
+"""One real run with every fault, then the judge on that history with one thing made wrong."""
 
 import gc
 import json
@@ -17,7 +17,8 @@ from rbfoundry.chaos.judge import PROMISES, judge
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.chaos.judge.textbook import RIGHT
-from tests.chaos.runs import only, rbfoundry_command, run_chaos
+from rbfoundry.chaos.partial_cuts import PARTIAL_CUTS
+from tests.chaos.runs import is_partial_cut, rbfoundry_command, run_chaos
 
 Tamper = Callable[[h.History], None]
 TAMPERS: list[tuple[int, str, Tamper]] = []
@@ -386,10 +387,12 @@ def without_collection() -> Iterator[None]:
 @pytest.mark.usefixtures("without_collection")
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:
     """One test, because a second process of the test runner would have to record the run again."""
-    code, report = run_chaos(tmp_path / "run", "--rate", "60", "--workers", "2", *only(LEDGER_FAULTS))
+    code, report = run_chaos(tmp_path / "run", "--rate", "60", "--workers", "2")
     assert (code, [f for f in report.findings if f.outcome != "held"]) == (0, [])
     files = [tmp_path / "run" / "history.jsonl", tmp_path / "run" / "faults.jsonl"]
-    assert len(h.History.read(files).of(h.Struck)) > len(LEDGER_FAULTS)
+    struck = h.History.read(files).of(h.Struck)
+    assert len(struck) > len(LEDGER_FAULTS)
+    assert sum(map(is_partial_cut, struck)) == len(PARTIAL_CUTS)
 
     assert {promise for promise, _, _ in TAMPERS} == set(range(1, len(PROMISES) + 1))
     for promise, symptom, tamper in TAMPERS:
