@@ -27,6 +27,8 @@ promised view, and is then a replica that has missed everything. A waiting repli
   `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled`, `test_a_folder_that_is_being_emptied_opens_as_it_was_or_as_one_that_missed_all` and
   `test_an_emptied_folder_is_not_restored_as_an_empty_ledger`
 - `test_seeds_pass_with_replicas_that_empty_themselves_to_make_room` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
+- `test_a_replica_whose_set_aside_folder_takes_the_room_for_a_copy_is_filled`, in test_rejoining.py, is expected to fail
+- [own_state_takes_the_room.py](scripts/operator/own_state_takes_the_room.py) has it on a real small disk
 
 **Costs.** If three disks are lost while such a copy is under way, the emptied folder is no longer an old copy to restore from. Emptying begins a new life,
 which needs three recovered others.

@@ -23,4 +23,5 @@ Only the system can keep such room, by a partition or a quota for the replica's 
 
 **Cost.** 12 MiB of disk for each running replica.
 
-**Test.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/test_disk_faults.py).
+**Tests.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/test_disk_faults.py).
+`test_queries_are_answered_while_another_program_takes_every_free_byte`, in the same file, is expected to fail.

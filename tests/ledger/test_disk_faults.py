@@ -13,6 +13,7 @@ import pytest
 from rbfoundry.chaos.conditions import set_conditions, watch
 from rbfoundry.chaos.disks import Disk
 from rbfoundry.ledger.storage import table
+from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,
@@ -218,6 +219,29 @@ async def test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte(r
     (rig.data / "full").touch()
     rig.kill((await until(client, lambda health: health.leader)).leader)
     assert await read(client, saved) == saved
+
+
+def full_for_good(flag: Path) -> None:
+    """While the flag exists, another program takes whatever becomes free."""
+    write, usage = os.pwrite, shutil.disk_usage
+
+    def write_if_room(*arguments):
+        if flag.exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return write(*arguments)
+
+    os.pwrite = write_if_room
+    shutil.disk_usage = lambda path: SimpleNamespace(free=0, total=1 << 40) if flag.exists() else usage(path)
+
+
+@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="a new leader must save an entry to answer")
+@trial
+async def test_queries_are_answered_while_another_program_takes_every_free_byte(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
+    saved = await fill(client, "saved", 5)
+    (rig.data / "full").touch()
+    rig.kill((await until(client, lambda health: health.leader)).leader)
+    assert await read(client, saved, timeout=5) == saved
 
 
 @trial
