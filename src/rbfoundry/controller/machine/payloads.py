@@ -14,7 +14,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
-from rbfoundry.controller.config import Limits
+from rbfoundry.controller.config import MAX_PAYLOAD, Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.outbox import Job, Outbox
 from rbfoundry.controller.machine.peers import Peer, Peers
@@ -70,6 +70,7 @@ class _Fetch:
     )
     overruns: int = 0  # of that time
     resumed: bool = False  # `data` began with another source's bytes
+    supplier: str = ""  # the last source that it gave up on
     may_resume: bool = True
     paced: bool = False  # it counts toward its flow's rate
 
@@ -86,6 +87,7 @@ class Payloads:
         self._requests: dict[int, _Fetch] = {}
         self._last_request = 0
         self._delays: dict[str, tuple[float, float]] = {}  # by source: its worst recent transfer, and when
+        self._served: Counter[Peer] = Counter()  # bytes since the last tick
         self._used: Counter[bytes] = Counter()  # by flow: bytes beyond its rate
         self._turns: dict[Stream, int] = {}  # each one's last request that was paced
         self._ticked_at, self._is_pacing = world.monotonic(), False
@@ -143,15 +145,13 @@ class Payloads:
             return
         value = fetch.candidate.value
         fetch.data += chunk.data
+        self._served[peer] += len(chunk.data)
         if not chunk.data:
             self._stop(fetch)
-        elif len(fetch.data) < value.size:
-            earned = fetch.deadline + len(chunk.data) / max(_SLOWEST_BYTES_A_SECOND, fetch.origin_rate)
-            fetch.deadline = min(earned, self._world.monotonic() + self._limits.timing.stall)
         elif len(fetch.data) == value.size and hashlib.sha256(fetch.data).digest() == value.body:
             self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data), peer.name)
             self.arrived.append((fetch.stream, fetch.slot, fetch.candidate))
-        else:
+        elif len(fetch.data) >= value.size:
             self._stop(fetch)  # it may only have been asked for the wrong size, by an origin that lies
             if fetch.resumed:
                 fetch.may_resume, fetch.tried = False, fetch.tried - {peer.name}
@@ -195,6 +195,9 @@ class Payloads:
             if (source := fetch.source) is None:
                 continue
             value = fetch.candidate.value
+            # Its transfers take turns on one link, so it has stalled only if all of them have.
+            earned_seconds = self._served[source] / max(_SLOWEST_BYTES_A_SECOND, fetch.origin_rate)
+            fetch.deadline = min(fetch.deadline + earned_seconds, now + self._limits.timing.stall)
             if now > min(fetch.deadline, fetch.given_until):
                 fetch.overruns += now > fetch.given_until
                 if now > fetch.given_until and _is_first_choice(source, fetch) and not fetch.resumed:
@@ -203,7 +206,7 @@ class Payloads:
                 # The next source goes on from here, unless a mix of sources has gone wrong before.
                 data = fetch.data if fetch.may_resume else bytearray()
                 self._stop(fetch)
-                fetch.data = data
+                fetch.data, fetch.supplier = data, source.name
             elif not _is_first_choice(source, fetch):
                 # It may be a liar that trickles. If all are slow, they get longer each time.
                 usual = self._limits.timing.stall + value.size / USUAL_BYTES_A_SECOND
@@ -212,7 +215,19 @@ class Payloads:
                 # So may the origin, after it has served another member, which may have delivered since.
                 longer = _ORIGIN_STALLS * self._limits.timing.stall
                 fetch.given_until = min(fetch.given_until, now + longer * 2**fetch.overruns)
+        self._served.clear()
+        self._bound_what_waits()
         self.stirred |= dict.fromkeys(self._wanted)
+
+    def _bound_what_waits(self) -> None:
+        """What has come of a payload is kept until a source has room, up to a limit for each supplier."""
+        kept: Counter[str] = Counter()
+        for wanted in self._wanted.values():
+            for fetch in wanted.values():
+                if fetch.source is None and fetch.data:
+                    kept[fetch.supplier] += len(fetch.data)
+                    if kept[fetch.supplier] > MAX_PAYLOAD:
+                        fetch.data = bytearray()
 
     def start_transfers(self, now: float) -> None:
         stirred, self.stirred = self.stirred, {}
@@ -242,8 +257,6 @@ class Payloads:
                         break
                     if not lowest:
                         break
-                if fetch.source is None:
-                    fetch.data = bytearray()  # only a transfer that runs may hold memory
 
     def _sources(self, fetch: _Fetch, now: float) -> list[Peer]:
         if fetch.source is not None or now < fetch.deadline:

@@ -1,0 +1,20 @@
+# Over slow links a returning member fetches the same bytes again and again
+
+Status: fixed
+
+Rank 2. Found by the testing of the core, on real processes ([script](scripts/core4/slow_link_never_catches_up.py)).
+
+**How it showed.** At 64 kbit/s the links carried 2.1 MB in 100 s, and 120 of 600 kB were delivered. At 1 Mbit/s, after 16 restarts of the peers, they carried 31 MB for 20 kB.
+
+**Cause.** Each stream has up to five transfers from a source, and they take turns on its link. Each was timed as if it were alone, so all ran out of time together.
+A transfer that could not go on at once from another source then dropped what it had.
+
+**Fix.** A source has stalled only if all its transfers together have. What has come is kept while a transfer waits. A liar that serves other transfers to withhold one is still
+bound by the time for that whole transfer, as one that trickles is.
+
+**What was tried.** The first change alone left some cases undone after twelve times the time that the bytes take. Keeping 2 MiB for each peer broke the test of a liar's share of memory.
+
+**Cost.** Up to 1 MiB more memory for each peer, while transfers from it have timed out. Links still carry more than is owed: 1.05 to 1.6 times in the script, and
+3.3 times at 32 kbit/s in simulated time, since a member whose sources are all slow also asks for witnesses again each second.
+
+**Test.** [test_slow_links.py](../../tests/controller/test_slow_links.py)
