@@ -222,3 +222,23 @@ def test_what_its_only_holder_has_pruned_of_a_removed_member_holds_up_no_seal_fo
     world.run(world.limits.overlap_seconds + 60)
     assert is_sealed(world, "bc")
     assert [payloads(world[name])[-1:] for name in "bce"] == [[b"99"]] * 3
+
+
+def test_nor_does_that_of_a_member_that_is_down_once_the_old_epoch_has_stopped_delivering():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=20_000)
+    world["c"].stop()
+    for number in range(100):
+        world["d"].broadcast(b"%d" % number)
+        world.run(0.02)
+    world.run(1)
+    for name in "bd":
+        world[name].stop()
+    change(world, BRACHA, "byzantine:2", "acdefgh", seconds=0)
+    come_back(world["c"])
+    world["a"].broadcast(b"alarm")
+    world.run(world.limits.overlap_seconds + 60)
+    assert is_sealed(world, "ac")
+    assert [payloads(world[name]) for name in "cefgh"] == [[b"alarm"]] * 5
+    come_back(world["d"])
+    world.run(60)
+    assert [payloads(world[name])[-1] for name in "cefgh"] == [b"99"] * 5

@@ -21,6 +21,7 @@ from rbfoundry.controller.machine.wire import Status
 class _Wait:
     since: float  # n - f members were first connected
     calm_since: float  # they have been, and no other has used older keys
+    served_at: float  # the oldest epoch last had n - f members, without which this member's lines wait
     owed: dict[Stream, int] | None = None  # the history that n - f members must hold
     lacking: int = 0  # how many of its values they lack
     gained_at: float = 0.0
@@ -92,7 +93,10 @@ class Sealing:
             if epoch in self._waits:
                 self._waits[epoch].calm_since = now
             return False
-        wait = self._waits.setdefault(epoch, _Wait(now, now))
+        wait = self._waits.setdefault(epoch, _Wait(now, now, now))
+        oldest = self._epochs.open[0]
+        voters = [peer for peer in oldest.present() if peer.status and peer.status.oldest <= oldest.number]
+        wait.served_at = now if 1 + len(voters) >= oldest.quorum else wait.served_at
         if any(jury.vouched(_readiness) >= epoch.number for jury in self._epochs.judges(epoch.number - 1)):
             return self._has_history(epoch, wait, now, follows=True)
         overdue = now >= wait.since + limits.overlap_seconds
@@ -146,7 +150,7 @@ class Sealing:
             else:
                 offered = max([stream.taken, *(peer.taken(stream.id) for peer in peers)])
                 lacking += max(min(count, offered) - held, 0)
-                is_needed |= not is_safe and held < min(count, self._cannot_carry(stream, epoch, is_late))
+                is_needed |= not is_safe and held < min(count, self._cannot_carry(stream, epoch, wait, now))
         if lacking < wait.lacking or not wait.lacking:
             wait.lacking, wait.gained_at = lacking, now
         is_overdue = is_safe and is_late  # it can spread afterwards
@@ -158,12 +162,16 @@ class Sealing:
         self.busy |= waits
         return not waits
 
-    def _cannot_carry(self, stream: Stream, epoch: Epoch, is_late: bool) -> int:
-        """How many slots the others could neither get nor skip after the seal. A skip is the last resort."""
-        roster = self._epochs.rosters.get(stream.name.epoch)
-        if not (roster and roster.signers):
+    def _cannot_carry(self, stream: Stream, epoch: Epoch, wait: _Wait, now: float) -> int:
+        """How many slots the others could neither get nor skip after the seal. A skip is the last resort.
+
+        The gap of an origin that stays then waits for that origin, which is better than that all lines do.
+        """
+        if not self._epochs.is_signed(stream.name.epoch):
             return min(stream.stable, stream.taken)
-        return 0 if is_late and (stream.own or stream.name.origin not in epoch.roster.names) else stream.floor
+        is_believed = stream.own or stream.name.origin not in epoch.roster.names
+        since = wait.since if is_believed else wait.served_at
+        return 0 if now >= since + self._limits.overlap_seconds else stream.floor
 
 
 def claim(field: Callable[[Status], int]) -> Callable[[Peer], int]:
