@@ -12,6 +12,8 @@ is still spreading holds the seal up too.
 
 **Fix.** A change that keeps its holders no longer waits past the five minutes for a history that is still spreading, since that spreads as well after the seal.
 Nor does a holder wait for ever for pruned values of its own or of a removed member, which it is [believed about](gap-before-handover.md).
+For a member that stays it gives up once the old epoch has had no quorum for five minutes (cunning seed 3026045). Its own lines would wait for as long as that member is down,
+and now only [that member's gap](gap-before-handover.md) does. While the old epoch still delivers it waits, since another holder may return and close the gap.
 
 **Why the rest has no fix.** Let r be a member that is being removed, and whose only keys are the old ones. A confirmed, unsigned value is with r and
 with one correct member d that stays. The third holder lies, and denies it. r is switched off for six minutes.
@@ -28,6 +30,6 @@ answer inside the old model, and health says what it waits for.
 [uncarried-history.md](uncarried-history.md). Voiding the old keys for votes and keeping them for witnesses would shorten what a removed member can do. It
 needs a second seal, and was not built.
 
-**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` and the next, in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` and the next two, in [test_sealing.py](../../tests/controller/test_sealing.py).
 `test_the_old_keys_are_void_in_five_minutes_though_a_holder_of_the_history_is_down` in [test_handover.py](../../tests/controller/test_handover.py) is
 expected to fail.

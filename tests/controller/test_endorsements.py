@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report, Votes, Witness, read_value
+from rbfoundry.controller.machine.wire import GENERATIONS, Last, Report, Status, Votes, Witness, read_value
 from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, is_sealed, turn
 from tests.controller.test_catching_up import tamper
 from tests.controller.test_lone_pruner import missed, tell_some_of_a_gap
@@ -151,6 +151,18 @@ def test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever
     world.run(60)
     assert [(missed(node), payloads(node)) for node in world.nodes] == [(5, [b"open"])] * 3
     assert all_up(world, "abc")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an endorsement cannot be taken back")
+def test_a_liar_that_has_handed_over_cannot_complete_a_gap_that_it_had_told_one_member_of():
+    world, liar, last = tell_some_of_a_gap(ONE, "abcd", "a")
+    world.run(1)
+    liar.say("abc", Status(2, False, [], b"", 2, 2, 0))
+    world.run(30)
+    was_up = all(node.machine.health().members["d"] == "up" for node in world.nodes)
+    liar.say("abc", replace(last, endorsed=5))
+    world.run(30)
+    assert not (was_up and any(map(missed, world.nodes)))
 
 
 def is_echo(section):
