@@ -5,7 +5,7 @@ Status: open
 Rank 3. Found by the [simulator](../testing/controller-simulator.md), in scheming seed 7500178.
 
 **How it shows.** Before it hands over, a liar tells one member of a gap, which [endorses it](gap-told-to-one.md). At any later time it adds its own endorsement, and all report
-the gap as `missed`. They agree, nothing is forged, and no line of a correct member is affected.
+the gap as `missed`. They agree, nothing is forged, and no line of a correct member that stays is affected.
 
 **Cause.** One correct endorsement and the liars' are more than can lie, so the rest must follow: some member may have skipped on their strength.
 
