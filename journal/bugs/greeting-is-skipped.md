@@ -1,16 +1,24 @@
-# A member that skips or defers its greeting gets all later lines as `replayed`
+# A member that never sees its greeting gets all later lines of an origin as `replayed`
 
 Status: fixed
 
-Rank 3. Found by reading `machine/deferred.py` and `machine/doubt.py`.
+Rank 2. Found by reading `machine/deferred.py`, and on real processes by the testing of the core.
 
-**How it showed.** A member starts without a position, and is overtaken by the history before it has had an origin's first new line. Every later line of that origin is then `replayed`, until
-one of the two restarts. An origin that deferred its own first line got the same of its own.
+**How it showed.** A member has once started without a position, or lost its disk. Every line of some origin is then `replayed` there, even with `--after`, in four cases.
 
-**Cause.** One value greets a member's life, and so shows that the rest of the stream is new. The member never saw it.
+- It is overtaken by the history, and skips the first value of the origin's stream ([script](scripts/core4/skipped_greeting_replays_for_ever.py)).
+- That value loses its slot to one from the origin's lost disk ([script](scripts/core4/lost_greeting_replays_for_ever.py)).
+- The member is the origin, and defers that value.
+- The origin joins, or loses its disk, while the member is down ([script](scripts/core4/after_replays_new_member.py)). This lasted until the two met.
 
-**Fix.** An origin greets a member again once that member's history begins after its greeting. A deferred value is read for greetings like any other.
+**Cause.** A value that names the member's life shows that the rest of its stream is new. An origin named each life once, and only those that it had met.
 
-**Cost.** Nine bytes for each member, each time that its history turns over.
+**Fix.** Every value names a life until that member reports holding one that does (`machine/greetings.py`). A deferred value is read for greetings like any other. Each connection begins with
+the last life of every member that the sender has met. A newcomer places nothing until more peers have said that than can lie, or for two seconds.
 
-**Test.** The first two of [test_greetings.py](../../tests/controller/test_greetings.py).
+**Cost.** While a member is down, each value is ten bytes longer, unless the member has had its greeting in that stream. The first values after a start name all members.
+
+**Tried.** Greeting again once the member's history begins after its greeting left all that it fetched meanwhile `replayed`. Believing the origin's count of what it had accepted at the
+member's start would let a [liar repeat its lines](liars-repeat-delivered-twice.md).
+
+**Test.** [test_greetings.py](../../tests/controller/test_greetings.py).

@@ -12,12 +12,16 @@ Rank 2. Found by the simulator, on release 0.4.0.
 highest that more peers say than can lie. Once it has skipped in that flow, any id up to there is `replayed`. A liar cannot raise that for a correct origin.
 It needs as many correct peers that had the first copy to have connected.
 
-**Why the rest has no fix.** Under a crash model, f alone delivers a broadcast of g, and loses its disk. The group moves to liars, and g sends that id.
+**Why the rest has no fix.** Take two runs. In both, g starts on an empty disk while it is cut off, accepts a broadcast, and gives out its id. So whatever an id is made of, it is the same in both,
+and covers nothing that another member has said. f loses its disk, starts, and from then on passes its position.
 
-- In one run that is so, and g lies. The broadcast must not be a `delivery` at f.
-- In the other g is correct. It accepted the broadcast after f had gone down, and f has never had it.
+- In one run g is correct, and accepts it after f's start. f has never had it, so it must be a `delivery` there.
+- In the other g has made it earlier. Under a crash model f alone delivered it, before it lost the disk. The group moves to liars, and g sends that id. It must not be a `delivery` at f.
 
-No disk and no correct peer holds anything that differs. An id cannot show that it was made after f's start, since an origin gives it out alone. So
-only calling every broadcast `replayed`, for ever, would cover the first run. The liar gains nothing, since it may send the payload under a new id.
+g sends the same bytes in both, and no disk and no correct peer holds anything that differs. So one of three things must go: accepting while alone, a `delivery` for such a broadcast of a
+correct origin, or this case. The first two protect correct origins in ordinary faults. In the third the liar gains nothing, since it may send the payload under a new id.
+
+**Considered.** An id can cover the random names of the lives that its origin has met, which shows that it was made after them. But a member must still decide on an id that covers none, and the
+liar's first copy would be such a one.
 
 **Tests.** The last three of [test_open_limits.py](../../tests/controller/test_open_limits.py). The very last is the first run, and is expected to fail.

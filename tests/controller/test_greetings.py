@@ -19,7 +19,7 @@ def kinds(node, payload):
 
 
 @pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (RING, "crash:1")], ids=["liars", "crashes"])
-def test_a_member_that_has_skipped_its_greeting_gets_another(text, fault):
+def test_a_member_that_skips_its_first_greeting_gets_the_rest_as_deliveries(text, fault):
     world = World(0, text, fault, "abcd", Limits(history_bytes=SMALL)).start()
     send(world, "a", [0])
     for name in "bc":  # so b cannot say what c's earlier life was sent
@@ -33,7 +33,7 @@ def test_a_member_that_has_skipped_its_greeting_gets_another(text, fault):
     world.run(10)
     assert misses(world["c"])
     send(world, "a", [200])
-    assert kinds(world["c"], b"200") == [Delivery]
+    assert kinds(world["c"], b"199") == kinds(world["c"], b"200") == [Delivery]
 
 
 def test_an_origin_takes_its_own_greeting_from_a_line_that_it_defers():
@@ -47,6 +47,56 @@ def test_an_origin_takes_its_own_greeting_from_a_line_that_it_defers():
     world.run(30)
     send(world, "a", [101])
     assert kinds(world["a"], b"101") == [Delivery]
+
+
+def test_a_greeting_that_loses_its_slot_is_not_the_last():
+    world = group("bracha", ONE, "abcd")
+    world["d"].crash()
+    send(world, "a", [0])
+    world["a"].crash()
+    world["a"].put_disk_back()
+    world["c"].stall(8, paused=True)
+    for name in "ad":
+        world[name].start(resume=False)
+    world["a"].broadcast(b"1")
+    world.run(30)
+    send(world, "a", [2])
+    assert [kinds(node, b"2") for node in world.nodes] == [[Delivery]] * 4
+
+
+@pytest.mark.parametrize("origin", ["joins", "loses its disk"])
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (RING, "crash:2")], ids=["liars", "crashes"])
+def test_an_origin_greets_a_member_that_it_has_never_met(text, fault, origin):
+    world = World(0, text, fault, "abcd" if origin == "joins" else "abcde").start()
+    node = world["d"]
+    node.crash()
+    node.start(resume=False)
+    world.run(3)
+    send(world, "a", [0])
+    node.stop()
+    if origin == "joins":
+        world.add_epoch(text, fault, "abcde")
+        for each in world.nodes[:4]:
+            each.move()
+    else:
+        world["e"].crash()
+        world["e"].put_disk_back()
+    world["e"].start(first_start=origin == "joins")
+    world["e"].broadcast(b"pulse")
+    world.run(15)
+    node.start()
+    world.run(5)
+    assert kinds(node, b"pulse") == [Delivery]
+
+
+def test_values_greet_only_those_that_have_not_had_a_greeting():
+    world = group("bracha", ONE, "abcd")
+    absent = world["d"].machine.life
+    world["d"].stop()
+    for number in range(2):
+        send(world, "a", [number])
+    streams = world["a"].machine.streams
+    assert read_value(streams.value(streams.by_id[stream("a")], 1)).greets == (absent,)
 
 
 def test_a_liar_cannot_have_its_lines_delivered_again_by_denying_that_it_had_accepted_them():

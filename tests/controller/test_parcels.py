@@ -252,3 +252,18 @@ def test_the_marks_on_a_doubled_value_add_up_across_restarts():
     node.start()
     world.run(30)
     assert accounted(node) == 101
+
+
+def test_a_second_value_is_accounted_for_though_nobody_has_the_digest_of_the_first():
+    world = begin(BRACHA, TWO, SEVEN, history_bytes=2000)
+    world["f"].stop()
+    liar = turn(world, "g", 1, 2)
+    world.run(1)
+    flood(world, liar, "abcde", 1400, 1)
+    world["f"].start()
+    world.run(30)
+    change(world, BRACHA, TWO, SEVEN)
+    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    world.run(30)
+    assert b"other" in payloads(world["a"])
+    assert accounted(world["f"]) == 1401

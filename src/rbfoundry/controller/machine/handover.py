@@ -387,7 +387,7 @@ class Handover:
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             self._answer(self._parcel(stream, slot, self._streams.value(stream, slot)), parcel)
-        elif not fits and there and stream.name.lane != CARRY and not is_known:
+        elif not fits and stream.name.lane != CARRY and not is_known:
             self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that have skipped the slot
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)

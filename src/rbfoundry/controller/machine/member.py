@@ -85,7 +85,8 @@ class Machine(Parts):
         peer.epoch, peer.outbox, peer.refused = epoch, Outbox(self._world, len(self.peers)), False
         peer.reports, peer.pruned, peer.status, peer.listed, peer.owed = {}, {}, None, False, {}
         recall, last_word = self.recovery.wants_answer(peer), self.handover.last_word(peer)
-        peer.say(wire.Hello(self.life, recall, peer.mark, last_word, self._old_ids.highest()))
+        highest, lives = self._old_ids.highest(), self.origin.greetings.last_lives()
+        peer.say(wire.Hello(self.life, recall, peer.mark, last_word, highest, lives))
         for stream in self.streams:
             if stream.voted > stream.base:
                 self.voting.send_again(peer, stream, stream.base, stream.voted)
@@ -161,7 +162,7 @@ class Machine(Parts):
                 peer.handed_over = max(peer.handed_over, section.handed_over)
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self._old_ids.on_hello(peer, section)
-                self.origin.on_new_life()
+                self.origin.greetings.on_hello(peer, section)
             case wire.Sent():
                 self.recovery.on_sent(peer, section)
             case wire.Recall():

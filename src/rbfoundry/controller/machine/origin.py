@@ -22,9 +22,10 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine.deferred import Deferred
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
+from rbfoundry.controller.machine.greetings import Greetings
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.receipts import own_value
-from rbfoundry.controller.machine.store import Commits, Store, Surroundings, read_note, write_note
+from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.stranded import Stranded
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
 from rbfoundry.controller.machine.voting import Voting
@@ -72,9 +73,7 @@ class _Lane:
     unplaced: deque[bytes] = field(default_factory=deque)  # ids that have no slot in that stream
     next_slot: int = 0
     last_repeat: bytes = b""  # the highest id that this life has taken from `stranded`
-    greeted: dict[str, tuple[bytes, int]] = field(default_factory=dict)  # each member's life, and its slot
     told: set[tuple[bytes, int]] = field(default_factory=set)  # the notices of losses that are in the stream
-    greet: bool = True  # some may be missing there
     follow: bool = True  # the next value must say what comes before it
     waiting: tuple[Instance, bool] | None = None  # the lowest open instance, and whether it is disputed
     waiting_since: float = 0.0
@@ -97,6 +96,7 @@ class Origin:
         self.ready = False  # the member has caught up with its own earlier broadcasts
         self.stuck = False  # a lane has used up its streams in this epoch
         self.stranded = Stranded(limits.timing, store, epochs, streams)
+        self.greetings = Greetings(store, epochs, streams, life)
         self._limits, self._store, self._commits, self._world = limits, store, commits, world
         self._epochs, self._streams, self._payloads, self._voting = epochs, streams, payloads, voting
         self._deferred, deferred.is_pending = deferred, self.is_pending
@@ -106,9 +106,8 @@ class Origin:
         ]
         self._programs = self._lanes[:CARRY]
         self._number = self._parcels = 0
-        # Each peer's last life. One that is down at a start must still be greeted, or it doubts what follows.
-        self._lives = read_note(store, "lives", dict[str, bytes], {})
         self._started_at = world.monotonic()
+        self._informed_by = self._started_at + limits.timing.recovery  # or else it greets whom it knows
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
@@ -176,13 +175,6 @@ class Origin:
         """Versions must rise across restarts, even if the clock went back when the disk was lost."""
         self._earlier_time, self._time = max(self._earlier_time, time), max(self._time, time)
 
-    def on_new_life(self) -> None:
-        if (lives := self._peers_lives()) != self._lives:
-            self._lives = lives
-            write_note(self._store, "lives", lives)
-        for lane in self._lanes:
-            lane.greet = True
-
     def on_closed(self, stream: Stream, instance: Instance) -> bytes | None:
         """Returns the id that the instance has confirmed, if any."""
         lane, taken, proposed = self._lanes[stream.name.lane], instance.decided, instance.broadcast
@@ -190,6 +182,8 @@ class Origin:
             lane.follow = True
         elif proposed is not None and proposed is not taken:
             lane.unplaced.append(proposed.value.id(lane.flow))
+            if proposed.value.after:
+                lane.follow, lane.told = True, set()
         own_id = proposed.known_id if proposed else b""
         if self._deferred.has(lane.flow, own_id) and lane.pending[own_id].placed is proposed:
             self._deferred.unplaced.add(lane.flow)
@@ -205,8 +199,8 @@ class Origin:
         return value_id
 
     def tick(self, now: float) -> None:
+        self.greetings.tick([lane.stream for lane in self._programs if lane.stream])
         for lane in self._programs if self.ready else ():
-            self._forget_passed_greetings(lane)
             self.stranded.tick(lane.flow, now)
             if self.stranded.has_more(lane.flow) and all(each > lane.last_repeat for each in lane.pending):
                 self._repeat_stranded(lane, now)
@@ -313,8 +307,7 @@ class Origin:
         there = (instance.decided or instance.broadcast for instance in stream.instances.values())
         placed = {candidate.value.id(lane.flow) for candidate in there if candidate}
         lane.unplaced = deque(value_id for value_id in lane.pending if value_id not in placed)
-        lane.next_slot, lane.greeted, lane.greet, lane.follow = 0, {}, True, True
-        lane.told = set()
+        lane.next_slot, lane.follow, lane.told = 0, True, set()
         self._deferred.unplaced.add(lane.flow)
 
     def _place_one(self, lane: _Lane, stream: Stream) -> bool:
@@ -322,6 +315,8 @@ class Origin:
         if (pending := lane.pending.get(lane.unplaced[0])) is None:
             lane.unplaced.popleft()
             return True
+        if self.greetings.is_uninformed and self._world.monotonic() < self._informed_by:
+            return False
         if lane.follow and self.stranded.waits(lane.flow):
             return False
         if lane.unplaced[0] > lane.last_repeat and self.stranded.has_more(lane.flow):
@@ -337,9 +332,10 @@ class Origin:
         if not pending.sent and pending.value.time <= self._earlier_time:
             self._raise(lane, pending)
         value, notices = pending.value, self._notices(lane)
-        if pending.sent or lane.greet or lane.follow or notices:
+        greets = self.greetings.owed(stream) if lane.number != CARRY else ()
+        if pending.sent or greets or lane.follow or notices:
             after = (*self._after(lane), *notices)[-MAX_AFTER:]
-            value = replace(value, repeat=pending.sent, greets=self._greets(lane, slot), after=after)
+            value = replace(value, repeat=pending.sent, greets=greets, after=after)
         if pending.sent:
             value = replace(value, highest=self._time)
         pending.sent = True
@@ -389,27 +385,6 @@ class Origin:
         time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
         pending.value, self._time = replace(pending.value, time=time), max(self._time, time)
         self._save(lane, pending)
-
-    def _peers_lives(self) -> dict[str, bytes]:
-        lives = {peer.name: peer.life or self._lives.get(peer.name) for peer in self._epochs.newest.peers}
-        return {name: life for name, life in lives.items() if life}
-
-    def _greets(self, lane: _Lane, slot: int) -> tuple[bytes, ...]:
-        lives = self._peers_lives()
-        lives[self._name] = self._life
-        news = {name: life for name, life in lives.items() if lane.greeted.get(name, (b"", 0))[0] != life}
-        lane.greeted |= {name: (life, slot) for name, life in news.items()}
-        lane.greet = False
-        return tuple(news.values())
-
-    def _forget_passed_greetings(self, lane: _Lane) -> None:
-        """A member whose history begins after its greeting may have skipped it, and would doubt the rest."""
-        if (stream := lane.stream) is not None:
-            floors = {peer.name: peer.floor(stream.id) for peer in self._epochs.newest.peers}
-            for name, floor in (floors | {self._name: stream.floor}).items():
-                if name in lane.greeted and lane.greeted[name][1] < floor:
-                    del lane.greeted[name]
-                    lane.greet = True
 
     def _notices(self, lane: _Lane) -> list[tuple[bytes, int]]:
         untold = [each for each in self.stranded.notices(lane.flow) if each not in lane.told]

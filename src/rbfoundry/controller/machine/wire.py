@@ -207,6 +207,7 @@ class Hello(Struct, array_like=True, tag=10):
     highest: Annotated[
         list[tuple[Flow, Id]], _Page
     ] = []  # the highest id of each flow, in a group with liars
+    lives: Annotated[list[tuple[Name, Life]], _Page] = []  # the last of each member that the sender has met
 
 
 class Sent(Struct, array_like=True, tag=11):

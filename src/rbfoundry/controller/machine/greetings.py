@@ -1,0 +1,67 @@
+"""Which lives an origin names in its values. `doubt` trusts a stream from the first that names its own.
+
+A value may lose its slot, and a member may skip it. So each names every life that is not yet known to have
+had one. A member that is down is greeted by its last life, which a new disk learns from the peers. A life's
+name is random, so a false or stale one proves nothing, and does no harm.
+"""
+
+from collections import Counter
+
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.peers import Peer
+from rbfoundry.controller.machine.store import Store, read_note, write_note
+from rbfoundry.controller.machine.streams import Stream, Streams
+from rbfoundry.controller.machine.wire import Hello, read_value
+from rbfoundry.core.model import MAX_NODES
+
+
+class Greetings:
+    def __init__(self, store: Store, epochs: Epochs, streams: Streams, life: bytes) -> None:
+        self._store, self._epochs, self._streams, self._life = store, epochs, streams, life
+        self._met = read_note(store, "lives", dict[str, bytes], {})  # by peer: its last life
+        self._told: dict[Peer, dict[str, bytes]] = {}  # the same, as each peer has first said it
+        self._greeted: dict[Stream, set[bytes]] = {}  # the lives that have had their greeting there
+        self._owed: dict[Stream, tuple[bytes, ...]] = {}  # the rest, until something changes
+        self._is_newcomer = not self._met and epochs.newest.number > 1
+
+    @property
+    def is_uninformed(self) -> bool:
+        """Whether it has come to a running group, and no correct peer may have told it of the others."""
+        return self._is_newcomer and len(self._told) <= self._epochs.newest.config.liars
+
+    def last_lives(self) -> list[tuple[str, bytes]]:
+        """For a peer."""
+        return list(self._met.items())
+
+    def on_hello(self, peer: Peer, hello: Hello) -> None:
+        self._told.setdefault(peer, dict(hello.lives))
+        lives = {each.name: each.life or self._met.get(each.name) for each in self._epochs.newest.peers}
+        if (met := {name: life for name, life in lives.items() if life}) != self._met:
+            self._met = met
+            write_note(self._store, "lives", met)
+        self._owed = {}
+
+    def owed(self, stream: Stream) -> tuple[bytes, ...]:
+        """For the next value of one of this member's streams."""
+        if stream not in self._owed:
+            greeted = self._greeted.get(stream, ())
+            self._owed[stream] = tuple(life for life in self._lives() if life not in greeted)[:MAX_NODES]
+        return self._owed[stream]
+
+    def tick(self, streams: list[Stream]) -> None:
+        """`streams` are those that it still fills."""
+        self._greeted, self._owed = {each: self._greeted.get(each, set()) for each in streams}, {}
+        for stream, greeted in self._greeted.items():
+            present = (peer for peer in self._epochs.newest.peers if peer.outbox and peer.life)
+            held = [(peer.life, *peer.reports.get(stream.id, (0, 0))) for peer in present]
+            for life, floor, taken in (*held, (self._life, stream.floor, stream.taken)):
+                slot = min(taken, stream.base) - 1
+                if life not in greeted and slot >= max(floor, stream.floor):
+                    greeted.update({life}.intersection(read_value(self._streams.value(stream, slot)).greets))
+
+    def _lives(self) -> list[bytes]:
+        """The surest first."""
+        peers = self._epochs.newest.peers
+        known = [self._life, *(peer.life or self._met.get(peer.name) for peer in peers)]
+        told = Counter(said.get(peer.name) for peer in peers if not peer.life for said in self._told.values())
+        return [life for life in dict.fromkeys([*known, *(life for life, _ in told.most_common())]) if life]
