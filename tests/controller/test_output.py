@@ -39,7 +39,7 @@ class Pair:
     """Member a is a controller in this process, and b is a `node` command."""
 
     def __init__(self, folder):
-        self.folder, self.processes, self.got = folder, [], []
+        self.folder, self.processes, self.got, self.versions = folder, [], [], {}
         self.listening = socket.create_server(("127.0.0.1", 0))
         members = [Member("b", "127.0.0.1:0"), Member("a", f"127.0.0.1:{self.listening.getsockname()[1]}")]
         save_group(folder / "epoch", *make_group("test", members, ["crash:0"]))
@@ -57,6 +57,7 @@ class Pair:
     async def _read(self):
         async for event in self.a.deliveries():
             self.got.append(event.payload)
+            self.versions[event.payload] = event.version
 
     async def __aexit__(self, *_):
         for process in self.processes:
@@ -259,6 +260,7 @@ async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
         await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == 2102)
         assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines, b"last"]
         assert pair.got.index(b"ALARM") < 2048
+        assert sorted(pair.got, key=pair.versions.get) == [*lines, b"ALARM", b"last"]
 
 
 async def test_a_stop_answers_every_line_before_an_urgent_one_that_was_sent(tmp_path):

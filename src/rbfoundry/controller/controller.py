@@ -295,10 +295,15 @@ class Controller:
                 await self._room.wait()
             return self.submit_now(payload, urgent=urgent)
 
-    def submit_now(self, payload: bytes, *, urgent: bool = False) -> asyncio.Future[str]:
-        """Like `submit`, but also into a full window. The caller must bound how far it goes."""
+    def submit_now(
+        self, payload: bytes, *, urgent: bool = False, time: int | None = None
+    ) -> asyncio.Future[str]:
+        """Like `submit`, but also into a full window. The caller must bound how far it goes.
+
+        With a `time` from `Origin.next_time`, its version is as if it had been submitted then.
+        """
         self._check_running()
-        saved = self._unaccepted[self.machine.accept(payload, urgent)] = self._loop.create_future()
+        saved = self._unaccepted[self.machine.accept(payload, urgent, time)] = self._loop.create_future()
         self.wake()
         return saved
 

@@ -2,6 +2,7 @@
 
 Ordinary lines wait in memory for room in their lane, so that an urgent line behind them can be sent at once.
 Those that it has passed are then accepted without room, since its answer may not come before theirs.
+A line takes its time when it is read, so versions rise in the order of the lines too.
 """
 
 import asyncio
@@ -65,7 +66,7 @@ class Intake:
         self._controller, self._answers, self._wait_for_reader = controller, _Answers(reply), wait_for_reader
         self._binary, self._urgent, self._loop = binary, urgent, asyncio.get_running_loop()
         self._line = self._last_urgent_line = 0
-        self._ahead: deque[tuple[int, bytes | str]] = deque()  # each with its payload, or why it is refused
+        self._ahead: deque[tuple[int, bytes | str, int]] = deque()  # line; payload or refusal; time
         self._ahead_bytes, self._may_submit, self._may_read = 0, asyncio.Event(), asyncio.Event()
         controller.on_confirmed = self._on_confirmed
 
@@ -121,7 +122,7 @@ class Intake:
             elif not self._ahead and (isinstance(item, str) or self._controller.machine.has_room()):
                 self._submit(self._line, item)
             else:
-                self._ahead.append((self._line, item))
+                self._ahead.append((self._line, item, self._controller.machine.origin.next_time()))
                 self._ahead_bytes += len(item) + _LINE_OVERHEAD
                 self._may_submit.set()
                 while self._is_far_enough_ahead():
@@ -135,16 +136,16 @@ class Intake:
         return self._ahead_bytes + size + lines * _LINE_OVERHEAD > _AHEAD_BYTES
 
     def _submit_first(self) -> None:
-        line, item = self._ahead.popleft()
+        line, item, time = self._ahead.popleft()
         self._ahead_bytes -= len(item) + _LINE_OVERHEAD
-        self._submit(line, item)
+        self._submit(line, item, time)
         self._may_read.set()
 
-    def _submit(self, line: int, item: bytes | str) -> None:
+    def _submit(self, line: int, item: bytes | str, time: int | None = None) -> None:
         if isinstance(item, str):
             self._answers.give(line, "refused", error=item)
         else:
-            self._answer_when(self._controller.submit_now(item), line)
+            self._answer_when(self._controller.submit_now(item, time=time), line)
 
     def _answer_when(self, saved: asyncio.Future[str], line: int) -> None:
         def answer(_: object) -> None:

@@ -164,9 +164,9 @@ class DisturbedMachine(Machine):
         else:
             super().receive(name, frame)
 
-    def accept(self, payload: bytes, urgent: bool = False) -> str:
+    def accept(self, payload: bytes, urgent: bool = False, time: int | None = None) -> str:
         self.unflushed = True
-        return super().accept(payload, urgent)
+        return super().accept(payload, urgent, time)
 
     def on_section(self, peer: Peer, section: Section) -> None:
         if self.liar is not None:

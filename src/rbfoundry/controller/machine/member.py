@@ -185,10 +185,10 @@ class Machine(Parts):
     def has_room(self, urgent: bool = False) -> bool:
         return self.origin.has_room(urgent)
 
-    def accept(self, payload: bytes, urgent: bool = False) -> str:
+    def accept(self, payload: bytes, urgent: bool = False, time: int | None = None) -> str:
         """Returns the id. It counts as accepted once it has come in `Effects.accepted`."""
         check_payload(payload)
-        self.log.note_accepted(value_id := self.origin.accept(payload, urgent))
+        self.log.note_accepted(value_id := self.origin.accept(payload, urgent, time))
         self._accepted.append(value_id.hex())
         return self._accepted[-1]
 

@@ -141,11 +141,17 @@ class Origin:
         lane, limits = self._lanes[ORDINARY], self._limits
         return max(len(lane.pending) - limits.window, 0), max(lane.pending_bytes - limits.window_bytes, 0)
 
-    def accept(self, payload: bytes, urgent: bool) -> bytes:
-        lane = self._lanes[urgent]
-        self._number += 1
+    def next_time(self) -> int:
+        """A broadcast's place among this origin's versions. Each lane must accept them in that order."""
         self._time = min(max(self._world.time_ns(), self._time + 1), LAST_TIME)
-        value = Value.of(TAG.pack(self._time, self._life, self._number), self._time, payload)
+        return self._time
+
+    def accept(self, payload: bytes, urgent: bool, time: int | None) -> bytes:
+        lane, time = self._lanes[urgent], self.next_time() if time is None else time
+        self._number += 1
+        raised = min(max(time, self._earlier_time + 1), LAST_TIME)  # by what it has learnt since that time
+        value = Value.of(TAG.pack(time, self._life, self._number), raised, payload)
+        self._time = max(self._time, raised)
         pending = _Pending(value, payload, self._world.monotonic(), False, not self.ready)
         self._save(lane, pending)
         return self._add(lane, pending)
