@@ -1,6 +1,6 @@
 # A stranded line that a new member fetches is lost to the rest, and keeps its epoch open to forgery
 
-Status: fixed
+Status: fixed, unless the origin dies before it has sent the line again
 
 Rank 1, after a rare sequence. Found by trying the neighbours of [stranded-lines-blame-a-member](stranded-lines-blame-a-member.md). Shown in simulated time only.
 
