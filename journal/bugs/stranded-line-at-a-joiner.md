@@ -1,6 +1,6 @@
 # A stranded line that a new member fetches is lost to the rest, and keeps its epoch open to forgery
 
-Status: fixed, unless the origin dies before it has sent the line again
+Status: fixed, unless the origin dies before it has sent the line again, unless the origin dies before it has sent the line again
 
 Rank 1, after a rare sequence. Found by trying the neighbours of [stranded-lines-blame-a-member](stranded-lines-blame-a-member.md). Shown in simulated time only.
 
@@ -18,4 +18,5 @@ what a correct one has closed.
 **What is left.** If the origin dies for good between the fetch and the repeat, only the new member has the line, and it shows the others as `behind`. They cannot take
 its word: it is what a removed member says to a sleeper in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
 
-**Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the two after it, in [test_stranded.py](../../tests/controller/test_stranded.py).
+**Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the three after it, in [test_stranded.py](../../tests/controller/test_stranded.py).
+The first of those is what is left, and is expected to fail.

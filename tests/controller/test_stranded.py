@@ -220,11 +220,21 @@ def test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has
     assert all(set(each.machine.health().members.values()) == {"up"} for each in world.nodes)
 
 
-def test_a_member_is_behind_until_such_a_line_has_come_again():
+def outlive_such_an_origin():
     world, node = strand_beside_a_joiner()
     node.crash()
     come_back(world["b"])
     world.run(30)
+    return world
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="e looks like a removed member that forges")
+def test_they_do_though_the_origin_dies_before_it_has_sent_them_again():
+    assert numbers(outlive_such_an_origin()["b"]) == [0]
+
+
+def test_a_member_is_behind_until_such_a_line_has_come_again():
+    world = outlive_such_an_origin()
     assert (numbers(world["b"]), world["e"].machine.health().members["b"]) == ([], "behind")
 
 
