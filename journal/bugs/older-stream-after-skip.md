@@ -13,7 +13,7 @@ On real processes with `--history 1`, members that had been there all along got 
 **Cause.** A skip passes the value that names the streams before it. The member then waited for an earlier stream only as far as its peers had pruned it, and not
 for the rest that they still held. A restart also made it forget the skip.
 
-**Fix.** After a skip, or a start that may follow one, a lane is delivered by the values' times until the member lags in only one of its streams
+**Fix.** After a skip, or a start that may follow one, a lane is delivered by version until the member lags in only one of its streams
 (`machine/by_time.py`), also where a value [comes in a parcel](second-copy-after-skip.md). It waits without end for what is stable, and for ten seconds without progress for what is only vouched for, since that may never come. Those begin anew when n - f members
 have not answered for three, so the member's own pause does not use them up. With
 liars it also waits that long for an earlier stream that any peer reports, unless f more peers than can lie deny it. A
@@ -27,7 +27,8 @@ Take a member that hears f peers report an earlier stream and f deny it, while f
 
 Reports are the same in both. Waiting for ever would keep from this member what the others deliver in the second run, and dropping the late lines would lose them in the first.
 
-**Tried.** Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
+**Tried.** Comparing times alone left lines out of order that an origin with a slow clock had raised to one time at its start.
+Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
 Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.
 Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
 

@@ -12,6 +12,7 @@ from rbfoundry.controller.machine.wire import (
     Report,
     StreamName,
     Summary,
+    Votes,
     Vouch,
     Witness,
     digest,
@@ -375,13 +376,18 @@ def test_after_a_skip_it_waits_for_an_earlier_stream_that_a_liar_hides_but_not_f
     assert numbers(world["x"]) == [*range(50 * lies), *range(60, 100)]
 
 
-def test_after_a_skip_it_waits_for_a_later_stream_that_repeats_what_it_has_skipped():
+@pytest.mark.parametrize("one_time", [False, True])
+def test_after_a_skip_it_waits_for_a_later_stream_that_repeats_what_it_has_skipped(one_time):
     world = group("bracha", "byzantine:1", "abdx")
-    world["x"].stop()
-    tamper(
-        world, lambda _, receiver, section: [section] * (receiver != "a" or not isinstance(section, Report))
-    )
+    withheld = {"a": Report, "x": Report | Votes}
+    tamper(world, lambda _, to, section: [section] * (not isinstance(section, withheld.get(to, ()))))
+    if one_time:  # its clock is behind at a start, so all that it accepts at once is raised to its peers'
+        world["a"].stop()
+        world["a"].clock_offset = -300
+        world["a"].start()
     send(world, "a", range(50))
+    world["x"].stop()
+    assert (len({event.version[:16] for event in world["b"].events}) == 1) == one_time
     change(world, source("bracha"), "byzantine:1", "abdx")
     old, new = stream("a"), StreamName(2, 0, 0, "a").id
     assert world["b"].machine.streams.by_id[new].taken == 50

@@ -1,8 +1,8 @@
 """Keeps a flow's streams in order after a skip, which passes the values that say what comes before them.
 
 Once the peers have pruned what a member lacks in some stream, it delivers that flow's streams in the order of
-their values' times, until it lags in only one. That holds of a value in a parcel too. It waits without end
-for what is stable. The rest may never come, so it gets ten seconds in which the group answers.
+their versions, until it lags in only one. That holds of a value in a parcel too. It waits without end for
+what is stable. The rest may never come, so it gets ten seconds in which the group answers.
 """
 
 from collections import Counter
@@ -68,7 +68,7 @@ class ByTime:
             first = other.instances[other.delivered].decided if other.delivered < other.taken else None
             # One that is not known counts also in a later epoch, where it may repeat what was skipped here.
             if first is None or (
-                (first.value.time, other.id) < (value.time, stream.id)
+                (first.value.time, first.value.tag, other.id) < (value.time, value.tag, stream.id)
                 and not self._awaits(other, other.delivered, first.value)
             ):
                 self._held_back[stream] = None
