@@ -196,7 +196,7 @@ text(
         ["GroupName", "ControllerId", "FailureKind", "FaultCount", "MessageBudget", "DecommissionedOn"],
         ["---------", "------------", "-----------", "----------", "-------------", "----------------"],
     ]
-    + [r + ["NULL"] for r in plain()]
+    + [[*r, "NULL"] for r in plain()]
     + [[], ["(25 rows affected)"]],
     want(),
 )
@@ -228,8 +228,6 @@ text(
     [
         ["sep=", ""],
         ["Group", "Voltage (kV)", "Controllers", "Must tolerate", "Message budget", "Peak load (MW)"],
-    ]
-    + [
         ["Århus Nord", "132", 7, "up to 3 crashed controllers", 40, "41,5"],
         ["Køge", "50", 10, "up to 2 controllers sending forged or conflicting messages", 120, "18,2"],
         ["Næstved", "132", 13, "up to 3 crashes, or up to 2 compromised", 200, "60,0"],
@@ -356,9 +354,7 @@ book(
                 "Byzantine faults\n(max)",
                 "Message\nbudget",
                 "Criticality",
-            ]
-        ]
-        + [
+            ],
             ["R1", "Aldwick", 7, 3, "-", 40, "Medium"],
             ["R1", "Brayford", 10, "-", 2, 120, "High"],
             ["R2", "Corran", 8, 2, "n/a", 45, "Low"],
@@ -394,9 +390,7 @@ book(
                 "Controllers at remote ends (additional)",
                 "Fault model",
                 "Budget",
-            ]
-        ]
-        + [
+            ],
             ["Aldwick", 7, 2, 0, "3 crashes", 40],
             ["Brayford", 8, 0, 2, "2 byzantine", 120],
             ["Corran", 8, 1, 0, "2 crashes", 45],
@@ -458,9 +452,7 @@ book(
                 "Count",
                 "Budget",
                 "Must also withstand spoofed messages?",
-            ]
-        ]
-        + [
+            ],
             ["Aldwick", 7, "Crash", 2, 80, "N"],
             ["Brayford", 10, "Crash", 2, 120, "Y"],
             ["Corran", 8, "Crash", 2, 45, "N"],
@@ -537,8 +529,8 @@ book(
 book(
     "t14-override.xlsx",
     {
-        "Groups": [["Group", "Controllers", "Failure kind", "Count", "Budget", "Override"]]
-        + [
+        "Groups": [
+            ["Group", "Controllers", "Failure kind", "Count", "Budget", "Override"],
             ["Aldwick", 7, "Crash", 2, 40, 3],
             ["Brayford", 10, "Crash", 2, 120, "Byzantine"],
             ["Corran", 8, "Crash", 2, 45, None],
