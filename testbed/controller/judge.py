@@ -217,6 +217,8 @@ class Judge:
             self.undated.add(key)
 
     def on_start(self, node, revived=frozenset()):
+        if node.wrongly_accepted and node.name not in self.liars:
+            raise Violation("a void position", f"{node.name} has accepted {node.wrongly_accepted[0]}")
         if node.lives > 1:
             self.program(node).starts[node.lives] = self.world.now
         if node.clock_offset:

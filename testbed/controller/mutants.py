@@ -13,7 +13,8 @@ from msgspec import structs
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.machine import outbox, receipts, signatures, streams, summaries, wire
+from rbfoundry.controller.machine import epochs, log, outbox, receipts, signatures, streams, summaries, wire
+from rbfoundry.controller.machine.bookmark import Bookmark
 from rbfoundry.controller.machine.by_time import ByTime
 from rbfoundry.controller.machine.catchup import CatchUp
 from rbfoundry.controller.machine.doubt import Doubt
@@ -21,6 +22,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.handover import Handover
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.log import Kind, Log
+from rbfoundry.controller.machine.lone_word import LoneWord
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.order import Order
 from rbfoundry.controller.machine.origin import Origin
@@ -37,11 +39,13 @@ from testbed.controller.disk import Disk
 from testbed.controller.groups import COMMITTEE_OF_5, Family
 from testbed.controller.judge import Violation
 from testbed.controller.scenario import Run
+from testbed.controller.schemes import SchemingRun
 from testbed.controller.themes import BRISK, Theme
 from testbed.known import source
 
 BRACHA = Family(("byzantine:1",), ((source("bracha"), 4), (source("bracha"), 4), (source("bracha"), 5)), 1)
 COMMITTEE = Family(("byzantine:1",), ((COMMITTEE_OF_5, 5),), 1)
+UNIFORM_BRACHA = Family(("byzantine:1,uniform",), ((source("bracha"), 4),), 1)
 UNIFORM = Family(("crash:1,uniform",), ((source("majority-ack"), 3),), 1)
 CRASH = Family(("crash:1",), ((source("ring"), 4), (source("eager"), 4)), 1)
 FRAIL = Family(("crash:2",), ((source("ring"), 4),), 1)
@@ -49,6 +53,8 @@ SMALL = Family(("crash:1",), ((source("eager"), 3),), 1)
 ROOMY = Limits(slots=32, vote_bytes=16_000, payload_bytes=16_000, overlap_seconds=4, timing=BRISK)
 SHORT = replace(ROOMY, history_bytes=12_000)
 TIGHT = replace(ROOMY, slots=4, vote_bytes=3000)
+
+UNEQUAL = {"histories": (3000, 1 << 30), "unequal": 1}
 
 
 class Mutant(NamedTuple):
@@ -63,7 +69,7 @@ class Mutant(NamedTuple):
     def run(self, seed):
         try:
             self.play(self.kind(seed, self.family, self.limits, theme=self.theme))
-        except struct.error as error:
+        except (struct.error, OverflowError, wire.Malformed) as error:
             raise Violation("no crash", str(error)) from error
 
 
@@ -93,6 +99,10 @@ def _with_one_roomier_member(run):
 
 def _through(*steps):
     return lambda run: run.follow(steps)
+
+
+def _by_plan(*steps):
+    return lambda run: (run.take(*steps), run.finish())
 
 
 def _wrap(patch, owner, name):
@@ -400,6 +410,128 @@ def new_member_is_up_early(patch):
     def _(original, watch, peer):
         watch._links[peer.name] = peer.outbox
         return original(watch, peer)
+
+
+@breaks("a void position", CRASH, steps=("talk", "talk", "lose_disk", "restart"))
+def void_position_accepted(patch):
+    """A new disk gives out the positions that the lost one did."""
+    patch.setattr(Bookmark, "_on_blind", lambda *_: None)
+
+
+@breaks("accepted everywhere", BRACHA, None, _through("outlast_digests"), SchemingRun, **UNEQUAL)
+def summaries_prove_nothing(patch):
+    patch.setattr(summaries, "read", lambda *_: None)
+
+
+@breaks("same sets", SMALL, SHORT, _through("outgrow"), SchemingRun)
+def history_is_outgrown(patch):
+    """New members believe the history only by the new threshold, and the seal does not wait for them."""
+    patch.setattr(Epochs, "build_bridges", lambda *_: False)
+    patch.setattr(Sealing, "_has_history", lambda *_, **__: True)
+
+
+# Faults that came with the handover.
+
+
+@breaks("health warns", FRAIL, play=_through("rewrite_history"), kind=SchemingRun)
+def sleeper_keeps_other_value(patch):
+    patch.setattr(Handover, "on_overslept", lambda *_: None)
+
+
+@breaks("same sets", FRAIL, play=_through("rewrite_history"), kind=SchemingRun)
+def void_keys_make_a_skip(patch):
+    """A skip rests on counts alone."""
+    patch.setattr(CatchUp, "_real_slots", lambda _, stream: stream.witnessed)
+    patch.setattr(streams.Streams, "ends_in_a_skip", lambda *_: False)
+
+
+@breaks("same sets", play=_through("feign_gap"), kind=SchemingRun)
+def gap_told_to_one(patch):
+    """A member skips what it has endorsed, as if all had."""
+
+    @_wrap(patch, LoneWord, "_claim")
+    def _(original, word, stream, peer):
+        return max(original(word, stream, peer), word._own_claim(stream))
+
+
+@breaks(
+    "same sets",
+    play=_by_plan("doze", "mark_by_tipping", "keep_carrying", "wake_up", "carry_seconds"),
+    kind=SchemingRun,
+)
+def parcel_lands_at_one(patch):
+    """A parcel need not wait at a member that has another value in its slot."""
+
+    @_wrap(patch, Handover, "_may_land")
+    def _(original, handover, carrier, parcel):
+        stream = handover._streams.by_id.get(parcel.stream)
+        waits = stream is not None and stream.epoch is None and stream.delivered == parcel.slot < stream.taken
+        return original(handover, carrier, parcel) or (
+            waits and handover._streams.value(stream, parcel.slot) != parcel.raw
+        )
+
+
+@breaks("same sets", limits=SHORT, play=_through("fill_twice"), kind=SchemingRun)
+def pruned_slot_hides_parcel(patch):
+    """A slot without a digest is taken to have held the parcel's value."""
+
+    @_wrap(patch, Handover, "_place")
+    def _(original, handover, carrier, parcel):
+        stream = handover._streams.by_id[parcel.stream]
+        is_hidden = parcel.slot < stream.floor and not (parcel.rival or handover._digest(stream, parcel.slot))
+        return is_hidden or original(handover, carrier, parcel)
+
+
+@breaks(
+    "a share of the history",
+    limits=replace(ROOMY, history_bytes=40_000),
+    play=_by_plan("doze", "talk", "mark_by_filling", "keep_carrying", "carry_seconds", "wait"),
+    kind=SchemingRun,
+)
+def answers_evict_lines(patch):
+    """Parcels count in their carrier's share."""
+    patch.setattr(log, "_account", lambda stream: (stream.name.origin, False))
+
+
+@breaks(
+    "a share of memory and disk",
+    limits=shares.SIEGE_LIMITS,
+    play=lambda run: (run.keep_carrying(), shares.siege(run, "feign_streams", 1 << 20)),
+    kind=SchemingRun,
+)
+def lone_word_opens_streams(patch):
+    patch.setattr(epochs, "GENERATIONS", 1 << 64)
+
+
+@breaks(
+    "no crash",
+    limits=SHORT,
+    play=_by_plan("keep_carrying", *["feign_streams"] * 40, *["spam"] * 6),
+    kind=SchemingRun,
+)
+def missed_overflows(patch):
+    """A liar is believed about gaps of any length, in any number of streams, and they are added up."""
+    patch.setattr(epochs, "GENERATIONS", 1 << 64)
+    patch.setattr(signatures, "MOST_SLOTS", 1 << 64)
+    patch.setattr(log, "_MOST_MISSED", 1 << 128)
+
+
+@breaks(
+    "no crash",
+    UNIFORM_BRACHA,
+    play=_through("migrate", "lie", "lie", "lie", "migrate"),
+    kind=ChangingRun,
+    tricks=("smuggle",),
+)
+def parcel_kept_as_vote(patch):
+    """Under a uniform model a member carries whatever it has voted for, even a parcel that is none."""
+
+    @_wrap(patch, Handover, "keep_votes")
+    def _(original, handover, stream):
+        original(handover, stream)
+        for slot, instance in stream.instances.items() if stream.name.lane == wire.CARRY else ():
+            for voted in (each for _, each in instance.sent if each.held and slot >= stream.taken):
+                handover._keep(handover._parcel(stream, slot, voted.raw), b"v")
 
 
 # The judge's other checks.

@@ -8,15 +8,19 @@ from msgspec.structs import replace
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.signatures import Parcel
 from rbfoundry.controller.machine.wire import StreamName, encode
+from rbfoundry.core.model import Model
 from testbed.controller.cunning import SHORT, TRICKS, CunningLiar, CunningRun, CunningTricks
-from testbed.controller.liar import HUGE
+from testbed.controller.liar import HUGE, Mood
 from testbed.controller.themes import AMPLE, Theme
 
 NOISE = "talk", "lie", "restart", "partition", "heal", "slow_down", "doze", "wake_up", "migrate"
+ALOOF = Mood(withheld=frozenset({wire.Votes, wire.Witness, wire.Report}))
 THEMES = {
     Theme(("feign_gap", *NOISE), TRICKS, SHORT + AMPLE, spare=0): 2,
     Theme(("fill_twice", *NOISE), TRICKS, SHORT + AMPLE, 0.5, spare=0): 3,
     Theme(("rewrite_history", "talk", "restart", "lose_disk"), TRICKS, SHORT + AMPLE * 3, spare=0.6): 2,
+    Theme(("outgrow", "talk", "wake_up", "restart", "turn"), TRICKS, SHORT + AMPLE, 0.5, spare=0.6): 1,
+    Theme(("outlast_digests", "talk", "restart", "lie"), TRICKS, (3000, *AMPLE), 1, spare=0.5): 0.1,
 }
 
 
@@ -38,6 +42,8 @@ class SchemingTricks(CunningTricks):
 
     def mark_by_tipping(self):
         """One member alone takes a value, which may wait for what never comes."""
+        for liar in self.coalition.liars:
+            liar.moods = dict.fromkeys(self.world.parties, ALOOF)
         name, rng = StreamName.read(self._newest_stream()), self.rng
         generations, self.marked = rng.sample(range(wire.GENERATIONS), self._types(name.id)), []
         for kinds, generation in enumerate(generations):
@@ -48,6 +54,15 @@ class SchemingTricks(CunningTricks):
             self._vote(told, stream, values, kinds)
             self._vote(told[:1], stream, values)
             self.marked.append((stream, after))
+        self.world.run(0.05)
+        self.marked = [each for each in self.marked if self._divides(each[0])] or self.marked
+
+    def _divides(self, stream):
+        return len({self._taken(victim, stream) for victim in self.victims}) > 1
+
+    def _taken(self, victim, stream):
+        known = self.world[victim].machine.streams.by_id.get(stream)
+        return known.taken if known else 0
 
     def mark_by_filling(self):
         """Enough that short histories lose its first values."""
@@ -97,13 +112,17 @@ class SchemingTricks(CunningTricks):
 
     def rewrite(self):
         """Each member is offered another value for the first slot that it lacks of a liar's."""
-        for stream, taken in list(self.coalition.taken.items()):
+        for stream, taken in [(each.id, each.taken) for each in self.liar.machine.streams]:
             for victim in self.victims if self._is_liars(stream) else ():
-                known = self.world[victim].machine.streams.by_id.get(stream)
-                if (slot := known.taken if known else 0) < taken:
+                if (slot := self._taken(victim, stream)) < taken:
                     self.coalition.claims[stream, slot] = self.liar.seal(stream, slot, value := self._plain())
                     self._all_tell([victim], wire.Report([(stream, 0, slot + 1)]))
                     self._vote([victim], stream, [(slot, value)])
+
+    def overstate(self):
+        """Every stream is said to be pruned past its end."""
+        items = [(each.id, each.taken + 3, each.taken + 3) for each in self.liar.machine.streams]
+        self._all_tell(self.victims, wire.Report(items[: wire.PAGE]))
 
     def _plain(self, size=0):
         return self.coalition.value(self._payload(size), int(self.world.now * 1e9))
@@ -142,10 +161,15 @@ class SchemingRun(CunningRun):
         if self.rng.random() < 0.3:
             getattr(self, self.rng.choice(("talk", "restart", "partition", "heal", "wake_up", "blip")))()
 
+    def take(self, *steps):
+        for step in steps:
+            getattr(self, step)() if hasattr(self, step) else self.scheme(step)
+
     def keep_carrying(self):
         """A change, mostly of keys alone, after which the liars do not say that they have handed over."""
         for liar in self.coalition.liars:
-            liar.hands_over, liar.moods = False, {}
+            liar.hands_over = False
+            liar.moods = {name: mood for name, mood in liar.moods.items() if mood is ALOOF}
         if self.rng.random() < 0.3:
             self.migrate()
             return
@@ -162,8 +186,7 @@ class SchemingRun(CunningRun):
     def feign_gap(self):
         self.keep_carrying()
         self.scheme("tell_of_gap")
-        for step in self.rng.sample(("endorse_gap", "follow_gap", "hand_over", "migrate"), 3):
-            getattr(self, step)() if hasattr(self, step) else self.scheme(step)
+        self.take(*self.rng.sample(("endorse_gap", "follow_gap", "hand_over", "migrate"), 3))
 
     def fill_twice(self):
         if self.rng.random() < 0.6:
@@ -188,7 +211,60 @@ class SchemingRun(CunningRun):
         self.mildness = 1
         self.wake_up()
 
+    def outgrow(self):
+        """The group allows more liars, while few members hold a history that they have partly pruned."""
+        for origin in self.running(1):
+            self.flow(origin, 30, 600)
+        self.rng.choice((self.doze, self.doze, self.kill, self.talk))()
+        changes = filter(None, (self.draw_change() for _ in range(8)))
+        change = max(
+            changes, key=lambda each: Model.parse(len(each[2]), each[0].faults[0]).liars, default=None
+        )
+        self.world.uplinks = dict.fromkeys(self.world.parties, self.rng.choice((30_000, 1 << 30)))
+        for node in self.make_epoch(change) or ():
+            self.start(node)
+        while self.roll():
+            pass
+        self.world.run(self.rng.choice((0.5, 3)) * self.world.limits.overlap_seconds)
+        self.world.uplinks = {}
+
+    def outlast_digests(self):
+        """A member is away for so long that those with short histories keep only summaries."""
+        if len(self.world.parties) < 6 and len(chosen := self.running(2)) == 2:
+            self.stop(chosen[0])
+            self.flow(chosen[1], 1600, 0)
+            self.lie("fall_silent") if self.coalition.liars else self.kill()
+
+    def upgrade(self):
+        """An origin's links stall just as the last member gets the first keys that sign."""
+        world, rng, last = self.world, self.rng, self.judge.groups[-1]
+        self.repair()
+        self.note("epoch 2 has signers")
+        world.add_epoch(self.source, last.faults, last.names)
+        origin, *others = rng.sample(self.judge.correct, len(self.judge.correct))
+        for node in (*self.coalition.liars, origin, *others[1:]):
+            node.move()
+        world.run(rng.choice((0.2, 1)))
+        links = [link for name in last.names for link in ((origin.name, name), (name, origin.name))]
+        self.set_slow(dict.fromkeys(links, seconds := rng.choice((1, 3)) * self.timing.stall))
+        world.partition((origin.name, node.name) for node in others[:1])
+        for node in others[:1]:
+            node.move()
+        world.run(0.3)
+        self.say(origin)
+        world.run(seconds)
+        self.repair()
+        self.say(origin)
+        world.run(2 * self.timing.stall)
+        self.repair()
+
+    def flow(self, origin, count, size):
+        for number in range(count):
+            self.say(origin, size)
+            self.world.run(0.03 if number % 8 == 7 else 0)
+        self.world.run(1)
+
     def lie(self, trick=None):
         if trick in ("haunt", "forge", "vouch"):
-            super(CunningRun, self).lie("rewrite")
+            super(CunningRun, self).lie("overstate" if trick == "vouch" else "rewrite")
         super().lie(trick)

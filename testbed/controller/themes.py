@@ -56,7 +56,7 @@ CHANGING_STEPS = {  # methods of ChangingRun
     "get_ahead": 1,
 }
 WEIGHTS = STEPS | CHANGING_STEPS
-SCHEMES = {"feign_gap": 20, "fill_twice": 20, "rewrite_history": 15}  # methods of SchemingRun
+SCHEMES = {"feign_gap": 20, "fill_twice": 20, "rewrite_history": 15, "outgrow": 10, "outlast_digests": 4}
 
 
 class Theme(NamedTuple):

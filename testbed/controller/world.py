@@ -77,6 +77,8 @@ class Node(Party):
         self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
+        # The last one from a disk that an empty one has replaced. Each start is first tried with it.
+        self._void_position, self.wrongly_accepted = None, []
         self.answers = {}  # by life: the peers whose answer to its start came while it had to wait for them
         self.started_at = self.paused_until = 0.0
         self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
@@ -98,6 +100,7 @@ class Node(Party):
         self.sent_once = {
             key for key in self.sent_once if not self.machine.origin.is_pending(bytes.fromhex(key))
         }
+        self._try_void_position()
         after = self.position if resume else None
         try:
             self._cursor = self.machine.bookmark.begin(after)
@@ -108,6 +111,12 @@ class Node(Party):
         self._carry_out(self.machine.flush(), sync_at_once=True)
         self.wake()
         world.dial_soon(self.name)
+
+    def _try_void_position(self):
+        if self._void_position:
+            with suppress(InputError):
+                self.machine.bookmark.begin(self._void_position)
+                self.wrongly_accepted.append(self._void_position)
 
     def crash(self, *, keep_unsynced=None):
         keep = self.world.random.random() < 0.5 if keep_unsynced is None else keep_unsynced
@@ -135,6 +144,7 @@ class Node(Party):
 
     def put_disk_back(self, copy=()):
         """While it is down. With no copy the disk is empty. The program gives up its position."""
+        self._void_position = None if copy else self.position
         self.disk, self.position = Disk(copy), None
 
     def move(self, epoch=None):

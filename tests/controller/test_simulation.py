@@ -15,6 +15,7 @@ from testbed.controller.groups import ANY_FAMILY, FAMILIES
 from testbed.controller.judge import Violation
 from testbed.controller.mutants import MUTANTS
 from testbed.controller.scenario import Run, simulate
+from testbed.controller.schemes import SchemingRun
 from testbed.controller.tricks import Tricks
 from testbed.records import RECORDS
 
@@ -36,6 +37,12 @@ def test_every_promise_holds_through_any_change(first):
 @pytest.mark.parametrize("first", range(0, 50, 25))
 def test_every_promise_holds_against_lies_about_pruning_and_changes(first):
     counts = sum((simulate(seed, kind=CunningRun) for seed in range(first, first + 25)), Counter())
+    assert all(counts[kind] for kind in ("from liars", "missed", "epochs", "turned"))
+
+
+@pytest.mark.parametrize("first", range(0, 40, 20))
+def test_every_promise_holds_against_liars_with_a_plan(first):
+    counts = sum((simulate(seed, kind=SchemingRun) for seed in range(first, first + 20)), Counter())
     assert all(counts[kind] for kind in ("from liars", "missed", "epochs", "turned"))
 
 
