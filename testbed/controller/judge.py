@@ -244,6 +244,8 @@ class Judge:
         for node in self.honest:
             program = self.program(node)
             for index in range(program.read, len(node.events)):
+                if index in node.own_gaps:  # its own disk has dropped them before the program came
+                    program.missable.update(*(origin.submitted for origin in self.honest))
                 self._on_event(node, program, node.events[index], node.event_times[index])
             program.read = len(node.events)
 
@@ -255,8 +257,6 @@ class Judge:
         program.position = event.position
         if isinstance(event, Missed):
             program.missed[event.origin] += event.count
-            if event.origin is None:  # its own disk has dropped them before the program came
-                program.missable.update(*(origin.submitted for origin in self.honest))
             return
         what = f"{node.name} got {type(event).__name__} {_short(event)}"
         if self._payloads.setdefault(event.id, (event.origin, event.payload)) != (

@@ -54,8 +54,6 @@ ROOMY = Limits(slots=32, vote_bytes=16_000, payload_bytes=16_000, overlap_second
 SHORT = replace(ROOMY, history_bytes=12_000)
 TIGHT = replace(ROOMY, slots=4, vote_bytes=3000)
 
-UNEQUAL = {"histories": (3000, 1 << 30), "unequal": 1}
-
 
 class Mutant(NamedTuple):
     plant: Callable
@@ -89,12 +87,12 @@ def _after_a_calm_start(trial, *arguments):
     return lambda run: (run.converge(), trial(run, *arguments))
 
 
-def _with_one_roomier_member(run):
+def _with_one_roomier_member(run, *steps):
     node = run.judge.correct[0]
     node.stop()
     node.limits = Limits(timing=BRISK)
     run.start(node)
-    run.play()
+    run.follow(steps) if steps else run.play()
 
 
 def _through(*steps):
@@ -415,10 +413,15 @@ def new_member_is_up_early(patch):
 @breaks("a void position", CRASH, steps=("talk", "talk", "lose_disk", "restart"))
 def void_position_accepted(patch):
     """A new disk gives out the positions that the lost one did."""
-    patch.setattr(Bookmark, "_on_blind", lambda *_: None)
+    patch.setattr(Bookmark, "_jump", lambda *_: None)
 
 
-@breaks("accepted everywhere", BRACHA, None, _through("outlast_digests"), SchemingRun, **UNEQUAL)
+@breaks(
+    "accepted everywhere",
+    limits=replace(ROOMY, history_bytes=3000),
+    play=lambda run: _with_one_roomier_member(run, "outlast_digests"),
+    kind=SchemingRun,
+)
 def summaries_prove_nothing(patch):
     patch.setattr(summaries, "read", lambda *_: None)
 

@@ -230,7 +230,8 @@ class SchemingRun(CunningRun):
 
     def outlast_digests(self):
         """A member is away for so long that those with short histories keep only summaries."""
-        if len(self.world.parties) < 6 and len(chosen := self.running(2)) == 2:
+        is_quick = len(self.world.parties) < 6 and all(node.limits.slots > 8 for node in self.world.nodes)
+        if is_quick and len(chosen := self.running(2)) == 2:
             self.stop(chosen[0])
             self.flow(chosen[1], 1600, 0)
             self.lie("fall_silent") if self.coalition.liars else self.kill()

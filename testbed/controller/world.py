@@ -11,10 +11,11 @@ from contextlib import suppress
 from functools import cache
 
 from rbfoundry.controller.config import Config, Limits
+from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group, Keys, Member
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.signatures import sign
-from rbfoundry.controller.machine.store import Surroundings
+from rbfoundry.controller.machine.store import ENTRY, Surroundings
 from rbfoundry.controller.machine.wire import Malformed, Past, StreamName, read_frame, read_value
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -74,6 +75,7 @@ class Node(Party):
         self.submitted, self.accepted, self.confirmed = {}, {}, {}
         self.sent_in, self.sent_once = {}, set()  # by id: life and epoch; the ids confirmed in the same
         self.events, self.event_times, self.alarms = [], [], []
+        self.own_gaps = set()  # the indices of the events that stand for entries which it has pruned
         self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
         self.reading = True  # whether its program takes events; call `wake` after changing it
         self.position = None  # the program's, if it has one that belongs to this disk
@@ -274,6 +276,8 @@ class Node(Party):
                 self.events.append(machine.bookmark.offer(event))
                 self.event_times.append(self.world.now)
                 self.position = self.events[-1].position
+                if isinstance(event, Missed) and ENTRY + event.position.to_bytes(8) not in self.disk.rows:
+                    self.own_gaps.add(len(self.events) - 1)
                 self.made_at[self.position] = self._entry_times[event.position - 1]
                 machine.bookmark.handle(self.position)
 

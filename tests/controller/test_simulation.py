@@ -55,6 +55,8 @@ def test_every_promise_holds_against_liars_with_a_plan(first):
         pytest.param(61606, Run, id="up without a confirmed line"),
         pytest.param(61158, Run, id="own uplink is clogged"),
         pytest.param(61633, Run, id="not yet recovered"),
+        pytest.param(252297, Run, id="own lines after missed"),
+        pytest.param(210263, ChangingRun, id="gap before handover"),
         pytest.param(700838, Run, id="a liar's streams wait for each other"),
     ],
 )
