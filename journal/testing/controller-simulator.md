@@ -77,15 +77,21 @@ No build has had 100,000 seeds. They would take one core of a busy 32-core machi
 | 9372d27 to 82f33f6 | 228000 to 255999 | 14,000 | 14,000 | 4 |
 | 4db3d9b, only the themes with long absences | from 1000000 | 1,130 of both kinds | | 3 |
 
-Of the last four, 244331 is [fixed](../bugs/version-before-own-history.md) and 247680 was a mistake of the judge. These bugs still fail a seed now and then, and
-[test_open_seeds.py](../../tests/controller/test_open_seeds.py) has one for each:
+Of the last four, 244331 is [fixed](../bugs/version-before-own-history.md) and 247680 was a mistake of the judge.
 
-| Bug | Seeds |
+Seeds from 3000000 then ran on each new build, and a few hundred from 3800000 and 3900000. A seed's story changes with the build.
+
+| Seeds | What they showed |
 |---|---|
-| [second-copy-after-skip](../bugs/second-copy-after-skip.md) | changing 1001575, 1003138 |
-| [only-holder-runs-out-of-time](../bugs/only-holder-runs-out-of-time.md) | steady 1006113, 253828 |
-| [own-lines-after-missed](../bugs/own-lines-after-missed.md), it seems | steady 252297 |
-| [gap-before-handover](../bugs/gap-before-handover.md), while the origin lies | changing 210263 |
+| changing 3900062 | A member that had just joined left the unsigned epoch open, and was forged to |
+| cunning 3030867 | A first fix of that let a joiner close the epoch before it had the history |
+| changing 3018205; scheming 121 at 9da4eeb | Split sets: one mark on a second value was too few, and a sleeper that sealed by itself kept a void value |
+| changing 3018350; cunning 3018708 | A correct member never handed over |
+| scheming 63 and 189 at 9da4eeb | A gap behind a value that waits showed every member as `behind` |
+| cunning 3026045 | A seal waited for an origin that was down, and deliveries stopped |
+| changing 3003804; steady 3007674 | [only-holder-runs-out-of-time](../bugs/only-holder-runs-out-of-time.md) |
+| cunning 3006637 | An endorsement that a liar had left with one member gave a false `missed` long after |
+| scheming 3034124 at ea5b697 | Removed members gave a sleeper a wrong clock, and its versions stayed ahead |
 
 On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
 held for Bracha among four and for `crash:2,uniform` among five.
@@ -105,7 +111,35 @@ held for Bracha among four and for `crash:2,uniform` among five.
 | Output is marked handled too early | `handled_too_early` |
 | A flipped bit; false health | `rot_is_served`, `stuck_shows_up`, `new_member_is_up_early` |
 
-Pipes, output files and files read halfway through a copy lie outside the machine, and are not simulated. The
+Those cover every row of rank 1 of release 0.4.0. The other bugs of rank 1 were then planted one by one, against 150 changing and 150 cunning
+seeds. Of nine, only two were found. So `--kind scheming` ([schemes.py](../../testbed/controller/schemes.py)) has liars that follow a plan through a change.
+
+| Bug | Mutant | Ordinary seeds | Seeds of its own plan or theme that fail |
+|---|---|---|---|
+| [other-value-after-seal](../bugs/other-value-after-seal.md) | `sleeper_keeps_other_value` | Blind | 5 of 120 |
+| [false-skip-after-seal](../bugs/false-skip-after-seal.md) | `void_keys_make_a_skip` | Found | 4 of 100 |
+| [gap-told-to-one](../bugs/gap-told-to-one.md) | `gap_told_to_one` | Blind | 9 of 120 |
+| [parcel-lands-at-one](../bugs/parcel-lands-at-one.md) | `parcel_lands_at_one` | Blind | 4 of 120 |
+| [pruned-slot-hides-parcel](../bugs/pruned-slot-hides-parcel.md) | `pruned_slot_hides_parcel` | Blind | 17 of 120 |
+| [answers-evict-correct-lines](../bugs/answers-evict-correct-lines.md) | `answers_evict_lines` | Blind | 2 of 120 |
+| [grown-group-never-delivers](../bugs/grown-group-never-delivers.md) | `history_is_outgrown` | Blind | 4 of 100 |
+| A parcel that was kept as a vote | `parcel_kept_as_vote` | Found | 2 of 120 |
+| [liar-opens-streams](../bugs/liar-opens-streams.md) | `lone_word_opens_streams` | Not tried | 4 of 4 |
+| [liar-overflows-missed](../bugs/liar-overflows-missed.md) | `missed_overflows` | Not tried | 3 of 4 |
+| [refused-position-accepted-later](../bugs/refused-position-accepted-later.md) | `void_position_accepted` | It had no check | 2 of 24 |
+| [one-wrong-clock-spreads](../bugs/one-wrong-clock-spreads.md) | `one_clock_spreads` | It had no check | 22 of 285 |
+| [closed-epoch-wakes-nothing](../bugs/closed-epoch-wakes-nothing.md) | By hand | Not tried | 1 of 400 |
+| [uncarried-history](../bugs/uncarried-history.md) | By hand | Blind | **None** of 100 |
+| [closed-unsigned-epoch](../bugs/closed-unsigned-epoch.md) | By hand | Not tried | **None** of 460 |
+| [unequal-histories](../bugs/unequal-histories.md), without summaries | By hand | Not tried | **None** of 8 |
+
+The scripted tests of the first and last of those three fail with their plants. That of the second was not shown to.
+[carry-lane-waits-for-itself](../bugs/carry-lane-waits-for-itself.md) fails the seed that found it. A sealed epoch that runs on is planted only on real processes.
+[gaps.pml](../../testbed/controller/gaps.pml) now lets claims rise, and finds [rising-gap-silences-endorser](../bugs/rising-gap-silences-endorser.md). No run has a liar that keeps that up.
+
+`check_clocks` counts the answers that reach a start in time, on the wire, and n - f members at any rate. It finds `versions_settled_early` in 33 of 285 seeds.
+
+Converted folders, pipes, output files and files read halfway through a copy lie outside the machine, and are not simulated. The
 simulated disk only stands in for the real one's checksums. Several mutants went unseen at first, which showed gaps in the runs: no member
 kept an older history than the rest, and a sleeper never woke among enough removed members to recover.
 

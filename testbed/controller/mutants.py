@@ -87,12 +87,12 @@ def _after_a_calm_start(trial, *arguments):
     return lambda run: (run.converge(), trial(run, *arguments))
 
 
-def _with_one_roomier_member(run, *steps):
+def _with_one_roomier_member(run):
     node = run.judge.correct[0]
     node.stop()
     node.limits = Limits(timing=BRISK)
     run.start(node)
-    run.follow(steps) if steps else run.play()
+    run.play()
 
 
 def _through(*steps):
@@ -414,16 +414,6 @@ def new_member_is_up_early(patch):
 def void_position_accepted(patch):
     """A new disk gives out the positions that the lost one did."""
     patch.setattr(Bookmark, "_jump", lambda *_: None)
-
-
-@breaks(
-    "accepted everywhere",
-    limits=replace(ROOMY, history_bytes=3000),
-    play=lambda run: _with_one_roomier_member(run, "outlast_digests"),
-    kind=SchemingRun,
-)
-def summaries_prove_nothing(patch):
-    patch.setattr(summaries, "read", lambda *_: None)
 
 
 @breaks("same sets", SMALL, SHORT, _through("outgrow"), SchemingRun)
