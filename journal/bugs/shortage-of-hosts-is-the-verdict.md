@@ -1,6 +1,6 @@
 # A restart of two workers, or another engineer's check, ended a sharded check `inconclusive`
 
-Status: fixed
+Status: fixed, unless a worker that the check needs is away for over ten minutes
 
 Rank 2. Found by checking a record of clients' calls under faults.
 
@@ -15,9 +15,10 @@ Such checks are served one after the other. The ledger holds the number. Each ne
 **What was tried.** The first fix kept the number in the coordinators' memory, so a restart of both forgot the absent workers. It also took nine tenths of the hosts for all of them, so on ten workers one restart was still the result.
 And it handed a check back if its hosts did not stay, which [never ended](too-large-check-never-ends.md).
 
-**Cost.** After workers are removed, a check that is too large takes up to ten minutes longer to say so. One that needs the whole cluster waits until no other sharded check runs. The ledger has one more row, and stays at format 5.
+**Cost.** After workers are removed, a check that is too large takes up to ten minutes longer to say so. One that needs the whole cluster [waits for the sharded checks ahead of it](sharded-flood-starves-a-large-check.md). The ledger has one more row, and stays at format 5.
 
 **What is left.** Nothing tells a worker that was removed from one that has been away for over ten minutes while others worked. A check that needs it then ends at the memory limit, and can be asked again.
+Until that worker returns the two cases look the same, so any rule that ends the check in one ends it in the other. With no such rule, every check that is too large would stay open for good once a worker had been removed.
 
 **Tests.**
 
@@ -25,5 +26,6 @@ And it handed a check back if its hosts did not stay, which [never ended](too-la
 - `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/test_loans.py)
 - `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/test_loans.py)
 - `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_check_waits_for_workers_that_come_back_after_the_cluster_was_thought_to_have_shrunk` in [test_proving.py](../../tests/worker/test_proving.py), expected to fail
 
 The script now checks n=13 in 22 MiB, since its first check [fits two shards](more-shards-hold-less.md).

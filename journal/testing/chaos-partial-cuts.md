@@ -46,7 +46,7 @@ The test now judges the history every 10 s, and stops the run once the symptom i
 ## Two cuts at once
 
 `chaos` makes one at a time. On real processes we also tried all 34 pairs of nine cuts that leave a way to serve: between either coordinator, either of two sets of workers and the ledger, and between the
-coordinators. Under each, a check, a sharded check and a request ended, within 15 s. The last 14 requests could be answered from the ledger.
+coordinators. Under each, a check, a sharded check and a request ended, within 15 s. The last 14 requests could be answered from the ledger. All work also ended under each of 30 random sets of three such cuts.
 
 ## What is still not judged
 

@@ -58,6 +58,7 @@ class World:
     max_states: int | None = None
     key: bytes = b""
     timing: Timing = TIMING
+    even: bool = False
     shard_class: type[Shard] = Shard
     holding_class: type[Holding] = Holding
     intercept: Callable[[str, str, Message], list[Message]] = lambda sender, address, message: [message]
@@ -115,7 +116,14 @@ class World:
         identity = next(self._numbers)
         self.director_address = address = f"director-{identity}"
         self.director = Director(
-            self.job, address, identity, self.addresses, self.timing, self.max_states, Split(self.key)
+            self.job,
+            address,
+            identity,
+            self.addresses,
+            self.timing,
+            self.max_states,
+            Split(self.key),
+            self.even,
         )
         self.directors[address] = self.director
 

@@ -9,7 +9,6 @@ import zstandard
 
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard import balance
-from rbfoundry.shard.director import Director
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import open_space
 from rbfoundry.shard.messages import Batch, Bundle
@@ -19,6 +18,7 @@ from rbfoundry.shard.shard import Shard
 from testbed.known import source
 from testbed.shard.simulator import TIMING, Relaying, World
 from testbed.shard.spaces import GRAPH, TREE, job_of, key_of, split_for
+from testbed.shard.storm import keyed_storm, storm
 from tests.shard.test_simulation import alone, assert_like_one_process, half_way
 
 LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
@@ -72,18 +72,30 @@ def test_a_slow_shard_hands_its_ranges_to_the_others():
     assert world.now < 1.5 * even.now, "a fixed split would take five times as long, and the best 1.25"
 
 
-def test_even_shares_stay_as_they_are_however_slow_a_shard_is():
+@pytest.mark.parametrize("workers", [2, 4])
+def test_an_even_check_fits_the_same_memory_however_slow_one_shard_is(workers):
     class Slow(Shard):
         def work(self, now):
-            rests = self is world.shards["worker-0"] and world.random.random() < 0.8
+            rests = self is world.shards["worker-0"] and world.random.random() < 0.98
             return [] if rests else super().work(now)
 
-    world = keyed_world(shard_class=Slow)
-    world.directors[world.director_address] = world.director = Director(
-        LARGER, world.director_address, 1, world.addresses, TIMING, split=Split(world.key), even=True
+    key = key_of(LARGER, regions=320 * workers)
+    world = World(
+        LARGER, workers, slice_states=1024, key=key, max_bytes=1_100_000, shard_class=Slow, even=True
     )
     assert_like_one_process(world)
     assert not any(world.director.plan.tenures)
+
+
+@pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
+@pytest.mark.parametrize("weather", [storm, keyed_storm])
+@pytest.mark.parametrize("seed", range(8))
+def test_shards_that_keep_in_step_end_under_faults(job, weather, seed):
+    world = weather(job, seed)
+    world.kill(world.director_address)
+    world.even = True
+    world.start_director()
+    assert_like_one_process(world)
 
 
 def test_a_late_loss_costs_little_more_than_the_lost_share():

@@ -17,6 +17,7 @@ MAX_MOVES_PER_RANGE = 4
 STATES_PER_BORDER_STATE = 16
 SHORT_QUEUE = 3
 MARGIN = 1.15
+LEAD = 1.125
 LOPSIDED_STATES = 4_000_000
 
 
@@ -73,6 +74,14 @@ def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
         if not (worthwhile and giver.queue):
             givers.remove(giver)
     return moves
+
+
+def in_step(reports: Sequence[Report | None]) -> int | None:
+    """How many states a shard may have expanded, so that none gets far ahead of the slowest that has work."""
+    expanded = [
+        report.stored - report.frontier if report else 0 for report in reports if not (report and report.idle)
+    ]
+    return int(LEAD * min(expanded)) + 1 if expanded else None
 
 
 def is_lopsided(plan: Plan, reports: Sequence[Report]) -> bool:

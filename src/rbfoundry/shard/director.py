@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from rbfoundry.check.conclude import Stopped
 from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
-from rbfoundry.shard.balance import borders_are_thin, choose_moves, is_lopsided
+from rbfoundry.shard.balance import borders_are_thin, choose_moves, in_step, is_lopsided
 from rbfoundry.shard.books import Books, add_up
 from rbfoundry.shard.messages import (
     Assign,
@@ -79,7 +79,8 @@ class Director:
     """`workers` may be replaced at any time, and a member that stays out of them is let go.
 
     `identity` is unique, and higher for a later appointment. `split` is for the first plan. A check
-    that is already running keeps its own. If it is `even`, no range moves to a faster shard.
+    that is already running keeps its own. If it is `even`, no range moves to a faster shard, and all keep in
+    step. It then takes about the memory that it would on equal workers.
     """
 
     def __init__(
@@ -345,6 +346,7 @@ class Director:
             return []
         self._poll_at = self._clock + self._poll_interval
         self._polls += 1
+        up_to = in_step([watch.report for watch in self._watches.values()]) if self._even else None
         outgoing: Outgoing = []
         for member in self.plan.members:
             watch = self._watches[member.life]
@@ -354,7 +356,7 @@ class Director:
                 outgoing.append((member.address, Assign(self._check, member.life, self.plan)))
             audit = self._audit
             books_at = audit.activity[member.life] if audit and member.life not in audit.books else None
-            poll = Poll(self._check, member.life, self._address, self._polls, books_at)
+            poll = Poll(self._check, member.life, self._address, self._polls, books_at, up_to)
             outgoing.append((member.address, poll))
         return outgoing
 

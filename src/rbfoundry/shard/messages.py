@@ -96,12 +96,16 @@ class Assign(_Message, frozen=True):
 
 
 class Poll(_Message, frozen=True):
-    """Asks for a report, with the books if the shard is idle and still at `books_at` activity."""
+    """Asks for a report, with the books if the shard is idle and still at `books_at` activity.
+
+    Until the next poll, the shard begins no slice once it has expanded `up_to` states.
+    """
 
     life: int
     reply_to: str
     number: int
     books_at: int | None
+    up_to: int | None = None
 
 
 class Report(_Message, frozen=True):

@@ -66,6 +66,7 @@ class Shard:
         self._fenced: set[int] = set()
         self._early: dict[tuple[int, int], Batch] = {}
         self._activity = 0
+        self._up_to: int | None = None
         self._flush_at = self._round_at = 0.0
         self._speedometer = _Speedometer()
         self._problem: str | None = None
@@ -87,7 +88,11 @@ class Shard:
     @property
     def can_work(self) -> bool:
         """Whether `work` would get anything done."""
-        return self._running and self.holding.has_work and not self._held_back
+        return self._running and self.holding.has_work and not (self._held_back or self._is_ahead)
+
+    @property
+    def _is_ahead(self) -> bool:
+        return self._up_to is not None and self.holding.stored - self.holding.frontier >= self._up_to
 
     @property
     def _held_back(self) -> bool:
@@ -175,7 +180,7 @@ class Shard:
         return outgoing
 
     def report(self, poll: Poll, now: float) -> Report:
-        holding = self.holding
+        holding, self._up_to = self.holding, poll.up_to
         idle = self._running and not (holding.has_work or holding.unsent_bytes or self.backlog)
         patience = 3 * self._timing.silence
         return Report(

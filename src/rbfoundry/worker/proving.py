@@ -287,7 +287,7 @@ class Prover:
             progress=note,
             owner=loan.ask.job,
             apart=self.offload.in_child,
-            even=loan.ask.least > 0,
+            even=bool(loan.ask.shunned),  # Such a try may be its last, though it has not had all.
             had_all=had_all,
         )
         return verdict, last
