@@ -150,6 +150,16 @@ def test_a_check_that_needed_every_host_goes_on_when_one_leaves():
     assert ask_in_turn(world, {"ada": 4, "bob": 0}) == {"ada": 3, "bob": 0}
 
 
+@pytest.mark.parametrize("least", [4, 0], ids=["the same director", "the next director"])
+def test_a_running_check_keeps_its_hosts_while_its_director_is_away(least):
+    world = lending(4, "ada", "bob")
+    assert ask_in_turn(world, {"ada": 4, "bob": 0}) == {"ada": 4, "bob": 0}
+    assert not world.hold("bob", 3 * timing.LOAN)
+    assert ask_in_turn(world, {"ada": least, "bob": 0}) == {"ada": 4, "bob": 0}
+    world.shards.clear()
+    assert len(world.hold("bob", timing.LOAN + 1.5)) == 4
+
+
 def test_a_host_that_has_not_stayed_is_lent_again_only_if_no_other_is_free():
     world = lending(3, "ada")
     [host] = world.borrow("ada", 2) - set(world.holders(CheckJob))

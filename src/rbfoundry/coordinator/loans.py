@@ -15,6 +15,8 @@ from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
@@ -28,8 +30,8 @@ class _Loan(NamedTuple):
 
 
 class Loans:
-    def __init__(self, seats: dict[str, Seat]) -> None:
-        self._seats = seats
+    def __init__(self, seats: dict[str, Seat], is_open: Callable[[str], bool]) -> None:
+        self._seats, self._is_open = seats, is_open
         self._loans: dict[str, _Loan] = {}
         """By subject, oldest first. A loan counts as new when its check first fills its shards."""
         self._counted_at: dict[int, float] = {}
@@ -47,14 +49,20 @@ class Loans:
         return "" if seat.shard else None
 
     def review(self, searching: bool, workers: int, now: float) -> None:
-        """End the loans that were not renewed. A cluster with no worker at all has not shrunk."""
+        """End the loans that were not renewed, unless shards still wait for the director of an open job.
+
+        A cluster with no worker at all has not shrunk.
+        """
         counted = self._counted_at | {workers or self.most_workers: now}
         self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
-        self._end(lambda loan: now - loan.asked_at > timing.LOAN)
+        self._end(lambda loan: now - loan.asked_at > timing.LOAN and not self._is_under_way(loan.ask))
         for seat in self._seats.values():
             if seat.lent_to not in self._loans:
                 seat.lent_to = None
+
+    def _is_under_way(self, ask: BorrowHosts) -> bool:
+        return self._is_open(ask.job) and any(seat.shard == ask.subject for seat in self._seats.values())
 
     def end(self, job: str) -> None:
         self._end(lambda loan: loan.ask.job == job)
@@ -74,6 +82,8 @@ class Loans:
             return [seat.address for seat in usable if seat.shard == ask.subject]
         if (earlier := self._loans.get(ask.subject)) and ask.least and not earlier.ask.least:
             del self._loans[ask.subject]
+        elif earlier and earlier.ask.least and not ask.least and self._is_under_way(ask):
+            ask = replace(ask, least=earlier.ask.least)  # A new director does not know of earlier fills.
         self._loans[ask.subject] = _Loan(ask, engineer, now, spare)
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
             self._deal_again(usable, now)

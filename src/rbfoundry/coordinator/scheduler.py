@@ -59,7 +59,7 @@ class Scheduler:
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
         self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
-        self._loans = Loans(self.seats)
+        self._loans = Loans(self.seats, lambda job_id: self.backlog.get(job_id) is not None)
         self._ledger: str | None = None
         self._strays: dict[str, Seat] = {}
         """Workers that use another ledger."""
