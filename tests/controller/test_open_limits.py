@@ -112,6 +112,53 @@ def test_nor_do_half_of_the_clocks_in_reach_or_the_liars_with_one_more(text, fau
     assert int(world["b"].events[0].version[:16], 16) == accepted_at
 
 
+def deceived_sleeper():
+    """Member a boots with its old files, and reaches only b and c, which were removed and give any time."""
+    world = group(RING, "crash:2", names="abcde")
+    for name in "abc":
+        world[name].crash()
+    world.add_epoch(RING, "crash:2", "adefg")
+    for name in "bc":
+        world[name].clock_offset = 1e10
+    for name in "de":
+        world[name].crash()
+    for name in "bca":
+        world[name].start()
+    world.run(10)
+    return world
+
+
+def wake(world):
+    for name in "bc":
+        world[name].crash()
+    for name in "de":
+        come_back(world[name])
+    for name in "fg":
+        world[name].start(first_start=True)
+    world["a"].move()
+    world.run(30)
+    world["a"].broadcast(b"k=later")
+    world.run(5)
+    return [event.version for event in world["d"].events if event.origin == "a"]
+
+
+@pytest.mark.parametrize(
+    "sends", [False, pytest.param(True, marks=open_bug("what it has sent fixes its lowest version"))]
+)
+def test_removed_members_do_not_set_a_sleepers_clock(sends):
+    world = deceived_sleeper()
+    if sends:
+        world["a"].broadcast(b"k=deceived")
+    assert int(wake(world)[-1][:16], 16) <= world.now * 1e9
+
+
+def test_nor_can_they_use_up_its_versions():
+    world = deceived_sleeper()
+    world["a"].broadcast(b"k=deceived")
+    first, second = (int(version[:16], 16) for version in wake(world))
+    assert first < second < LAST_TIME - 2**60
+
+
 def pulses(node):
     return [
         isinstance(event, Delivery)

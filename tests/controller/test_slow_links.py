@@ -26,3 +26,17 @@ def test_it_catches_up_in_twice_the_time_that_one_link_needs(text, fault, rate, 
     come_back(world["d"])
     owed = 30 * lives * size
     assert world.until(lambda: len(world["d"].events) == 30 * lives, 2 * owed / rate)
+
+
+def test_half_a_payload_that_nobody_serves_is_no_sign_of_progress():
+    """An origin's earlier lines wait for a later stream as long as that makes progress."""
+    world = group(RING, "crash:1", names="abc")
+    world.partition([("a", "c")])
+    world.uplinks = {"a": 20_000}
+    world["a"].broadcast(bytes(1_000_000))
+    world.run(2)
+    world.delay = lambda sender, receiver, frame: 100 if sender == "a" else 0.001
+    world.run(3.6)
+    payloads = world["b"].machine.payloads
+    world["a"].crash()
+    assert not any(map(payloads.received, world["b"].machine.streams))

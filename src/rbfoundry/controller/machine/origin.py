@@ -109,6 +109,7 @@ class Origin:
         self._started_at = world.monotonic()
         self._informed_by = self._started_at + limits.timing.recovery  # or else it greets whom it knows
         self._time = self._earlier_time = 0  # the highest in any of its values, and in any of an earlier life
+        self._began: tuple[Epoch | None, int] = None, 0  # when this life did, by that epoch's clocks
         for key, data in store.scan(tables.PENDING):
             time, payload, provisional = _decode_pending(data)
             value, self._time = Value.of(key[1:], time, payload), max(self._time, time)
@@ -149,7 +150,7 @@ class Origin:
     def accept(self, payload: bytes, urgent: bool, time: int | None) -> bytes:
         lane, time = self._lanes[urgent], self.next_time() if time is None else time
         self._number += 1
-        raised = min(max(time, self._earlier_time + 1), LAST_TIME)  # by what it has learnt since that time
+        raised = min(max(time, self._floor + 1), LAST_TIME)  # by what it has learnt since that time
         value = Value.of(TAG.pack(time, self._life, self._number), raised, payload)
         self._time = max(self._time, raised)
         pending = _Pending(value, payload, self._world.monotonic(), False, not self.ready)
@@ -335,7 +336,7 @@ class Origin:
         if slot >= stream.base + max(self._limits.slots // 2, 1) or (instance and instance.awaits_payload):
             return False
         value_id = lane.unplaced.popleft()
-        if not pending.sent and pending.value.time <= self._earlier_time:
+        if not pending.sent and pending.value.time <= self._floor:
             self._raise(lane, pending)
         value, notices = pending.value, self._notices(lane)
         greets = self.greetings.owed(stream) if lane.number != CARRY else ()
@@ -373,12 +374,24 @@ class Origin:
         for lane, pending in provisional:
             if pending.sent and also_old:
                 self._raise(lane, pending)
-        self._rise_above(self._clock_at_start())  # a lost disk may hold what no peer has heard of
+        self._began = self._epochs.newest, self._clock_at_start()
         for lane, pending in provisional:
             pending.provisional = False
             if not pending.sent:
                 self._raise(lane, pending)
             self._save(lane, pending)
+
+    @property
+    def _floor(self) -> int:
+        """New versions are above the earlier lives', which on a lost disk may be of any time before this one.
+
+        A change of epoch takes back the word of the members that it removes.
+        """
+        (epoch, began), newest = self._began, self._epochs.newest
+        if epoch is not None and epoch is not newest:
+            all_stay = set(epoch.peers) <= set(newest.peers)
+            self._began = newest, began if all_stay else min(began, self._clock_at_start())
+        return max(self._earlier_time, min(self._began[1], LAST_TIME // 2))
 
     def _clock_at_start(self) -> int:
         """When this life began, by most clocks in reach, and more than the liars and one that is wrong."""
@@ -388,7 +401,7 @@ class Origin:
         return clocks[-1 - rank] if rank < len(clocks) else 0
 
     def _raise(self, lane: _Lane, pending: _Pending) -> None:
-        time = min(max(pending.value.time, self._earlier_time + 1), LAST_TIME)
+        time = min(max(pending.value.time, self._floor + 1), LAST_TIME)
         pending.value, self._time = replace(pending.value, time=time), max(self._time, time)
         self._save(lane, pending)
 

@@ -104,7 +104,7 @@ class Payloads:
 
     def received(self, stream: Stream) -> int:
         """Bytes of the stream's transfers that are under way."""
-        return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values())
+        return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values() if fetch.source)
 
     def at_once(self, stream: Stream, source: Peer) -> int:
         """How many of the stream's payloads this member asks of that source in one round trip."""

@@ -1,0 +1,17 @@
+# Removed members put a sleeper's versions ahead
+
+Status: fixed, unless the sleeper broadcasts before it has the newest files
+
+Rank 2, and in no release. Found by the simulator (scheming seed 3034124 at ea5b697).
+
+**How it showed.** A member sleeps through the removal of most of its peers, and boots with its old files. They answer with the last time that a version can hold. Its versions
+then stay there, in the new epoch too, and soon cannot rise.
+
+**Cause.** A start [follows the clocks in reach](lost-disk-wrong-clock.md), and kept that time for the whole life.
+
+**Fix.** A change that removes members takes their word back. No clock is followed past half of the range of versions, so versions always rise.
+
+**What stays, and why.** A line that it accepts while deceived has its version, and later ones must be higher. The member cannot tell that run from one in which its peers
+are still members and its own clock is wrong, where it must follow them to keep its order. Each origin's own order holds. Only comparison across origins suffers.
+
+**Test.** `test_removed_members_do_not_set_a_sleepers_clock`, of which one case is expected to fail, and the one after it, in [test_open_limits.py](../../tests/controller/test_open_limits.py).
