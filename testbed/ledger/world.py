@@ -219,7 +219,8 @@ class World:
             is_cramped = self.cramped and self.chance.random() < 0.5 and process is self.processes[index]
             if is_cramped and identity and process.machine.is_outdone_by(identity, position):
                 self.counts["emptied disks"] += 1
-                self.crash(index)
+                process.machine.release_log()
+                self.fail_disk(index)
                 self.disks[index] = MemoryDisk(process.disk.meta)
                 self.promises.still_held(self.disks, self.bad)
                 self.restart(index)

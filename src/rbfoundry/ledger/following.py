@@ -21,8 +21,9 @@ class Following:
     def missing_before(self, append: Append, commit: int) -> int | None:
         """The op from which the leader must send again, if these entries do not join the log."""
         previous, last = append.previous, self._log.last
-        if previous.op <= commit or self._log.view_at(previous.op) == previous.view:
+        if previous.op < self._log.base.op or self._log.view_at(previous.op) == previous.view:
             return None
+        _require_unsaved(previous.op, commit)
         return last.op + 1 if previous.op > last.op else self.matched + 1
 
     def take(self, append: Append, commit: int) -> bool:
@@ -36,10 +37,14 @@ class Following:
         for op, entry in enumerate(entries, first):
             if op <= log.base.op or log.view_at(op) == entry.view:
                 continue
-            if op <= commit:
-                raise DiskUnusable(f"its saved entry {op} differs from the leader's")
+            _require_unsaved(op, commit)
             if op <= log.last.op:
                 log.truncate(op - 1)
             log.append(entries[op - first :])
             return True
         return False
+
+
+def _require_unsaved(differing: int, commit: int) -> None:
+    if differing <= commit:
+        raise DiskUnusable(f"its saved entry {differing} differs from the leader's")

@@ -73,6 +73,7 @@ class Leadership:
             follower.in_flight.popleft()
         if ack.resend_from is not None and ack.beat > follower.rewound_at:
             follower.next_op = min(ack.resend_from, self._log.last.op + 1)
+            follower.synced = min(follower.synced, follower.next_op - 1)  # It may have emptied its disk.
             follower.rewound_at = self.beat
             follower.in_flight.clear()
         follower.next_op = max(follower.next_op, follower.synced + 1)

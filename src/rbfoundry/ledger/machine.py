@@ -52,7 +52,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger import election
 from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Disk, Entry, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
@@ -153,7 +153,7 @@ class Machine:
             earlier.standing is Standing.RECOVERED
             and (self.disk.meta.identity, self.disk.meta.blank) == (meta.identity, False)
             and self.view >= meta.view
-            and (synced.op <= self.commit or self.log.view_at(synced.op) == synced.view)
+            and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
             self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
             self._durable = synced
@@ -231,6 +231,10 @@ class Machine:
         """
         is_current = identity == self.disk.meta.identity and snapshot.view == self.view
         return is_current and snapshot.op > self.log.last.op
+
+    def release_log(self) -> None:
+        """The caller has ended this life to empty its outdone disk, and may `resume` it there."""
+        self._durable = START
 
     def restored(self, op: int, basis: bytes) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""

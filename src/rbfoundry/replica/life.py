@@ -67,7 +67,7 @@ class Life:
         application: Application,
         stopped: Machine | None = None,
     ) -> None:
-        """`stopped` is the machine of the life before, if a disk error ended that."""
+        """`stopped` is the machine of the life before, if a disk error or making room ended that."""
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials

@@ -74,7 +74,7 @@ class _Replica:
         self._superseded: str | None = None
         self._replaced: str | None = None
         self._stopped: Machine | None = None
-        """That of the life which a disk error ended."""
+        """That of the life which a disk error, or making room, ended."""
         self._senders: dict[Peer, int] = {}
         self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
@@ -130,6 +130,8 @@ class _Replica:
                 raise
             except NeedsOwnRoom:
                 _log.warning("replica %d deletes its old state, to make room for the leader's", self._number)
+                life.machine.release_log()
+                self._stopped = life.machine
             finally:
                 self._life, self._before_fault = None, life.status()
                 await life.close()
