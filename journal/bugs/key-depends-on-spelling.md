@@ -22,7 +22,7 @@ ties still went by the file's order. A higher bound only moves the edge.
 
 **Cost.** The first search refines every tied role, where the old one stopped after two in a long ring. It may count 16 million steps, and takes more than it counts.
 Of 601 random files that were made to be hard, in three spellings each, none had two outcomes or another key than before. 40 that had been refused in some spelling
-get a key. One that had got a key is refused: 403 rules over rings of 31 roles. Its saved key would stand, like [any older one](upgrade-audit-disputes.md). The slowest
+get a key. One that had got a key is refused: 403 rules over rings of 31 roles. Its saved key would stand, like [any older one](upgrade-audit-disputes.md), and `export` takes it. The slowest
 took 4 s. A bound of 64 million would keep such rings, but a leader could then vet a verdict for longer than its sender waits. A file with no ties costs nothing more.
 
 **Tests.** In [test_key_bound.py](../../tests/language/test_key_bound.py): `test_every_spelling_gets_a_key_if_one_does`,

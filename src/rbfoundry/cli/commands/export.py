@@ -18,7 +18,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims
 from rbfoundry.explain.words import protocol_in_words
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import KeyTooHard, canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import confirm, prove
 from rbfoundry.recheck.export.claims import MOST_SECONDS_FOR_A_PROOF, RefutedError
@@ -179,7 +179,10 @@ def _confirm_saved(text: str, report: KeyReport, seconds: float) -> Verdict:
     if not passes:
         raise click.ClickException(f"the ledger calls {report.key} verified but gave no verdict that says so")
     saved, protocol = passes[0].result(), parse(passes[0].source or report.source, model)
-    keys = {canonical(protocol).key(model), canonical(parse(text, model)).key(model)}
+    try:
+        keys = {canonical(protocol).key(model), canonical(parse(text, model)).key(model)}
+    except KeyTooHard:  # It is older than that limit. The re-checker still proves the text itself.
+        keys = {saved.key}
     if keys != {saved.key} or saved.model != model:
         return saved.doubted(Reason.ERROR, "the saved verdict is for another text or model")
     if flaw := saved.flaw(protocol):
