@@ -103,3 +103,29 @@ The corrections for seeds 206183 and 224732 are upheld in the part above.
 At 3464c89, `machine/lone_word.py` let two liars among seven split the group for as long as one kept raising its claim at one endorser during
 every sync. That endorser then told nobody, not even what it had saved before. `gaps.pml` cannot show this, since its claims never rise.
 Commit 0901375 fixes it, and was read too. It changes no existing test, and [the test of the split](../../tests/controller/test_rising_gap.py) fails without it.
+
+## From 2858177 to 7e2e40e
+
+A fifth reader, who wrote none of these changes, read what was changed in existing tests, in `testbed`, in `benchmarks` and in `chaos`. No existing script of a bug changed.
+The old forms of the six tests marked * were run on the new code.
+
+| What changed | Verdict |
+|---|---|
+| A `missed` without an origin, in the controller's judge | **It had become weaker**, when a liar's mark came to cause one: any such event excused every line. Since e912cb9 only a gap in the member's own disk does |
+| `test_parcels.py` * counts such an event too | As strict on the total. Plants that count 0 or 2 both fail it. It no longer demands that the liar is named, for which a mark gives no proof |
+| `check_clocks`; `a void position`; `gaps.pml`; the new mutants | Stricter. The plant that the last reading found uncaught is now a mutant |
+| A later stream that repeats what was skipped * | Stricter. Its old form passes too, and a plant that waits only for earlier streams fails both new cases |
+| Positions without a gap * | Laxer after a crash, and rightly: no release promised it, and the jump keeps a lost disk's position void. The test now demands the jump, and no gap after a clean stop |
+| An urgent line passes a full window * | Upheld. The old form demanded answers out of the lines' order. The new one also demands that the alarm overtakes, and that versions follow the lines |
+| "Replaces the retired N-0" * | Upheld. N-0 is a counted row, so the old answer was a wrong size. `test_mentions.py` has that case |
+| The test of 5 GB a day * | Stricter. Its old form passes too |
+| `test_open_seeds.py` is gone | Its four seeds pass. Two are plain cases now. Seed 210263 passes only because its story changed: [its bug](../bugs/gap-before-handover.md) is open, and has strict failing tests |
+| `chaos controllers` begins with the tested model, and replaces a member | Stricter. The later rounds draw the same faults, and the history grows only by the added round. The removed member is gone before any liar acts. No run now grows a group straight from its first epoch |
+| The other runs of `chaos` | Stricter |
+| The filter that hides [one more record of uvloop](../bugs/abandoned-handshake-logs-error.md) | Upheld. It needs two of uvloop's own frames, which a callback of the product does not have: one that raised the same error was still logged. It is not limited to handshakes, but elsewhere too it can hide only a write to a closed socket |
+| A replica whose own state takes the room | Upheld. On the old fake disk, deleting the state could not have made room |
+| The ledger's simulator starts lives from their floor, and empties disks | Stricter. It never puts an old log under a later floor, and so missed [a bug](../bugs/old-log-under-a-floor.md). It ends each run with all five up, and so missed [another](../bugs/no-room-for-a-copy.md) |
+| Even shares; the mocks of loans and proofs; the starved check; reserved ports; renamed fields | The same, or stricter |
+
+The [new search for keys](../bugs/key-depends-on-spelling.md) was compared with 0.4.0 on 1,929 random symmetric files of up to 31 roles. No key differed, none was newly refused, and 11 gained one.
+`export` refused a saved key that is past today's bound, and now takes it.
