@@ -8,7 +8,7 @@ from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.wire import Hello, Past, Ping, Pong, Vouch, read_frame, read_value
 from testbed.controller.world import World
 from tests.controller import test_scenarios as scenarios
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO
+from tests.controller.epochs_rig import BRACHA, EAGER, ONE, RING, TWO, change
 from tests.controller.test_catching_up import SMALL, group, misses, send, tamper
 from tests.controller.test_needless_replays import confirm_unheard
 from tests.controller.test_scenarios import A, stream, value
@@ -119,3 +119,30 @@ def test_a_liar_cannot_have_its_lines_delivered_again_by_denying_that_it_had_acc
     node.start()
     world.run(30)
     assert [kind is Delivery for kind in kinds(node, b"pulse")] == [True, False]
+
+
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (EAGER, "crash:1")], ids=["liars", "crashes"])
+def test_an_origin_greets_a_member_that_restarts_while_their_link_is_down(text, fault):
+    world = World(0, text, fault, "abcd").start()
+    send(world, "a", [0])
+    world.partition(["ab"])
+    for number in 1, 2:
+        world["b"].crash()
+        world["b"].start(resume=False)
+        world.run(4)
+        send(world, "a", [number])
+        world.run(3)
+        assert kinds(world["b"], b"%d" % number) == [Delivery]
+
+
+def test_a_line_of_this_very_life_is_a_delivery_at_its_origin_though_a_seal_makes_it_a_repeat():
+    world = group("bracha", ONE, "abcd")
+    world["a"].crash()
+    world["a"].start(resume=False)
+    world.run(3)
+    world.isolate("a")
+    world["a"].broadcast(b"alarm")
+    change(world, BRACHA, ONE, "abcd")
+    world.partition([])
+    world.run(30)
+    assert kinds(world["a"], b"alarm") == [Delivery]

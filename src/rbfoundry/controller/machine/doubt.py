@@ -5,6 +5,7 @@ settles the matter, and so does a clean stop if every peer says that no life cam
 member is *blind*, and whatever its disk lacks is `replayed` until one of these shows it to be new:
 
 - It comes at or after a value that greets a life which began since. That life's name was random.
+- This very life has accepted it.
 - Its slot is beyond all that any peer had told the earlier lives about. Every peer must say so, from memory.
 - It is a repeat, which its origin accepted after it had answered a life that began since. That is only the
   origin's word, so where it may lie, the stream must have greeted such a life too.
@@ -128,7 +129,9 @@ class Doubt:
             return Kind.UNSURE
         shown, from_epoch = stream.flow if value.repeat else stream.id, self._trust.from_epoch
         covered = from_epoch is not None and stream.name.epoch >= from_epoch
-        if stream.own and (life := TAG.unpack(value.tag)[1]) != self._life:
+        if stream.own and (life := TAG.unpack(value.tag)[1]) == self._life:
+            return Kind.NEW
+        if stream.own:
             # A lost life may have delivered it after a value whose slot this life has filled with a greeting.
             return Kind.UNSURE if covered or life in self._trust.lives else Kind.REPLAYED
         if stream.id in self.greeted and shown in self.greeted:

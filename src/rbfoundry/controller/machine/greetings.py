@@ -1,7 +1,7 @@
 """Which lives an origin names in its values. `doubt` trusts a stream from the first that names its own.
 
 A value may lose its slot, and a member may skip it. So each names every life that is not yet known to have
-had one. A member that is down is greeted by its last life, which a new disk learns from the peers. A life's
+had one. A member that is out of reach is greeted by its last life here, and at each of the peers. A life's
 name is random, so a false or stale one proves nothing, and does no harm.
 """
 
@@ -11,7 +11,7 @@ from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import Hello, read_value
+from rbfoundry.controller.machine.wire import Hello, Lives, read_value
 from rbfoundry.core.model import MAX_NODES
 
 
@@ -19,7 +19,7 @@ class Greetings:
     def __init__(self, store: Store, epochs: Epochs, streams: Streams, life: bytes) -> None:
         self._store, self._epochs, self._streams, self._life = store, epochs, streams, life
         self._met = read_note(store, "lives", dict[str, bytes], {})  # by peer: its last life
-        self._told: dict[Peer, dict[str, bytes]] = {}  # the same, as each peer has first said it
+        self._told: dict[Peer, dict[str, bytes]] = {}  # the same, as each peer has last said it
         self._greeted: dict[Stream, set[bytes]] = {}  # the lives that have had their greeting there
         self._owed: dict[Stream, tuple[bytes, ...]] = {}  # the rest, until something changes
         self._is_newcomer = not self._met and epochs.newest.number > 1
@@ -34,12 +34,16 @@ class Greetings:
         return list(self._met.items())
 
     def on_hello(self, peer: Peer, hello: Hello) -> None:
-        self._told.setdefault(peer, dict(hello.lives))
+        self.on_lives(peer, hello.lives)
         lives = {each.name: each.life or self._met.get(each.name) for each in self._epochs.newest.peers}
         if (met := {name: life for name, life in lives.items() if life}) != self._met:
             self._met = met
             write_note(self._store, "lives", met)
         self._owed = {}
+
+    def on_lives(self, peer: Peer, lives: Lives) -> None:
+        names, told = self._epochs.newest.config.names, self._told.setdefault(peer, {})
+        told.update((name, life) for name, life in lives if name in names)
 
     def owed(self, stream: Stream) -> tuple[bytes, ...]:
         """For the next value of one of this member's streams."""
@@ -63,5 +67,6 @@ class Greetings:
         """The surest first."""
         peers = self._epochs.newest.peers
         known = [self._life, *(peer.life or self._met.get(peer.name) for peer in peers)]
-        told = Counter(said.get(peer.name) for peer in peers if not peer.life for said in self._told.values())
+        absent = [peer.name for peer in peers if not (peer.outbox and peer.life)]
+        told = Counter(said.get(name) for name in absent for said in self._told.values())
         return [life for life in dict.fromkeys([*known, *(life for life, _ in told.most_common())]) if life]

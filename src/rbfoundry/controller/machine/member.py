@@ -125,6 +125,8 @@ class Machine(Parts):
             case wire.Status():
                 self.recovery.on_mark(peer, section.mark)
                 peer.status = section
+                if section.lives:
+                    self.origin.greetings.on_lives(peer, section.lives)
                 self.handover.on_status(peer, section, self.log.position, self._world.monotonic())
                 self._seal_due = True
                 if self.unsigned.on_arrivals(section.arrivals):
@@ -163,6 +165,7 @@ class Machine(Parts):
                 self.recovery.on_hello(peer, peer.outbox, section)
                 self._old_ids.on_hello(peer, section)
                 self.origin.greetings.on_hello(peer, section)
+                self._reporter.is_due = True  # others may need its life
             case wire.Sent():
                 self.recovery.on_sent(peer, section)
             case wire.Recall():

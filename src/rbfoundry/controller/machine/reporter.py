@@ -86,6 +86,8 @@ class Reporter:
     def status(self, arrivals: bool) -> wire.Status:
         epochs = self._epochs
         unreachable = [peer.name for peer in epochs.newest.peers if peer.outbox is None]
+        present = [peer for peer in epochs.newest.peers if peer.outbox and peer.life]
+        cut_off = {name for peer in present if peer.status for name in peer.status.unreachable}
         recovering, ready, handed_over = self._news
         return wire.Status(
             self._saved.oldest_open,
@@ -98,6 +100,7 @@ class Reporter:
             self._saved.level_before,
             min(self._saved.paused_before, epochs.seals.paused_before),
             self._unsigned.arrivals() if arrivals else [],
+            [(peer.name, peer.life) for peer in present if peer.name in cut_off],
         )
 
     def report(self, now: float, arrivals: bool = False) -> None:

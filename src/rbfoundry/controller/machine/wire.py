@@ -47,6 +47,7 @@ Receipt = Annotated[bytes, Meta(max_length=9 + 4 * MAX_TYPES)]  # only its maker
 Arrival = tuple[Name, Count, Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)]]  # member, epoch, signature
 Vote = tuple[Count, Annotated[int, Meta(ge=0)], RawValue, Receipt]  # slot, type, value, receipt
 _Page = Meta(max_length=PAGE)
+Lives = Annotated[list[tuple[Name, Life]], _Page]
 
 Item = TypeVar("Item")
 
@@ -152,6 +153,7 @@ class Status(Struct, array_like=True, tag=3):
     level_before: Count = 0  # it takes nothing more in the epochs without signers before this one
     paused_before: Count = 0  # the same, until another of their members arrives
     arrivals: Annotated[list[Arrival], _Page] = []  # said on each connection, and when there is a new one
+    lives: Lives = []  # of the sender's peers that another says it cannot reach
 
 
 class Ask(Struct, array_like=True, tag=4):
@@ -207,7 +209,7 @@ class Hello(Struct, array_like=True, tag=10):
     highest: Annotated[
         list[tuple[Flow, Id]], _Page
     ] = []  # the highest id of each flow, in a group with liars
-    lives: Annotated[list[tuple[Name, Life]], _Page] = []  # the last of each member that the sender has met
+    lives: Lives = []  # the last of each member that the sender has met
 
 
 class Sent(Struct, array_like=True, tag=11):
