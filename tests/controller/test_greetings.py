@@ -8,7 +8,7 @@ from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine.wire import Hello, Past, Ping, Pong, Vouch, read_frame, read_value
 from testbed.controller.world import World
 from tests.controller import test_scenarios as scenarios
-from tests.controller.epochs_rig import BRACHA, EAGER, ONE, RING, TWO, change
+from tests.controller.epochs_rig import BRACHA, EAGER, ONE, RING, TWO, change, come_back
 from tests.controller.test_catching_up import SMALL, group, misses, send, tamper
 from tests.controller.test_needless_replays import confirm_unheard
 from tests.controller.test_scenarios import A, stream, value
@@ -146,3 +146,19 @@ def test_a_line_of_this_very_life_is_a_delivery_at_its_origin_though_a_seal_make
     world.partition([])
     world.run(30)
     assert kinds(world["a"], b"alarm") == [Delivery]
+
+
+def test_a_start_without_a_position_long_ago_replays_nothing_after_a_change():
+    world = group("bracha", ONE, "abcd")
+    node = world["d"]
+    node.crash()
+    node.start(resume=False)
+    world.run(3)
+    send(world, "a", [0])
+    node.stop()
+    send(world, "a", [1])
+    change(world, BRACHA, ONE, "abcd")
+    send(world, "a", [2])
+    come_back(node)
+    world.run(10)
+    assert kinds(node, b"1") == kinds(node, b"2") == [Delivery]

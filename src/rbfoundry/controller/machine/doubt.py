@@ -43,6 +43,8 @@ class Trust(Struct, array_like=True):
     unsettled: bool = False  # a program came without a position before the peers had answered
     # By peer and life: how many broadcasts it had accepted when it first answered one of `lives`.
     accepted: dict[str, dict[bytes, int]] = {}
+    # The flows that have not been level with the peers since. None stands for all.
+    unfilled: list[bytes] | None = None
 
 
 class _Closing(Struct, array_like=True, frozen=True):
@@ -90,8 +92,26 @@ class Doubt:
         """Called for each value in its turn."""
         kind = self._kind_by_itself(stream, slot, value)
         if kind is not Kind.REPLAYED and stream.flow in self._lacking and self._lacks_beside(stream):
-            return Kind.REPLAYED if self._trust.from_epoch is None else Kind.UNSURE
+            unfilled = self._trust.unfilled
+            is_filled = not self.blinded and unfilled is not None and stream.flow not in unfilled
+            return Kind.UNSURE if is_filled or self._trust.from_epoch is not None else Kind.REPLAYED
         return kind
+
+    def tick(self) -> None:
+        """Once a flow has all that the peers had, later lives know each id that a lost disk can have had."""
+        trust, epoch = self._trust, self._epochs.newest
+        if trust.from_epoch is not None or trust.unfilled == [] or not epoch.config.liars:
+            return
+        unfilled = [
+            flow
+            for flow, lacking in self._lacking.items()
+            if any(stream.delivered < count for stream, count in lacking.items())
+            and (trust.unfilled is None or flow in trust.unfilled)
+        ]
+        has_heard_all = self._recovered and all(peer.answered == epoch.number for peer in epoch.peers)
+        if has_heard_all and unfilled != trust.unfilled:
+            trust.unfilled = unfilled
+            self._save()
 
     @property
     def accepted(self) -> int:

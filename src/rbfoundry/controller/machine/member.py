@@ -291,6 +291,7 @@ class Machine(Parts):
         self.voting.resume_all()
         self.origin.tick(now)
         self.bookmark.tick()
+        self.doubt.tick()
         self.order.tick()
         self.log.tick(now)
         self.log.lend(self.limits.payload_bytes if self._loans.are_open() else 0)

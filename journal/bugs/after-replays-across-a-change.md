@@ -1,0 +1,15 @@
+# Among liars, `--after` gives new lines as `replayed` to a member that sleeps through a change
+
+Status: fixed
+
+Rank 3. Found by the testing of the controller's fixes, on real processes ([script](scripts/core5/after_replays_across_a_change.py)). Release 0.4.0 has it too.
+
+**How it showed.** A member has once started without a position. Much later it stops, an origin writes before and after a change of keys, and the member returns with `--after`. The first line is `replayed`.
+
+**Cause.** A liar may send a lost disk's id again in another stream, so nothing is new while the member lacks another stream of that flow. That rule outlived the start that it was for.
+
+**Fix.** The disk notes for each flow when all peers have answered and the member has fetched what they had. Later starts with a position no longer apply the rule there.
+
+**Cost.** A member that has never had an answer from every peer since that start still applies it.
+
+**Test.** `test_a_start_without_a_position_long_ago_replays_nothing_after_a_change` in [test_greetings.py](../../tests/controller/test_greetings.py).
