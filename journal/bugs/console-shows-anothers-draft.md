@@ -15,3 +15,6 @@ request that had had no reply. Opening another engineer's link in the tab did th
 
 - `test_the_next_engineer_in_a_tab_gets_nothing_that_the_last_one_typed`
 - `test_a_revoked_token_says_why_and_leaves_no_stale_notice`, in which a draft outlasts its own engineer's new login
+
+The testing of this fix found that a token which was pasted while the cluster did not answer stayed in the sign-in form, for the next engineer to use
+(`scripts/clients5/token_left_in_form.py`). Each sign-in now empties the form. Its test is the next in that file.

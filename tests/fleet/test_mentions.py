@@ -34,7 +34,14 @@ def with_remark(remark, title="Notes", old=""):
             for words in ("formerly RTU-007", "Also has RTU-003's modem", "Replaced 2 fuses")
         ),
         ("Uplink", "RTU-003", []),
-        *(("Notes", words, ["North"]) for words in ("RTU-003 replacement", "Replaces faulty unit RTU003")),
+        ("Configuration", "Dual (2 controllers)", ["North"]),
+        ("Configuration", "Dual (2 PSUs)", []),
+        ("South", "X", ["South"]),
+        ("North", "X", []),
+        *(
+            ("Notes", words, ["North"])
+            for words in ("RTU-003 replacement", "Replaces faulty unit RTU003", "Installed to replace RTU-3")
+        ),
         *(
             ("Notes", words, [])
             for words in ("Replaced RTU-003 battery", "Polls instead of RTU-003 on failover")
@@ -61,6 +68,8 @@ def test_the_engineer_settles_a_row_that_is_named_as_replaced(tmp_path):
         ("Note: North also includes RTU-090", ["North"]),
         ("14/02/2025 RTU-090 added to South (not yet in the table above)", ["South"]),
         ("Note: RTU-003 was retired in May", ["North"]),
+        ("Note: Decommissioned: RTU-003 and RTU-009", ["North", "South"]),
+        ("Note: RTU-090 is also in North", ["North"]),
         ("Note: RTU-003 moved to South", ["North", "South"]),
         ("Note: RTU-090 replaces RTU-009", ["South"]),
         ("Note: RTU-003 moved from South to North", []),
@@ -79,7 +88,19 @@ def test_a_footer_that_names_a_controller(tmp_path, footer, groups):
 
 @pytest.mark.parametrize(
     "words",
-    ["Treat as Byzantine (f=2) since the audit", "upgraded to Byzantine", "must survive 2 liars", "f=4"],
+    [
+        "Treat as Byzantine (f=2) since the audit",
+        "upgraded to Byzantine",
+        "must survive 2 liars",
+        "f=4",
+        "Security review: raise f to 4",
+        "Must hold even if there were 2 liars",
+        "Audit finding was 2 liars must be tolerated",
+        "See CR-12: treat as Byzantine",
+        "Byzantine (crash-only ruled out)",
+        "No longer crash-only: Byzantine",
+        "Was 3 crashes now 4",
+    ],
 )
 def test_a_fault_model_in_a_groups_own_remark_or_footnote(tmp_path, words):
     assert problems(tmp_path, TABLE.format(words)) == ["North"]
@@ -93,6 +114,7 @@ def test_a_fault_model_in_a_groups_own_remark_or_footnote(tmp_path, words):
         "Downgraded from BFT",
         "Non-byzantine site",
         "Byzantine: N/A",
+        "Crash only (Byzantine is out of scope)",
         "Was 2 liars until 2023",
         "BFT was ruled out",
         "f=3",
@@ -129,6 +151,9 @@ def test_a_footer_that_is_only_a_fault_model(tmp_path, footer, groups):
     [
         *((title, 2, ["North"]) for title in ("Remote-end controllers", "Backup controllers", "Remote RTUs")),
         ("Additional controllers", 1, ["North"]),
+        ("Controllers at remote ends (additional)", 2, ["North"]),
+        ("Override", 4, ["North"]),
+        ("Manual override", 4, []),
         ("Backup controllers", 0, []),
         ("Spare controllers", 2, []),
     ],
@@ -170,3 +195,15 @@ def test_two_tables_side_by_side(tmp_path):
     text = "\n".join([f"{HEADER},,{HEADER}", *map(",,".join, zip(ROWS[:7], ROWS[7:], strict=True))])
     with pytest.raises(InputError, match="side by side"):
         read(tmp_path, text, columns={"group": "A", "controller": "B", "kind": "C", "budget": "D"})
+
+
+@pytest.mark.parametrize("mark", [" (cont'd)", " cont.", " - contd", " (2 of 2)"])
+def test_a_group_that_is_continued_on_the_next_page(tmp_path, mark):
+    text = "\n".join([HEADER, *ROWS]).replace("South", f"North{mark}")
+    assert problems(tmp_path, text) == ["North", f"North{mark}"]
+
+
+def test_a_title_that_a_database_has_cut_short(tmp_path):
+    assert sizes(read(tmp_path, "GROUP,SIZE,FAIL_KIND,MAX_FAULTS,BUDGET\nNorth,7,Crash,3,60\n")) == {
+        "North": 7
+    }

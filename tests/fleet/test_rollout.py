@@ -168,6 +168,8 @@ def test_a_group_whose_epoch_is_not_signed_is_told_to_renew(tmp_path, roll):
         ("Address", "00-30-A7-00-00-0{0}", {}, None),
         ("Address", "0030.a700.000{0}", {}, None),
         ("Address", "0x0{0}", {}, None),
+        ("IP address", "001A2B3C4D5{0}", {}, None),
+        ("IP address,Port No.", "10.1.1.{0},7001", {}, "10.1.1.1:7001"),
     ],
 )
 def test_what_is_not_where_a_controller_listens(tmp_path, titles, cells, columns, address):

@@ -232,6 +232,14 @@ def test_the_next_engineer_in_a_tab_gets_nothing_that_the_last_one_typed(console
     expect(console.locator("#news")).to_be_hidden()
 
 
+def test_a_token_that_was_pasted_in_vain_is_not_left_for_the_next_engineer(console, address):
+    console.get_by_role("button", name="Sign out").click()
+    console.get_by_label("Token").fill("adas-token")
+    console.goto(f"http://{address}/#token={TOKEN}")
+    console.get_by_role("button", name="Sign out").click()
+    assert console.get_by_label("Token").input_value() == ""
+
+
 def test_what_is_no_key_is_quoted_as_it_was_typed(console):
     console.get_by_label("Find a key").fill("my key/1")
     console.keyboard.press("Enter")

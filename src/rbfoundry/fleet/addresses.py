@@ -8,7 +8,7 @@ from ipaddress import ip_address, ip_interface
 
 from rbfoundry.controller.group import MAX_NAME, Member, split_address
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.cells import Unreadable, whole_number
+from rbfoundry.fleet.cells import Unreadable, reads, whole_number
 from rbfoundry.fleet.columns import letter
 from rbfoundry.fleet.entries import NO_NAME, Entry, Unsettled
 from rbfoundry.fleet.sheets import fold
@@ -71,7 +71,7 @@ def _require_reachable(hosts: dict[str, Entry]) -> None:
             raise Unsettled(f'{entry.place}: the other controllers cannot reach this one at "{host}"')
         title = entry.layout.chosen["address"].lower()
         wants_ip = re.search(r"\bip(v[46])?(\b|_|addr)", title) and not re.search("host|name|dns", title)
-        is_word = not is_local[host] and re.fullmatch("[a-z-]+", host)
+        is_word = not is_local[host] and host not in numeric and re.fullmatch(r"[\w-]+", host)
         if is_word and (numeric or wants_ip or _NO_HOST.fullmatch(host)):
             raise Unsettled(
                 f'{entry.place}: "{entry["address"][:60]}" reads like a remark, and not like an address. '
@@ -98,6 +98,10 @@ def _member(entry: Entry) -> Member:
     if NO_NAME.fullmatch(text):
         raise Unsettled(f"{entry.place} has no address")
     match = re.fullmatch(r"(\[.*\]|[^:]*):(\d+)", text)
+    if entry["port"] and not (reads(whole_number, entry["port"]) and whole_number(entry["port"])):
+        raise Unsettled(
+            f'{entry.place}: "{entry["port"][:60]}" is no TCP port; pass --column port=none to ignore it'
+        )
     host = (match[1] if match else text).strip("[]")
     try:
         ports = {whole_number(port) for port in (match and match[2], entry["port"]) if port}

@@ -35,11 +35,14 @@ _FAILURE = re.compile(
 )
 _MODEL_WORD = re.compile(r"(?<!non-)\b(?:byzantine|bft|liars?)\b")
 _FORMER_MODEL = re.compile(
-    rf"\b(?:was|were|(?:\w*graded|changed|moved) from|formerly|previously) (?:\d )?{_MODEL_WORD.pattern}"
+    rf"(?:^\W*(?:was|formerly|previously)|graded from) (?:\d )?{_MODEL_WORD.pattern}(?!.*\b(?:{_ORDER})\b)"
 )
 _DISMISSED = re.compile(
-    rf"^see |\b(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))\W*$|\b(?:ruled out|rejected|declined)\b"
+    rf"^see {_MODEL_WORD.pattern} \w|{_MODEL_WORD.pattern}(?: (?!crash)\w+){{0,2}}:? "
+    rf"(?:(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))(?:$|[;.,)])"
+    r"|ruled out|rejected|declined|out of scope)"
 )
+_RAISED = re.compile(rf"\b(?:(liars?|byzantine)|{CRASH_WORDS})\W+(?:to|now) (\d)\b(?! ?[\w%])")
 _UNIFORM = re.compile(
     r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
     r"|(?<!not) be uniform\b"
@@ -69,7 +72,7 @@ _CHANGES = {
     ),
 }
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
-_EXPLAINS = re.compile(r"\b(e\.g|example|means|if|enter|write)\b")
+_EXPLAINS = re.compile(r"\b(e\.g|example|means|(?<!even )if|enter|write)\b")
 
 
 @dataclass(frozen=True)
@@ -101,15 +104,17 @@ def demanded(cell: str) -> Demand | None:
         (role, 0) for role, change in _CHANGES.items() if change.search(_NEGATED.sub("", text))
     ]
     is_uniform = bool(_UNIFORM.search(text))
-    demand = Demand(tuple(kinds), is_uniform, tuple(figures), () if kinds else tuple(_mentioned(text)))
+    demand = Demand(tuple(kinds), is_uniform, tuple(figures), tuple(_mentioned(text)))
     return demand if kinds or figures or is_uniform or demand.mentioned else None
 
 
 def _mentioned(text: str) -> Iterator[Kind]:
     """Such as "Treat as Byzantine (f=2)". These words have no other use in an inventory."""
-    for clause in re.split(r"[;.!?] |,? but ", text):
-        now = "" if _DISMISSED.search(clause) else _FORMER_MODEL.sub("", _NEGATED.sub("", clause))
-        count = re.search(r"\bf ?= ?(\d)\b", now)
+    if raised := _RAISED.search(text):
+        yield Kind((("byzantine" if raised[1] else "crash", int(raised[2])),))
+    for clause in re.split(r"[;.!?:] |,? but | - ", _DISMISSED.sub("", text)):
+        now = _FORMER_MODEL.sub("", _NEGATED.sub("", clause))
+        count = re.search(r"\bf(?: ?[=:] ?|(?: \w+){0,3}? (?:to|is|now|be) )(\d)\b", now)
         kind = "byzantine" if _MODEL_WORD.search(now) else "crash"
         if count or kind == "byzantine":
             yield Kind(((kind, count and int(count[1])),))

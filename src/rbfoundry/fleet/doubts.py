@@ -18,6 +18,7 @@ _ALIKE = 0.8  # the share of two names that must match
 _COMPARED = 80  # letters of a name
 _LONG_WORD = 5  # letters; shorter words that differ in one are seldom slips
 _CONSONANTS = re.compile(r"\b[b-df-hj-np-tv-xz]{1,2}\b|[b-df-hj-np-tv-xz]{3,}")
+_CONTINUED = re.compile(r"(\((cont\w*|new)|\W(cont(inued|inuation|\W?d)?|ctd|con\Wt|page \d+|\d of \d))\W*$")
 _MOST_SLIPS = 100  # a file with more groups of one has another trouble than spelling
 
 
@@ -46,7 +47,7 @@ def _lookalikes(listings: dict[str, Listing]) -> None:
     """Such as "SUB-01" and "Sub 1"."""
     by_words: dict[tuple[str, ...], list[Listing]] = {}
     for name, listing in listings.items():
-        plain = unicodedata.normalize("NFKD", re.sub(r"\((cont\w*|new)\W*$", "", FOOTNOTE.sub("", name)))
+        plain = unicodedata.normalize("NFKD", _CONTINUED.sub("", FOOTNOTE.sub("", name)))
         plain = re.sub(r"[\u0300-\u036f]|(?<=[a-z])[\W_]+(?=[a-z]{3})", "", plain)
         if words := tuple(word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", plain)):
             by_words.setdefault(words, []).append(listing)

@@ -24,7 +24,8 @@ _WHERE = re.compile(
     r"(bay|rack|panel|slot|cabinet|cubicle|room|floor|row|shelf|hut|building|feeder|line|site)\b[ -]?\w*"
 )
 _INTERFACE = re.compile(
-    r"(?<=\w)[\W_]+(?:(?:lan|eth|nic|port|interface|net|prp)[ _-]?(?:\d\d?|[ab])|wan|mgmt)\W*$"
+    r"(?<=\d)[\W_]+(?:(?:lan|eth(?:ernet)?|nic|port|interface|net|prp|channel)"
+    r"[ _-]?(?:\d\d?|[ab])|wan|mgmt)\W*$"
 )
 _NO_IDENTITY = re.compile(r".*\b(date|updated|modified|seen|checked|exported|time|timestamp|source)\b.*")
 _ROW_NUMBER = re.compile(r"|number|n|(s |sr |sl )?no|nr|row( number)?|item( no)?|index|line|seq")

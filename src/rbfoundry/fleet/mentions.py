@@ -18,19 +18,21 @@ _MOST_REMARKS = 100
 _NAME_WORDS = 3
 _FILLER = rf":?(?: (?:the|old|new|faulty|dead|broken|\w+ed|{UNIT}s?|\S*\d\S*(?:,| and| &)))* $"
 _REPLACES = (
-    r"replaces|replacing|replaced|replacement (?:for|of)|new for|supersedes|successor (?:to|of)|predecessor"
+    r"replaces|replacing|replaced|to replace|replacement(?: \w+)? (?:for|of)|new for|took over from"
+    r"|supersedes|successor (?:to|of)|predecessor"
     rf"|swapped (?:in )?for|(?:renamed|renumbered) from|same {UNIT} as|formerly|aka|alias"
     rf"|(?:old|former|previous) (?:name|id|tag|{UNIT})"
 )
-_MAY_REPLACE = r"in place of|instead of|took over from|previously|ex|^was"  # or stands in for it
+_MAY_REPLACE = r"in place of|instead of|previously|ex|^was"  # or stands in for it
 _BEFORE_THE_OLD = re.compile(rf"\b(?:({_REPLACES})|{_MAY_REPLACE}){_FILLER}")
+_BEFORE_THE_GONE = re.compile(rf"\b(?:decommissioned|retired|removed|scrapped|withdrawn){_FILLER}")
 _CLAUSE_ENDS = re.compile(r"$|\W\W|[.,;)]| (?:in|since|from|as of) ")
 _ADDS = r"add(?:s|ed)?|includes?|plus|also has|and also|missing"
 _BEFORE_A_MEMBER = re.compile(rf"\b(?:{_ADDS}){_FILLER}")
 _CUE = re.compile(rf"\b(?:{_REPLACES}|{_MAY_REPLACE}|{_ADDS}|replacement|successor)\b")
 _AFTER_A_MEMBER = re.compile(
     r"(?: \w+){0,2}? (?:added|join(?:s|ed)?|belongs|member|part of|moved|transferred|installed|commissioned"
-    r"|missing|not (?:yet )?(?:listed|shown|in the (?:table|list)))\b"
+    r"|also in|missing|not (?:yet )?(?:listed|shown|in the (?:table|list)))\b"
 )
 
 
@@ -54,6 +56,10 @@ class _Mention(NamedTuple):
         return bool(cue and (cue[1] or _CLAUSE_ENDS.match(self.after))) and not self.is_of_a_part
 
     @property
+    def is_gone(self) -> bool:
+        return self.is_replaced or (bool(_BEFORE_THE_GONE.search(self.before)) and not self.is_of_a_part)
+
+    @property
     def is_added(self) -> bool:
         return bool(_BEFORE_A_MEMBER.search(self.before)) and not self.is_of_a_part
 
@@ -69,8 +75,8 @@ def _mentions(text: str) -> tuple[_Mention, ...]:
 
 
 def _plain(name: str) -> str:
-    """Both "RTU-3" and "RTU 3" are "rtu3"."""
-    return re.sub(r"(?<!\d)[\W_]|[\W_](?!\d)", "", name)
+    """Both "RTU-3" and "RTU 03" are "rtu3"."""
+    return re.sub(r"(?<!\d)(?:[\W_]|0+(?=\d))|[\W_](?!\d)", "", name)
 
 
 def _is_a_tag(name: str) -> bool:
@@ -140,7 +146,7 @@ class Mentions:
                     and self._tags[one.name]
                     and (self._tags[one.name] == 1 or group in named)
                 )
-                if is_its and (one.is_replaced or self._has_left(group, one.after.strip(" :,-"))):
+                if is_its and (one.is_gone or self._has_left(group, one.after.strip(" :,-"))):
                     yield rows[one.name], f'is named by "{text[:40]}" in {place}'
 
     def _has_left(self, group: str, said: str) -> bool:

@@ -78,6 +78,7 @@ _NAMES = {
         rf"{_KIND}|(kind|type) of {_FAULT}s?( (to )?({_TOLERATE}))?",
         r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
         "kind",
+        "(fail|flt) (kind|type|model|mode)",
     ),
     "count": (
         rf"f|(?!threat$){_HOW_MANY}{_FAULT}s?{_SUFFIX}( f)?|(fault )?tolerance|(must |to )?tolerate[sd]?"
@@ -115,7 +116,7 @@ _NAMES = {
         rf"(?!({_ANOTHER_HOST}) )(\w+ )?{_IP}|endpoint|host port",
         r"(network )?addr(ess)?|host( ?name)?",
     ),
-    "port": (r"(tcp |listen(ing)? |broadcast |rbfoundry )?port( number)?",),
+    "port": (r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry) )?port( (number|no|nr))?",),
 }
 ROLES = tuple(_NAMES)
 _PATTERNS = {role: [re.compile(pattern) for pattern in patterns] for role, patterns in _NAMES.items()}
@@ -168,7 +169,10 @@ _SUGGESTIVE = {
     "liars": ("cyber", rf"{LIAR_WORDS}|attacks?|bad|breach\w*|intrusions?|hostile"),
     "crashes": ("power loss", CRASH_WORDS),
     "size": (f"{UNIT}s|size|headcount", ""),
-    "count": ("n k|resilience|redundancy", rf"{_FAULT}s?|fail|lost|loss(es)?|unavailable|contingenc\w+"),
+    "count": (
+        "n k|resilience|redundancy|override",
+        rf"{_FAULT}s?|fail|lost|loss(es)?|unavailable|contingenc\w+",
+    ),
 }
 _VERSION = (
     r"\d+|new|revised|proposed|planned|future|target|updated|final|override|extra|additional|latency|deadline"
@@ -289,7 +293,9 @@ def is_telling(title: str) -> bool:
 
 def counts_others(title: str) -> bool:
     """Such as "Backup controllers" or "Remote RTUs", which may be members beside those that are counted."""
-    return bool(re.search(rf"\b({_OTHER_MEMBERS})( end| site)? {UNIT}s$", plain_name(title)))
+    others, place = rf"\b({_OTHER_MEMBERS})\b", r"( (end|site|substation)s?)?"
+    words = rf"{others}{place} {UNIT}s$|^{UNIT}s (at |in |on )?(the )?{others}{place}( {others})?$"
+    return bool(re.search(words, plain_name(title)) or re.fullmatch(words, all_words(title)))
 
 
 def concern(title: str) -> str | None:
@@ -306,6 +312,8 @@ def concern(title: str) -> str | None:
         return None
     if counts_others(title):
         return "size"
+    if is_limit(title) and not is_measure and re.search(rf"\b{_FORGERIES}", text):
+        return "liars"
     for role, words in (("liars", LIAR_WORDS), ("crashes", CRASH_WORDS)):
         if own_count(title) and not is_measure and re.search(rf"\b({words})\b", text):
             return role

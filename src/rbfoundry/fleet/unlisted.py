@@ -2,10 +2,11 @@
 
 import re
 from collections import Counter
+from collections.abc import Container, Iterator
 from itertools import groupby
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.cells import UNIT
+from rbfoundry.fleet.cells import TICKS, UNIT
 from rbfoundry.fleet.columns import Layout, letter
 from rbfoundry.fleet.entries import Entry, Listing, shape
 from rbfoundry.fleet.sheets import fold
@@ -21,6 +22,10 @@ _PARTNER = re.compile(
 _MEMBERSHIP = re.compile(
     rf"(?=.*\b(groups?|grp|member of|also|shared)\b)"
     rf"(({_SECOND}|also|shared|groups?|grp|member|serves|belongs|in|of|to|with|id|name)( |$))+"
+)
+_SEVERAL = re.compile(
+    r"(?:dual|pair|twin|redundant|duplex)[\w ]{0,9}\W+([2-9]) ?x? (?:controller|unit|rtu|ied|node)s\W*",
+    re.I,
 )
 _ROWS = r"(?:rows?|records?|results?|entries|items)"
 _PAGE = re.compile(
@@ -57,7 +62,7 @@ def require_whole(layout: Layout) -> None:
 
 
 def doubt_unlisted(listings: list[Listing]) -> None:
-    """For a second column of controllers, or of groups, that is not read."""
+    """For columns that are not read, and give a group more controllers."""
     by_name = {fold(listing.name): listing for listing in listings}
     own = {id(one): {fold(entry["controller"]) for entry in one.entries} for one in listings}
     listed = set().union(*own.values())
@@ -65,20 +70,39 @@ def doubt_unlisted(listings: list[Listing]) -> None:
     for listing in listings:
         for layout, rows in groupby(listing.members, lambda entry: entry.layout):
             entries = list(rows)
-            for column in _titled(layout, _PARTNER, "controller") if id(listing) in counted else ():
-                names = Counter(fold(entry.row.cell(column)) for entry in entries)
-                for entry in entries:
-                    name = fold(entry.row.cell(column))
-                    is_alike = "9" in shape(name) and shape(name) == shape(fold(entry["controller"]))
-                    if is_alike and name not in listed and names[name] == 1:  # A model's name repeats.
-                        listing.doubts.append(_doubt(entry, column, "controller"))
-            for column in _titled(layout, _MEMBERSHIP, "group"):
-                # What all of a group's rows share, such as its neighbour, is no one controller's.
-                for entry in entries if len({one.row.cell(column) for one in entries}) > 1 else ():
-                    for name in re.split(r" ?[,;/&] ?", fold(entry.row.cell(column))):
-                        other = by_name.get(name, listing)
-                        if id(other) in counted and fold(entry["controller"]) not in own[id(other)]:
-                            other.doubts.append(_doubt(entry, column, "group"))
+            if id(listing) in counted:
+                listing.doubts += [_doubt(*cell, "controller") for cell in _partners(layout, entries, listed)]
+            for entry, column, name in _memberships(layout, entries, by_name):
+                other = by_name.get(name, listing)
+                if id(other) in counted and fold(entry["controller"]) not in own[id(other)]:
+                    other.doubts.append(_doubt(entry, column, "group"))
+
+
+def _partners(layout: Layout, entries: list[Entry], listed: set[str]) -> Iterator[tuple[Entry, int]]:
+    """The cells that name a second controller, or say that their row is several."""
+    for column in _titled(layout, _PARTNER, "controller"):
+        names = Counter(fold(entry.row.cell(column)) for entry in entries)
+        for entry in entries:
+            name = fold(entry.row.cell(column))
+            is_alike = "9" in shape(name) and shape(name) == shape(fold(entry["controller"]))
+            if is_alike and name not in listed and names[name] == 1:  # A model's name repeats.
+                yield entry, column
+    for column in () if "controller" in layout.overrides else layout.unread:
+        yield from ((entry, column) for entry in entries if _SEVERAL.fullmatch(entry.row.cell(column)))
+
+
+def _memberships(
+    layout: Layout, entries: list[Entry], groups: Container[str]
+) -> Iterator[tuple[Entry, int, str]]:
+    """The cells that put their controller in a group: by its name, or by a tick under that."""
+    for column in _titled(layout, _MEMBERSHIP, "group"):
+        # What all of a group's rows share, such as its neighbour, is no one controller's.
+        for entry in entries if len({one.row.cell(column) for one in entries}) > 1 else ():
+            for name in re.split(r" ?[,;/&] ?", fold(entry.row.cell(column))):
+                yield entry, column, name
+    for column in () if "group" in layout.overrides else layout.unread:
+        if (name := fold(layout.header.cell(column))) in groups:
+            yield from ((entry, column, name) for entry in entries if fold(entry.row.cell(column)) in TICKS)
 
 
 def _titled(layout: Layout, words: re.Pattern[str], role: str) -> list[int]:

@@ -200,7 +200,10 @@ def _rollout(client: Client, folder: Path, key: Ed25519PrivateKey) -> Rollout:
 def _print_changes(changes: list[Change], said: set[str | None]) -> None:
     for group, state, folder, why in changes:
         if state == "unlisted":
-            paragraph(f"{group} is no longer in the inventory. Its folders are left as they were.", "- ")
+            doubt = f", and {why}" if why else ""
+            paragraph(
+                f"{group} is no longer in the inventory{doubt}. Its folders are left as they were.", "- "
+            )
         elif why and why not in said:
             paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
     if states := Counter(change.state for change in changes):

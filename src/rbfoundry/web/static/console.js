@@ -82,6 +82,7 @@ async function signIn(pasted) {
   find("#sign-out").textContent = `Sign out ${name}`;
   find("nav").hidden = false;
   find("#sign-in").hidden = true;
+  find("#sign-in").reset(); // It may hold a token that another engineer pasted.
   say(find("#sign-in [data-error]"), null);
   tellUnsure();
   showPage();
