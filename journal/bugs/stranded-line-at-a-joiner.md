@@ -12,10 +12,10 @@ Rank 1, after a rare sequence. Found by trying the neighbours of [stranded-lines
 **Cause.** Both rules took it that all members have the same of a closed epoch. The origin sent nothing again that some correct peer had.
 A member closed the epoch only when it had exactly what a correct one had closed.
 
-**Fix.** The origin also sends again what a correct peer lacks that has closed the epoch (`Stranded._refused`). A member closes the epoch once it has at least
+**Fix.** The origin also sends again what a correct peer lacks that has closed the epoch (`Epochs.refused`). A member closes the epoch once it has at least
 what a correct one has closed.
 
-**What is left.** If the origin dies for good between the fetch and the repeat, only the new member has the line, and it shows the others as `behind`. They cannot take
+**What is left.** By reading, members that have only paused the epoch never close it once a returning member has more than they can take. If the origin dies for good between the fetch and the repeat, only the new member has the line, and it shows the others as `behind`. They cannot take
 its word: it is what a removed member says to a sleeper in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
 
 **Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the three after it, in [test_stranded.py](../../tests/controller/test_stranded.py).

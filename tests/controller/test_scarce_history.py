@@ -128,3 +128,12 @@ def test_a_liar_can_call_lost_only_its_own_lines_without_signers(signs, origin, 
         liar.vote("abc", stream("d", epoch=3), slot, A, replace(read_value(value(slot, b"x")), after=after))
     world.run(5)
     assert [(misses(node), len(payloads(node))) for node in world.nodes] == [(expected, 2)] * 3
+
+
+def test_what_it_has_sent_again_holds_up_no_later_removal():
+    world = oversleep(False, [10])
+    come_back(world["a"])
+    world.run(30)
+    world["f"].stop()
+    change(world, BRACHA, ONE, "abcdef", seconds=30)
+    assert is_sealed(world, "abcde")

@@ -9,7 +9,18 @@ from rbfoundry.controller.machine.store import NOTE, STREAM
 from rbfoundry.controller.machine.streams import StreamRow
 from rbfoundry.controller.machine.wire import Hello, Report, encode
 from testbed.controller.world import World
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, turn
+from tests.controller.epochs_rig import (
+    BRACHA,
+    ONE,
+    RING,
+    TWO,
+    begin,
+    change,
+    come_back,
+    is_sealed,
+    turn,
+    warnings,
+)
 from tests.controller.test_catching_up import numbers, send, tamper
 from tests.controller.test_scenarios import SEVEN, payloads, stream, value
 
@@ -250,3 +261,53 @@ def test_those_that_hold_stranded_lines_still_close_their_epoch_to_forgeries(sle
     world[sleeper].start()
     world.run(30)
     assert payloads(world[sleeper]) == [b"0"]
+
+
+@GROUPS
+def test_it_shows_no_peer_as_up_while_it_is_still_sending_its_lines_again(upgraded):
+    world, node = put_back(upgraded, 30, window=2)
+    world.delay = lambda *_: 0.05
+    node.move()
+    assert world.until(lambda: payloads(world["b"]), step=0.01)
+    while len(payloads(world["b"])) < 28:
+        assert node.machine.health().members["b"] == "behind"
+        world.run(0.05)
+    world.run(30)
+    assert_all_have(world, 30)
+
+
+def strand_among_four():
+    """The pair has grown to three before a is put back. d joins once its line has come again."""
+    world = World(0, RING, "crash:1", "ab", signs=False).start()
+    world.run(1)
+    node, copy, world.signs = world["a"], world["a"].copy_disk(), True
+    change(world, RING, "crash:1", "ab")
+    change(world, RING, "crash:1", "abc")
+    node.crash()
+    node.put_disk_back(copy)
+    node.epoch = 1
+    node.start()
+    node.broadcast(b"0")
+    world.run(5)
+    node.move()
+    world.run(30)
+    change(world, RING, "crash:1", "abcd", seconds=0)
+    world.partition(["db", "dc"])
+    world.run(2)
+    world.partition([])
+    world.run(60)
+    return world
+
+
+def test_a_member_that_has_fetched_a_stranded_line_does_not_warn_of_it_once_it_has_come_again():
+    world = strand_among_four()
+    assert any(each.delivered < each.taken for each in world["d"].machine.streams)
+    assert (numbers(world["d"]), warnings(world, "abcd")) == ([0], [])
+
+
+@pytest.mark.parametrize("down", "bd")
+def test_a_stranded_line_holds_up_no_change_to_liars(down):
+    world = strand_among_four()
+    world[down].stop()
+    change(world, BRACHA, ONE, "abcd", seconds=30)
+    assert is_sealed(world, "ac")

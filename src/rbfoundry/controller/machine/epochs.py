@@ -182,6 +182,16 @@ class Epochs:
         before = max(status.level_before, status.paused_before) if status else 0
         return number < before and not self.is_signed(number)
 
+    def refused(self, name: StreamName, count: int, if_paused: bool = True) -> int:
+        """How many of a stream's first slots a correct peer lacks that has closed their epoch."""
+
+        def lacks(peer: Peer) -> int:
+            lacking = count - peer.taken(name.id)
+            is_final = if_paused or (peer.status is not None and name.epoch < peer.status.level_before)
+            return lacking if lacking > 0 and is_final and self.is_closed_at(peer, name.epoch) else 0
+
+        return 0 if self.is_signed(name.epoch) else self.open[0].vouched(lacks)
+
     def is_signed(self, number: int) -> bool:
         return number in self.rosters and bool(self.rosters[number].signers)
 

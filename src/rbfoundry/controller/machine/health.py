@@ -56,6 +56,7 @@ class Watch:
         self.syncing_since: float | None = None
         self._checked_at = self._ticked_at = now
         self._earlier: dict[Stream, tuple[int, int]] = {}  # delivered and stable, at the last check
+        self._repeated: set[Stream] = set()  # whose lines had all come again by then, and a peer lacks some
         self._behind: set[str] = set()  # members that still lacked what was stable a check earlier
         self._links: dict[str, Outbox] = {}  # by peer: the connection on which it was last compared
         self._lacking: dict[Stream, int] = {}  # what the peers had and this member not, at the last check
@@ -161,25 +162,30 @@ class Watch:
         lacking = (
             each
             for each, (delivered, _) in earlier
-            if peer.taken(each.id) < self._origin.stranded.owed(each, delivered)
+            if peer.taken(each.id) < self._owed(each, delivered)
             and (peer.taken(each.id) < each.stable or self._is_unshared(each, delivered))
             and not self._was_stranded(each, peer)
         )
         return not all(map(self._streams.is_doubted, lacking))
 
+    def _owed(self, stream: Stream, delivered: int) -> int:
+        """The peers lack what this member is sending again, until the last of it has come."""
+        return self._origin.stranded.owed(stream, delivered) if stream in self._repeated else delivered
+
+    def _has_come_again(self, stream: Stream) -> bool:
+        """Its last line, and so all before it. One that is pruned has had its chance."""
+        if (slot := stream.delivered - 1) < stream.floor:
+            return True
+        return self._log.came_again(stream.flow, read_value(self._streams.value(stream, slot)))
+
     def _was_stranded(self, stream: Stream, peer: Peer) -> bool:
-        """Whether the peer cannot take its next slot, and the origin has sent that again in a later epoch.
+        """Whether the peer cannot take its next slot, and the rest has come again in a later epoch.
 
         Either too few have it to spread it, or the peer has closed its epoch. It then cannot skip it either.
         """
         slot, is_closed = peer.taken(stream.id), self._epochs.is_closed_at(peer, stream.name.epoch)
-        if stream.epoch is not None or stream.name.lane == CARRY:
-            return False
-        if slot < stream.floor:
-            return is_closed
-        is_alone = self._epochs.newest.vouched(lambda each: each.taken(stream.id)) <= slot
-        value = read_value(self._streams.value(stream, slot))
-        return (is_alone or is_closed) and self._log.came_again(stream.flow, value)
+        is_alone = slot >= max(stream.floor, self._epochs.newest.vouched(lambda each: each.taken(stream.id)))
+        return stream in self._repeated and (is_alone or is_closed)
 
     def _note_lacking(self) -> None:
         """A parcel that is not stable may be one that members ignore."""
@@ -212,7 +218,11 @@ class Watch:
         """Its peers see that this member has taken the value, and cannot know that its program lacks it."""
         if stream.name.lane == CARRY or not stream.stable <= slot == stream.delivered < stream.taken:
             return False
-        epoch = self._epochs.newest
+        epoch, highest = self._epochs.newest, self._log.highest.get(stream.flow)
+        if stream.epoch is None and highest:
+            value_id = read_value(self._streams.value(stream, slot)).id(stream.flow)
+            if value_id <= highest.id and not self._epochs.is_signed(stream.name.epoch):
+                return False  # it was stranded, and its origin has sent it again
         holders = sum(peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox)
         # What few have taken in an epoch that has ended may never be delivered by anyone.
         enough = 1 if stream.epoch in self._epochs.open else epoch.config.liars + 1
@@ -282,6 +292,9 @@ class Watch:
         )
         self._unshared = self._unshared + 1 if unshared else 0
         self._earlier = {stream: (stream.delivered, stream.stable) for stream in self._streams}
+        ended = (each for each in self._streams if each.epoch is None and each.name.lane != CARRY)
+        lacked = (each for each in ended if any(peer.taken(each.id) < each.delivered for peer in epoch.peers))
+        self._repeated = set(filter(self._has_come_again, lacked))
         self._note_lacking()
         self._note_carrying(now)
         wanted = ((stream, stream.taken) for stream in self._lacking)

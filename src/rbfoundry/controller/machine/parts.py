@@ -71,7 +71,7 @@ class Parts:
         self.recovery = Recovery(
             limits.timing, store, world, epochs, streams, self.voting, doubt, first_start
         )
-        self.sealing = Sealing(limits, epochs, streams, world)
+        self.sealing = Sealing(limits, epochs, streams, self.origin.stranded, world)
         self.unsigned = Unsigned(limits.timing, store, epochs, streams, now)
         self.handover = Handover(limits, store, epochs, streams, payloads, order, self.origin, now)
         self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)

@@ -13,6 +13,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Surroundings
+from rbfoundry.controller.machine.stranded import Stranded
 from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import Status
 
@@ -28,10 +29,12 @@ class _Wait:
 
 
 class Sealing:
-    def __init__(self, limits: Limits, epochs: Epochs, streams: Streams, world: Surroundings) -> None:
+    def __init__(
+        self, limits: Limits, epochs: Epochs, streams: Streams, stranded: Stranded, world: Surroundings
+    ) -> None:
         self.ready = 0  # the latest epoch that this member is ready for
         self.busy = False  # only time, or a transfer, is still needed
-        self._limits, self._epochs, self._streams = limits, epochs, streams
+        self._limits, self._epochs, self._streams, self._stranded = limits, epochs, streams, stranded
         self._waits: dict[Epoch, _Wait] = {}
         self._world, self._started_at = world, world.monotonic()
         self._sealed_at: dict[int, float] = {}  # by `open_from`
@@ -144,6 +147,8 @@ class Sealing:
         lacking, is_needed, is_late = 0, False, now >= wait.since + self._limits.overlap_seconds
         is_safe = self._epochs.keeps_holders(self._epochs.open[0].number, epoch.number)
         for stream, count in list(wait.owed.items()):
+            # Stranded slots never spread. A pause may be about to end, so it counts only late.
+            count = self._stranded.owed(stream, count - self._epochs.refused(stream.name, count, is_late))
             held = epoch.held(stream.id, stream.saved)
             if held >= count or self._streams.is_doubted(stream):
                 del wait.owed[stream]

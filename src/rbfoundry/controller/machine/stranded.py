@@ -121,7 +121,8 @@ class Stranded:
                 or stream.id in self._repeats
             ):
                 continue
-            if (refused := self._refused(stream)) and not self._streams.ends_in_a_skip(stream):
+            refused = self._epochs.refused(stream.name, _confirmed(stream))  # whoever else has them
+            if refused and not self._streams.ends_in_a_skip(stream):
                 self._shared[stream] = _confirmed(stream) - refused
                 streams.append(stream)
             elif (
@@ -136,16 +137,6 @@ class Stranded:
                 else:
                     write_note(self._store, "shared", {each.id: n for each, n in self._shared.items()})
         return streams
-
-    def _refused(self, stream: Stream) -> int:
-        """How many of its slots a correct peer lacks that has closed the epoch, whoever else has them."""
-        count, number = _confirmed(stream), stream.name.epoch
-
-        def lacks(peer: Peer) -> int:
-            lacking = count - peer.taken(stream.id)
-            return lacking if lacking > 0 and self._epochs.is_closed_at(peer, number) else 0
-
-        return 0 if self.is_signed(stream) else self._epochs.open[0].vouched(lacks)
 
     def _is_at_risk(self, stream: Stream) -> bool:
         """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
