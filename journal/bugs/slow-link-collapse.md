@@ -9,7 +9,8 @@ Rank 2. Found by the testing of the core, on real processes ([script](scripts/co
 **Cause.** Each stream has up to five transfers from a source, and they take turns on its link. Each was timed as if it were alone, so all ran out of time together.
 A transfer that could not go on at once from another source then dropped what it had.
 
-**Fix.** A source has stalled only if all its transfers together have. What has come is kept while a transfer waits. A liar that serves other transfers to withhold one is still
+**Fix.** A source has stalled only if all its transfers together have. What has come is kept while a transfer waits. Witnesses are not asked for again while a transfer runs: at 32 kbit/s,
+their answers each second had filled the links. A liar that serves other transfers to withhold one is still
 bound by the time for that whole transfer, as one that trickles is.
 
 **What was tried.** The first change alone left some cases undone after twelve times the time that the bytes take. Keeping 2 MiB for each peer broke the test of a liar's share of memory.
@@ -17,7 +18,6 @@ bound by the time for that whole transfer, as one that trickles is.
 **What it broke.** The testing of this fix found that kept bytes counted as a transfer under way, so a member that had skipped waited for ever for a dead origin's later stream,
 and delivered none of its confirmed lines (rank 1; `scripts/core5/half_a_payload_holds_a_flow.py`). Only transfers with a source count now.
 
-**Cost.** Up to 1 MiB more memory for each peer, while transfers from it have timed out. Links still carry more than is owed: 1.05 to 1.6 times in the script, and
-3.3 times at 32 kbit/s in simulated time, since a member whose sources are all slow also asks for witnesses again each second.
+**Cost.** Up to 1 MiB more memory for each peer, while transfers from it have timed out. Links still carry more than is owed: 1.3 to 1.7 times in simulated time.
 
 **Test.** [test_slow_links.py](../../tests/controller/test_slow_links.py)

@@ -241,7 +241,12 @@ PLANTS = [
         "self.ordered = False",
     ),
     Plant("canonical-key-without-the-model", CANONICAL, "fault {model.fault}", "fault {model.f}"),
-    Plant("canonical-prunes-a-tie", "language/labelling.py", "certificate > least[", "certificate >= least["),
+    Plant(
+        "canonical-prunes-a-tie",
+        "language/labelling.py",
+        "heapq.heappush(waiting, (child.certificate,",
+        "any(one[0] == child.certificate for one in waiting) or heapq.heappush(waiting, (child.certificate,",
+    ),
     Plant(
         "rivalry-never-happens",
         DECIDE,

@@ -274,7 +274,7 @@ class CatchUp:
 
     def _is_coming(self, stream: Stream, slot: int) -> bool:
         """Whether the slot's value is proven, and its payload is here or on its way."""
-        candidates = (each for each in stream.candidates(slot) if each.held or not each.unobtainable)
+        candidates = (each for each in stream.candidates(slot) if self._payloads.is_coming(stream, each))
         return any(self._is_proven(stream, stream.instances[slot], each) for each in candidates)
 
     def _ask(self, stream: Stream, lag: _Lag, everyone: bool) -> None:

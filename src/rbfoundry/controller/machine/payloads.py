@@ -106,6 +106,11 @@ class Payloads:
         """Bytes of the stream's transfers that are under way."""
         return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values() if fetch.source)
 
+    def is_coming(self, stream: Stream, candidate: Candidate) -> bool:
+        """Sources that were all too slow once are asked again, and more witnesses would only crowd them."""
+        fetch = self._wanted.get(stream, {}).get(candidate)
+        return candidate.held or not candidate.unobtainable or bool(fetch and fetch.source)
+
     def at_once(self, stream: Stream, source: Peer) -> int:
         """How many of the stream's payloads this member asks of that source in one round trip."""
         return max(min(self._room(stream, source), self._limits.slots), 1)
