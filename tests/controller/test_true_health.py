@@ -1,7 +1,9 @@
 """Health shows what a member lacks, also where nobody can tell that it is stable."""
 
 from rbfoundry.controller.machine.health import WITHHELD
-from tests.controller.epochs_rig import BRACHA, ONE, begin, change, warnings
+from testbed.controller.cunning import CunningRun
+from testbed.controller.scenario import simulate
+from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, warnings
 from tests.controller.test_scenarios import payloads
 
 
@@ -46,3 +48,22 @@ def test_nor_does_it_once_it_has_heard_again_that_the_line_is_stable():
     world.partition(("d", other) for other in "ac")
     assert not world.until(lambda: world["b"].machine.health().members["d"] == "up", seconds=7)
     assert not payloads(world["d"])
+
+
+def test_nobody_is_behind_for_what_one_peer_holds_after_a_removed_liars_value_that_waits_for_ever():
+    left_out = frozenset({*range(1, 7), 8, 10, 11, *range(13, 22)})
+    assert simulate(7800170, left_out, CunningRun)["epochs"]
+
+
+def test_a_member_is_behind_while_one_peer_alone_is_slow_to_serve_a_line_of_a_sealed_epoch():
+    world = begin(RING, "crash:3", "abcdefg")
+    world.partition((one, other) for one in "ab" for other in "cdefg")
+    world["b"].broadcast(bytes(500_000))
+    world.run(3)
+    world["b"].crash()
+    change(world, RING, "crash:3", "abcdefg", movers="cdefg")
+    world.uplinks = {"a": 8000}
+    world["a"].move()
+    world.partition([])
+    world.run(15)
+    assert (payloads(world["d"]), world["d"].machine.health().members["d"]) == ([], "behind")

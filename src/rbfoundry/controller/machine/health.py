@@ -200,7 +200,8 @@ class Watch:
         epoch = self._epochs.newest
         have = [peer.taken(stream.id) > slot for peer in epoch.peers if peer.outbox]
         is_with_all = all(have) and len(have) + 1 >= epoch.config.quorum
-        is_due = stream.epoch in self._epochs.open or is_with_all or not epoch.config.liars
+        is_next = not epoch.config.liars and slot == stream.delivered  # one holder can then supply it
+        is_due = stream.epoch in self._epochs.open or is_with_all or is_next
         has_room = slot < stream.base + epoch.config.limits.slots  # or else it waits for another stream
         return has_room and (slot < stream.overtaken or (is_due and sum(have) > epoch.config.liars))
 
