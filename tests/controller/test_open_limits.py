@@ -159,6 +159,23 @@ def test_nor_can_they_use_up_its_versions():
     assert first < second < LAST_TIME - 2**60
 
 
+def test_a_line_that_waits_across_a_removal_is_not_older_than_the_one_before():
+    world = group(BRACHA, ONE, names="abcd")
+    node = world["a"]
+    node.stop()
+    node.clock_offset = -300
+    node.start()
+    node.broadcast(b"k=old")
+    read_at = node.machine.origin.next_time()  # as for a line behind a full window
+    world.run(5)
+    change(world, RING, "crash:1", "ab")
+    node.machine.accept(b"k=new", False, read_at)
+    node.wake()
+    world.run(5)
+    old, new = (event.version for event in world["b"].events)
+    assert old < new
+
+
 def pulses(node):
     return [
         isinstance(event, Delivery)

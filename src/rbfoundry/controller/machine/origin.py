@@ -150,9 +150,7 @@ class Origin:
     def accept(self, payload: bytes, urgent: bool, time: int | None) -> bytes:
         lane, time = self._lanes[urgent], self.next_time() if time is None else time
         self._number += 1
-        raised = min(max(time, self._floor + 1), LAST_TIME)  # by what it has learnt since that time
-        value = Value.of(TAG.pack(time, self._life, self._number), raised, payload)
-        self._time = max(self._time, raised)
+        value = Value.of(TAG.pack(time, self._life, self._number), self._above_floor(time), payload)
         pending = _Pending(value, payload, self._world.monotonic(), False, not self.ready)
         self._save(lane, pending)
         return self._add(lane, pending)
@@ -400,9 +398,15 @@ class Origin:
         rank = max((1 + len(clocks)) // 2, epoch.config.liars + 1)
         return clocks[-1 - rank] if rank < len(clocks) else 0
 
+    def _above_floor(self, time: int) -> int:
+        """A floor that has raised one version stays, since a later line may have taken its time already."""
+        if time <= (floor := self._floor):
+            self._earlier_time, time = floor, min(floor + 1, LAST_TIME)
+        self._time = max(self._time, time)
+        return time
+
     def _raise(self, lane: _Lane, pending: _Pending) -> None:
-        time = min(max(pending.value.time, self._floor + 1), LAST_TIME)
-        pending.value, self._time = replace(pending.value, time=time), max(self._time, time)
+        pending.value = replace(pending.value, time=self._above_floor(pending.value.time))
         self._save(lane, pending)
 
     def _notices(self, lane: _Lane) -> list[tuple[bytes, int]]:
