@@ -1,10 +1,12 @@
 """In a group with liars, one peer alone has what a member lacks. It is waited for if it does its part."""
 
+import pytest
+
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.wire import Want
 from testbed.controller.world import World
 from testbed.known import source
-from tests.controller.test_catching_up import SMALL, has, misses, numbers, repeat, send, tamper
+from tests.controller.test_catching_up import LARGE, SMALL, group, has, misses, numbers, repeat, send, tamper
 
 
 def lagging(count, size):
@@ -88,3 +90,27 @@ def test_the_time_for_which_it_was_away_does_not_count_once_it_is_back():
     del world.delay
     assert world.until(has(world["c"], 49))
     assert numbers(world["c"]) == list(range(50))
+
+
+@pytest.mark.parametrize("count", [100, 600])
+def test_a_skip_ends_where_its_values_have_witnesses_again(count):
+    """a and b have skipped the first lines, so nobody can vouch for those. They have pruned the next."""
+    world = group("bracha", "byzantine:1", "abcd", SMALL, d=LARGE)
+    send(world, "d", range(count), 400)
+    for name in "ab":
+        world.partition([name + "d"])
+        world[name].crash()
+        world[name].put_disk_back()
+        world[name].start()
+        assert world.until(lambda name=name: misses(world[name]))
+        world.partition([])
+        assert world.settle()
+    send(world, "d", range(count, count + 100), 400)
+    skipped = max(sum(misses(world[name])) for name in "ab")
+    world["c"].crash()
+    world["c"].put_disk_back()
+    world["c"].events.clear()
+    world["c"].start()
+    assert world.until(has(world["c"], count + 99))
+    assert len(misses(world["c"])) == 1
+    assert numbers(world["c"])[0] <= skipped

@@ -358,6 +358,8 @@ class CatchUp:
     def on_vouch(self, peer: Peer, vouch: Vouch) -> None:
         self._count_digests(peer, vouch)
         lag = self._lag(peer, vouch.stream)
+        if lag and not vouch.items:
+            self._skipping.on_digests_resume(peer, self._streams.by_id[vouch.stream], vouch.start)
         if lag and lag.outlines and lag.outlines.add_digests(peer, vouch):
             self._use_summaries(lag.outlines)
 
@@ -413,6 +415,8 @@ class CatchUp:
             else:
                 if (summary := summaries.read(self._store, stream, start)) is not None:
                     yield summary
+                elif (resumes := self._streams.next_digest(stream, start)) is not None:
+                    yield Vouch(stream.id, resumes, [])
                 return
             start += len(page)
         if self._epochs.newest.config.liars and self._has_gap_before(stream, first):

@@ -43,6 +43,7 @@ class _Gap:
     since: float
     growth: int = 0  # by how many slots its end has outrun the member
     stops: Counter[Peer] = field(default_factory=Counter)
+    resumes: dict[Peer, int] = field(default_factory=dict)  # where the digests of one that has skipped begin
     waited: float = 0.0  # seconds for which the group has answered since the last value came
     charged_until: float = math.inf  # it is set once the member could ask, and would skip
 
@@ -61,6 +62,10 @@ class Skipping:
         """The stream's `overtaken` has risen past what the member has."""
         gap = self._gaps.setdefault(stream, _Gap(stream.overtaken, now))
         gap.growth, gap.end = max(gap.growth + stream.overtaken - gap.end, 0), stream.overtaken
+
+    def on_digests_resume(self, peer: Peer, stream: Stream, slot: int) -> None:
+        if stream in self._gaps:
+            self._gaps[stream].resumes[peer] = slot
 
     def forget(self, stream: Stream) -> None:
         self._gaps.pop(stream, None)
@@ -145,10 +150,27 @@ class Skipping:
             trusted = self._has_time(peer, stream) and not may_crawl
             if trusted and stream.taken < peer.floor(stream.id) < min(floor, peer.taken(stream.id)):
                 floor, stopper = peer.floor(stream.id), peer
-        if stopper is not None:
+        if (provable := self._provable_again(stream, floor)) is not None:
+            floor = provable
+        elif stopper is not None:
             gap.stops[stopper] += 1
         gap.growth = 0
         return floor
+
+    def _provable_again(self, stream: Stream, floor: int) -> int | None:
+        """Holders may have used up their time on values that nobody else can vouch for. They get it back."""
+        gap = self._gaps[stream]
+        holders = [peer for peer in self._holders(stream) if _account(peer)[1] and gap.stops[peer] < _STOPS]
+        slots = sorted(
+            slot for peer, slot in gap.resumes.items() if peer not in holders and stream.taken < slot < floor
+        )
+        needed = max(self._liars(stream) + 1 - len(holders), 1)
+        if not holders or len(slots) < needed:
+            return None
+        for peer in holders:
+            gap.stops[peer] += 1
+            self._earn(peer, self._timing.overdue)
+        return slots[needed - 1]
 
     def _holders(self, stream: Stream) -> list[Peer]:
         """The peers that may hold the next value, by their last word."""

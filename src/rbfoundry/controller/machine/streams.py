@@ -269,6 +269,11 @@ class Streams:
         kept = (self._store.get(slot_key(tables.DIGEST, stream.id, slot)) for slot in range(start, stop))
         return [digest or b"" for digest in takewhile(bool, kept)]
 
+    def next_digest(self, stream: Stream, start: int) -> int | None:
+        """The first slot from `start` on whose digest is kept."""
+        rows = self._store.scan(stream_key(tables.DIGEST, stream.id), start.to_bytes(8), 1)
+        return int.from_bytes(rows[0][0]) if rows else None
+
     def last(self, stream: Stream) -> Last | None:
         if stream.floor < stream.saved:
             return Last(stream.id, stream.saved - 1, self.value(stream, stream.saved - 1))

@@ -236,7 +236,10 @@ class Past(Struct, array_like=True, tag=13):
 
 
 class Vouch(Struct, array_like=True, tag=14):
-    """Like Witness, from a sender that has pruned the values and has only their digests."""
+    """Like Witness, from a sender that has pruned the values and has only their digests.
+
+    With none, it has skipped the slot that was asked for, and its digests begin again at `start`.
+    """
 
     stream: StreamId
     start: Count
