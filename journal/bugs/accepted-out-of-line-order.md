@@ -12,9 +12,12 @@ goes on behind the alarm, which was right in release 0.4.0.
 **Fix.** Answers come in the order of the lines, and `confirmed` after its `accepted`. The urgent line is still sent at once. The lines that it has passed are then saved without
 waiting for room, also at a stop, so its answer waits only for this node's disk. Lines in memory and lines beyond the window share the bound of 32 MiB.
 
+At first a stop gave those answers two seconds, which lost most of 100,000 (`scripts/core5/stop_leaves_lines_unanswered.py`). It now goes on while the reader reads.
+The test of that showed that a stop also dropped answers along with the unwritten deliveries. It writes them again.
+
 **What was considered.** Saving the passed lines first would hold the alarm up for seconds. Holding its answer until they find room would leave it unanswered while the group is cut off.
 
 **Cost.** The answer to an urgent line comes later by the time that it takes to save those lines. They then count as unconfirmed in `health`, which
 raises its alarm if they take over ten seconds. Behind 220,000 lines on a busy host, an alarm arrived after 1.4 s (0.8 s before) and was answered after 10 s.
 
-**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` and the one after it, in [test_output.py](../../tests/controller/test_output.py).
+**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` and the two after it, in [test_output.py](../../tests/controller/test_output.py).

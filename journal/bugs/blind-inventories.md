@@ -37,7 +37,7 @@ A [third set](scripts/clients4/inventories.py) had all fifteen ordinary files ri
 
 A [fourth set](scripts/clients5/blind_inventories.py) had no ordinary file misread, two refused, and six tricky ones misread: "Brayford (cont'd)" split a group, and "raise f to 3",
 "Override", "Controllers at remote ends", "Dual (2 controllers)" and ticks under groups' names went unnoticed. Each gives a problem now, and `FAIL_KIND` is read. "n/a" for the number of liars
-is still a problem, since it may mean "not available". The test of these fixes found one regression, in which "even if there were 2 liars" was taken for a former model. It is fixed. So every blind set has found new ways to misread, and the next one probably would.
+is still a problem, since it may mean "not available". The test of these fixes found two regressions: "even if there were 2 liars" was taken for a former model, and ports of controllers with no number were counted again. Both are fixed. So every blind set has found new ways to misread, and the next one probably would.
 
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.

@@ -279,6 +279,21 @@ async def test_a_stop_answers_every_line_before_an_urgent_one_that_was_sent(tmp_
     assert alarm == ["accepted", "confirmed"]
 
 
+async def test_a_stop_writes_its_answers_for_as_long_as_the_reader_takes_some(tmp_path):
+    (tmp_path / "input").write_bytes(b"\n".join([*numbered(30_000, "line"), b"ALARM\n"]))
+    async with Pair(tmp_path) as pair:
+        pair.a.links.blocked.add("b")
+        with open(tmp_path / "input", "rb") as file:
+            node = pair.spawn("--first-start", "--urgent", "ALARM", stdin=file, stdout=subprocess.PIPE)
+        data = bytearray()
+        while piece := await asyncio.to_thread(os.read, node.stdout.fileno(), 1 << 16):
+            if b'"line":2049,' not in data and b'"line":2049,' in data + piece:
+                node.terminate()
+            data += piece
+            await asyncio.sleep(0.1)
+    assert answers(data) == list(range(1, 30_002))
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a node can keep only so much of one pipe")
 async def test_an_urgent_line_passes_any_amount_of_ordinary_ones(tmp_path):
     (tmp_path / "input").write_bytes((bytes(1 << 20) + b"\n") * 42 + b"ALARM\n")

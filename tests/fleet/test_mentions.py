@@ -191,6 +191,14 @@ def test_a_row_for_each_port(tmp_path, ends, groups):
     assert problems(tmp_path, "\n".join([HEADER, *rows])) == groups
 
 
+@pytest.mark.parametrize(
+    ("form", "groups"), [("{} RTU (LAN {})", ["North"]), ("{} eth{}", ["North"]), ("{} Port {}", [])]
+)
+def test_ports_of_controllers_that_have_no_number(tmp_path, form, groups):
+    rows = [f"North,{form.format(name, end)},crash:3,60" for name in ("Old", "East", "West") for end in "12"]
+    assert problems(tmp_path, "\n".join([HEADER, *rows])) == groups
+
+
 def test_two_tables_side_by_side(tmp_path):
     text = "\n".join([f"{HEADER},,{HEADER}", *map(",,".join, zip(ROWS[:7], ROWS[7:], strict=True))])
     with pytest.raises(InputError, match="side by side"):

@@ -41,7 +41,9 @@ class Daemon:
         self._output_error: OSError | None = None
         self._untaken: deque[tuple[int, int]] = deque()  # each event's end in the output, and its position
         self._handled = self._before_last_read = 0  # positions
-        self._replies: deque[tuple[int, int]] = deque()  # each unwritten one's end in the output, and size
+        self._replies: deque[tuple[int, int, object]] = (
+            deque()
+        )  # the unwritten: end in the output, size, event
         self._reply_bytes = 0
 
     def tell_operator(self, text: str) -> None:
@@ -77,7 +79,7 @@ class Daemon:
             await following
             self._keep_unwritten_events_new()
             intake.close()
-        await _flush(self._output)  # closing saves the last broadcasts, which are then reported as accepted
+        await _drain(self._output)  # closing saves the last broadcasts, which are then reported as accepted
         for task in done:
             task.result()
         if self._output_error is not None:
@@ -91,7 +93,7 @@ class Daemon:
     def _reply(self, event: object) -> None:
         start = self._output.given
         self._emit(event)
-        self._replies.append((self._output.given, self._output.given - start))
+        self._replies.append((self._output.given, self._output.given - start, event))
         self._reply_bytes += self._replies[-1][1]
         self._forget_written_replies()
 
@@ -125,6 +127,8 @@ class Daemon:
         """What never left this process is a `delivery` in the next life, and not `replayed`."""
         if self._untaken:
             begun = self._output.drop_the_rest()
+            for event in [event for end, _, event in self._replies if end > begun]:
+                self._emit(event)  # no later life would give these answers
             reached = [position for end, position in self._untaken if end <= begun]
             self._controller.machine.bookmark.take_back_offers(max(reached, default=self._handled))
 
@@ -184,3 +188,11 @@ async def _flush(output: Output) -> None:
         async with asyncio.timeout(_DRAIN_SECONDS):
             await asyncio.sleep(0)
             await output.wait_until_written(output.given)
+
+
+async def _drain(output: Output) -> None:
+    """As long as the reader goes on reading. An urgent line may have passed many, whose answers are owed."""
+    before = None
+    while before != output.written:
+        before = output.written
+        await _flush(output)

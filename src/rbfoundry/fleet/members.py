@@ -24,7 +24,8 @@ _WHERE = re.compile(
     r"(bay|rack|panel|slot|cabinet|cubicle|room|floor|row|shelf|hut|building|feeder|line|site)\b[ -]?\w*"
 )
 _INTERFACE = re.compile(
-    r"(?<=\d)[\W_]+(?:(?:lan|eth(?:ernet)?|nic|port|interface|net|prp|channel)"
+    r"(?:(?<=\d)[\W_]+|(?<=\w) ?[(\[]|(?<=\w)[\W_]+(?=lan|eth|interface|prp|wan|mgmt))"
+    r"(?:(?:lan|eth(?:ernet)?|nic|port|interface|net|prp|channel)"
     r"[ _-]?(?:\d\d?|[ab])|wan|mgmt)\W*$"
 )
 _NO_IDENTITY = re.compile(r".*\b(date|updated|modified|seen|checked|exported|time|timestamp|source)\b.*")
