@@ -40,7 +40,12 @@ def with_remark(remark, title="Notes", old=""):
         ("North", "X", []),
         *(
             ("Notes", words, ["North"])
-            for words in ("RTU-003 replacement", "Replaces faulty unit RTU003", "Installed to replace RTU-3")
+            for words in (
+                "RTU-003 replacement",
+                "Replaces faulty unit RTU003",
+                "Installed to replace RTU-3",
+                "Swapped with RTU-3",
+            )
         ),
         *(
             ("Notes", words, [])
@@ -114,6 +119,9 @@ def test_a_fault_model_in_a_groups_own_remark_or_footnote(tmp_path, words):
         "Downgraded from BFT",
         "Non-byzantine site",
         "Byzantine: N/A",
+        "Crash only (was Byzantine)",
+        "Changed from Byzantine to crash",
+        "Panel F is 5 m from the door",
         "Crash only (Byzantine is out of scope)",
         "Was 2 liars until 2023",
         "BFT was ruled out",
@@ -178,11 +186,21 @@ def test_a_legend_with_a_sample_of_the_colour(tmp_path, place, label, groups):
     assert problems(tmp_path, workbook(tmp_path, rows, decorate)) == groups
 
 
+@pytest.mark.parametrize(
+    "words", ["Was Byzantine f=3 and now f=4", "Liars: 4", "Previously 3 Byzantine now four"]
+)
+def test_a_remark_that_raises_the_number_of_liars(tmp_path, words):
+    assert problems(tmp_path, TABLE.format("").replace("200,", f"200,{words}")) == ["South"]
+
+
 def test_two_dates_in_one_export(tmp_path):
     rows = [f"{row},{day}" for day in ("2025-01-31", "2025-02-28") for row in ROWS]
     text = "\n".join([f"{HEADER},Snapshot date", *rows])
     assert sizes(read(tmp_path, text)) == {"North": 7, "South": 7}
     assert problems(tmp_path, text.replace("RTU-003", "RTU-903", 1)) == ["North"]
+    for number in "123":
+        text = text.replace(f"RTU-00{number}", f"RTU-90{number}", 1)
+    assert problems(tmp_path, text) == ["North"]
 
 
 @pytest.mark.parametrize(("ends", "groups"), [((" (LAN A)", " (LAN B)"), ["North"]), (("-A", "-B"), [])])

@@ -240,6 +240,25 @@ def test_a_token_that_was_pasted_in_vain_is_not_left_for_the_next_engineer(conso
     assert console.get_by_label("Token").input_value() == ""
 
 
+@pytest.mark.parametrize("late", ["requests/*", "me"])
+def test_a_late_reply_to_the_last_engineer_tells_the_next_nothing(console, service, address, late):
+    held = []
+    console.route(f"**/api/v1/{late}", lambda route: held.append(route), times=1)
+    with console.expect_request(f"**/api/v1/{late}"):
+        if late == "me":
+            console.goto(f"http://{address}/#token={TOKEN}")
+        else:
+            ask(console)
+    service.authenticate = lambda token: api.Engineer("engineer" if token == TOKEN else "ada")
+    console.goto(f"http://{address}/#token=adas-token")
+    expect(console.get_by_role("button", name="Sign out ada")).to_be_visible()
+    with console.expect_event("requestfinished", lambda request: request == held[0].request):
+        held[0].fulfill(status=403 if late == "me" else 200, json={"error": "no"})
+    console.evaluate("fetch('/').then((reply) => reply.text())")  # by then it has handled the late one
+    assert console.locator("#news").is_hidden()
+    assert console.locator("#sign-in").is_hidden()
+
+
 def test_what_is_no_key_is_quoted_as_it_was_typed(console):
     console.get_by_label("Find a key").fill("my key/1")
     console.keyboard.press("Enter")

@@ -35,14 +35,19 @@ _FAILURE = re.compile(
 )
 _MODEL_WORD = re.compile(r"(?<!non-)\b(?:byzantine|bft|liars?)\b")
 _FORMER_MODEL = re.compile(
-    rf"(?:^\W*(?:was|formerly|previously)|graded from) (?:\d )?{_MODEL_WORD.pattern}(?!.*\b(?:{_ORDER})\b)"
+    r"(?:(?:^\W*|\()(?:was|formerly|previously)|(?:graded|changed) from) "
+    rf"(?:\d )?{_MODEL_WORD.pattern}(?!.*\b(?:{_ORDER})\b)"
 )
 _DISMISSED = re.compile(
     rf"^see {_MODEL_WORD.pattern} \w|{_MODEL_WORD.pattern}(?: (?!crash)\w+){{0,2}}:? "
     rf"(?:(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))(?:$|[;.,)])"
     r"|ruled out|rejected|declined|out of scope)"
 )
-_RAISED = re.compile(rf"\b(?:(liars?|byzantine)|{CRASH_WORDS})\W+(?:to|now) (\d)\b(?! ?[\w%])")
+_RAISED = re.compile(
+    rf"\b(?:(liars?|byzantine)(?:: |\W+(?:to|now) )|(?:{CRASH_WORDS})\W+(?:to|now) )"
+    r"(\d|two|three|four|five)\b(?! ?[\w%])"
+)
+_VALUE_OF_F = re.compile(r"\bf(?: ?[=:] ?|(?: \w+){0,3}? (?:to|is|now|be) )(\d)\b(?! ?m\b)")
 _UNIFORM = re.compile(
     r"^uniform$|(?<!non-)(?<!non )(?<!not )(?<!no )\buniform (delivery|agreement|broadcast)"
     r"|(?<!not) be uniform\b"
@@ -111,13 +116,13 @@ def demanded(cell: str) -> Demand | None:
 def _mentioned(text: str) -> Iterator[Kind]:
     """Such as "Treat as Byzantine (f=2)". These words have no other use in an inventory."""
     if raised := _RAISED.search(text):
-        yield Kind((("byzantine" if raised[1] else "crash", int(raised[2])),))
+        yield Kind((("byzantine" if raised[1] else "crash", cells.whole_number(raised[2])),))
     for clause in re.split(r"[;.!?:] |,? but | - ", _DISMISSED.sub("", text)):
         now = _FORMER_MODEL.sub("", _NEGATED.sub("", clause))
-        count = re.search(r"\bf(?: ?[=:] ?|(?: \w+){0,3}? (?:to|is|now|be) )(\d)\b", now)
+        count = max(map(int, _VALUE_OF_F.findall(now)), default=None)
         kind = "byzantine" if _MODEL_WORD.search(now) else "crash"
         if count or kind == "byzantine":
-            yield Kind(((kind, count and int(count[1])),))
+            yield Kind(((kind, count),))
 
 
 def _kinds(clause: str) -> Iterator[Kind]:

@@ -100,12 +100,14 @@ def count_listed(entries: list[Entry], stated: int | None, notes: list[str]) -> 
 def _require_one_list(rows_by_name: list[list[Entry]]) -> None:
     """An export may hold the group as it was on several dates, and a swapped controller under both names."""
     repeated = [rows for rows in rows_by_name if len(rows) > 1]
-    if not 2 * len(repeated) > len(rows_by_name) > len(repeated):
+    if not (len(repeated) > 1 and 4 * len(repeated) > len(rows_by_name) > len(repeated)):
         return
     lone = next(rows[0] for rows in rows_by_name if len(rows) == 1)
     for column in lone.layout.unread:
         values = [{entry.row.cell(column) for entry in rows} for rows in repeated]
-        if len(set.intersection(*values)) > 1:
+        if len(lists := set.intersection(*values)) > 1 and all(
+            rows[0].row.cell(column) in lists for rows in rows_by_name
+        ):
             raise Unsettled(
                 f'the group is listed once for each "{lone.layout.header.cell(column)[:40]}", and '
                 f'"{lone["controller"]}" in {lone.place} only once; keep one of the lists'

@@ -20,7 +20,7 @@ _FILLER = rf":?(?: (?:the|old|new|faulty|dead|broken|\w+ed|{UNIT}s?|\S*\d\S*(?:,
 _REPLACES = (
     r"replaces|replacing|replaced|to replace|replacement(?: \w+)? (?:for|of)|new for|took over from"
     r"|supersedes|successor (?:to|of)|predecessor"
-    rf"|swapped (?:in )?for|(?:renamed|renumbered) from|same {UNIT} as|formerly|aka|alias"
+    rf"|swapped (?:in )?(?:for|with)|(?:renamed|renumbered) from|same {UNIT} as|formerly|aka|alias"
     rf"|(?:old|former|previous) (?:name|id|tag|{UNIT})"
 )
 _MAY_REPLACE = r"in place of|instead of|previously|ex|^was"  # or stands in for it

@@ -116,7 +116,7 @@ _NAMES = {
         rf"(?!({_ANOTHER_HOST}) )(\w+ )?{_IP}|endpoint|host port",
         r"(network )?addr(ess)?|host( ?name)?",
     ),
-    "port": (r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry) )?port( (number|no|nr))?",),
+    "port": (r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry|controller) )?port( (number|no|nr))?",),
 }
 ROLES = tuple(_NAMES)
 _PATTERNS = {role: [re.compile(pattern) for pattern in patterns] for role, patterns in _NAMES.items()}

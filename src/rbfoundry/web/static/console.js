@@ -276,8 +276,10 @@ async function create(form, collection, body) {
   const path = earlier?.path ?? `${collection}/${id}`;
   forget(path);
   sessionStorage.unsure = JSON.stringify([...unsure(), { path, body }]);
+  const { engineer } = sessionStorage;
   try {
     await call("PUT", `/api/v1/${path}`, body);
+    if (engineer !== sessionStorage.engineer) return;
   } catch (error) {
     if (!(error instanceof Refused)) tellUnsure();
     else if (!earlier) forget(path);
@@ -369,6 +371,7 @@ function start() {
   const token = linked ? new URLSearchParams(`token=${linked[1]}`).get("token") : sessionStorage.token;
   if (!token) return signOut();
   signIn(token).catch((error) => {
+    if (isSignedIn) return; // by a later link
     find("#sign-in").hidden = false;
     say(find("#sign-in [data-error]"), error.message);
   });
