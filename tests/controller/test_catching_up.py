@@ -5,6 +5,7 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.machine import catchup, log
+from rbfoundry.controller.machine.health import HELD
 from rbfoundry.controller.machine.wire import (
     Ask,
     Chunk,

@@ -162,3 +162,21 @@ def test_a_start_without_a_position_long_ago_replays_nothing_after_a_change():
     come_back(node)
     world.run(10)
     assert kinds(node, b"1") == kinds(node, b"2") == [Delivery]
+
+
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (RING, "crash:1")], ids=["liars", "crashes"])
+def test_nor_in_the_life_that_began_without_one(text, fault):
+    world = World(0, text, fault, "abcd").start()
+    node = world["d"]
+    node.crash()
+    node.start(resume=False)
+    world.run(3)
+    send(world, "a", [0])
+    world.isolate("d")
+    send(world, "a", [1])
+    change(world, BRACHA, ONE, "abcd", movers="abc")
+    send(world, "a", [2])
+    node.move()
+    world.partition([])
+    world.run(20)
+    assert kinds(node, b"1") == kinds(node, b"2") == [Delivery]

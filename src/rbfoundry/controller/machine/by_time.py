@@ -33,6 +33,7 @@ class ByTime:
         skipped = (each for each in edges if not streams.digests(each, each.floor - 1, each.floor))
         self._since = {each.flow: world.monotonic() for each in skipped}
         self._held_back: dict[Stream, None] = {}
+        self.held: list[Stream] = []  # those that had to wait between the last two ticks
 
     def on_overtaken(self, stream: Stream) -> None:
         self._since.setdefault(stream.flow, self._world.monotonic())
@@ -42,9 +43,9 @@ class ByTime:
 
     def tick(self) -> list[Stream]:
         """The streams to try again."""
-        held_back, self._held_back = list(self._held_back), {}
-        self._hearing.sound(held_back, self._world.monotonic())
-        return held_back
+        self.held, self._held_back = list(self._held_back), {}
+        self._hearing.sound(self.held, self._world.monotonic())
+        return self.held
 
     def rivals(self, stream: Stream) -> list[Stream] | None:
         """The streams to pass to `older` for each of this one's values. None if all of them must wait."""

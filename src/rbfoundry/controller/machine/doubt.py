@@ -11,7 +11,7 @@ member is *blind*, and whatever its disk lacks is `replayed` until one of these 
   origin's word, so where it may lie, the stream must have greeted such a life too.
 
 A liar may send an old id again in another stream, as if it were new. So none counts while the member
-still lacks a part of the same flow that its peers had when they answered.
+still lacks a part of the same flow that its peers had when they answered, unless it has been level since.
 
 A member that joins a group is blind to the epochs before its own, so that old commands never look fresh.
 """
@@ -79,6 +79,7 @@ class Doubt:
         self._recovered = self.blinded = self._disk_is_old = False
         self.on_blind: Callable[[], None] = lambda: None
         self._lacking: dict[bytes, dict[Stream, int]] = {}  # by flow: what the peers had, and this disk not
+        self._among_liars = False  # a peer has answered in an epoch that allows them
         self.greeted: set[bytes] = set()  # the streams and flows that have greeted this very life
         self._accepted: dict[str, dict[bytes, int]] = {}  # as in Trust, for this very life
         self._trust = read_note(store, "trust", Trust, Trust([], self._epoch.number if first_start else None))
@@ -91,16 +92,17 @@ class Doubt:
     def kind(self, stream: Stream, slot: int, value: Value) -> Kind:
         """Called for each value in its turn."""
         kind = self._kind_by_itself(stream, slot, value)
-        if kind is not Kind.REPLAYED and stream.flow in self._lacking and self._lacks_beside(stream):
+        may_be_old = self._among_liars and kind is not Kind.REPLAYED and stream.flow in self._lacking
+        if may_be_old and self._lacks_beside(stream):
             unfilled = self._trust.unfilled
-            is_filled = not self.blinded and unfilled is not None and stream.flow not in unfilled
+            is_filled = unfilled is not None and stream.flow not in unfilled
             return Kind.UNSURE if is_filled or self._trust.from_epoch is not None else Kind.REPLAYED
         return kind
 
     def tick(self) -> None:
-        """Once a flow has all that the peers had, later lives know each id that a lost disk can have had."""
+        """Once a flow has all that the peers had, this disk knows each id that a lost one can have had."""
         trust, epoch = self._trust, self._epochs.newest
-        if trust.from_epoch is not None or trust.unfilled == [] or not epoch.config.liars:
+        if trust.from_epoch is not None or trust.unfilled == []:
             return
         unfilled = [
             flow
@@ -124,10 +126,11 @@ class Doubt:
                 write_note(self._store, "trust", self._trust)
 
     def note_lacking(self, streams: Streams) -> None:
-        if self._epochs.newest.config.liars:
-            for stream in streams:
-                if stream.witnessed > stream.delivered and not stream.own:
-                    self._lacking.setdefault(stream.flow, {})[stream] = stream.witnessed
+        """Also without liars, since a later epoch may allow them."""
+        self._among_liars |= self._epochs.newest.config.liars > 0
+        for stream in streams:
+            if stream.witnessed > stream.delivered and not stream.own:
+                self._lacking.setdefault(stream.flow, {})[stream] = stream.witnessed
 
     def _lacks_beside(self, stream: Stream) -> bool:
         """What is not stable in an epoch that has been dropped may never come."""

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from rbfoundry.controller.config import Timing
+from rbfoundry.controller.machine.by_time import ByTime
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.origin import Origin
@@ -16,6 +17,7 @@ OUTSIDE = "more members or links are down than the proof allows: members may del
 OVERDUE = "an accepted broadcast is overdue: n - f members have not confirmed it"
 UNSHARED = "this member has delivered a broadcast that n - f members still lack"
 WITHHELD = "this member holds a broadcast that it cannot deliver, as it hears from too few that have it"
+HELD = "this member holds a broadcast back, as it may still lack an earlier one of the same origin"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 STUCK = "lost disks have used up this member's streams: it can broadcast again in a new epoch"
@@ -49,9 +51,10 @@ class Watch:
         streams: Streams,
         log: Log,
         origin: Origin,
+        by_time: ByTime,
         now: float,
     ) -> None:
-        self.missed, self._log, self._sealing = False, log, sealing
+        self.missed, self._log, self._sealing, self._by_time = False, log, sealing, by_time
         self._timing, self._epochs, self._streams, self._origin = timing, epochs, streams, origin
         self.syncing_since: float | None = None
         self._checked_at = self._ticked_at = now
@@ -63,6 +66,7 @@ class Watch:
         self._stalled: dict[tuple[Stream, int], float] = {}  # the next slots of those, since when
         self._unshared = 0  # checks in a row
         self._withheld: dict[tuple[Stream, int], float] = {}  # the slots that wait to be stable, since when
+        self._held: dict[tuple[Stream, int], float] = {}  # those that wait for an older value, since when
         self._carrying: dict[Peer, float] = {}  # the connected peers that have not handed over, since when
         self._landed = 0, Counter[str]()  # the newest epoch's `landed` and `brought`, at the last check
         self._outside_since: float | None = None
@@ -260,6 +264,10 @@ class Watch:
                 now >= began + self._timing.overdue and self._is_withheld(stream, slot)
                 for (stream, slot), began in self._withheld.items()
             ),
+            HELD: any(
+                now >= began + self._timing.overdue and stream.delivered == slot
+                for (stream, slot), began in self._held.items()
+            ),
             STALLED: any(
                 now >= began + self._timing.overdue
                 and stream.taken == slot
@@ -302,6 +310,8 @@ class Watch:
         self._stalled = {turn: self._stalled.get(turn, now) for turn in wanted if self._is_offered(*turn)}
         turns = ((stream, stream.delivered) for stream in self._streams)
         self._withheld = {turn: self._withheld.get(turn, now) for turn in turns if self._is_withheld(*turn)}
+        held = ((stream, stream.delivered) for stream in self._by_time.held)
+        self._held = {turn: self._held.get(turn, now) for turn in held}
         warnings = set(self.warnings(now, self.faults_left(self.members(recovering)))) - {
             MISSED,
             CHANGING,
