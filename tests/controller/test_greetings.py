@@ -180,3 +180,16 @@ def test_nor_in_the_life_that_began_without_one(text, fault):
     world.partition([])
     world.run(20)
     assert kinds(node, b"1") == kinds(node, b"2") == [Delivery]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member passes on only its own peers' lives")
+def test_an_origin_greets_a_member_that_restarts_three_links_away():
+    world = World(0, EAGER, "crash:2", "abcd").start()
+    send(world, "a", [0])
+    world.partition(["ab", "ad", "bc"])
+    world["b"].crash()
+    world["b"].start(resume=False)
+    world.run(10)
+    send(world, "a", [1])
+    world.run(10)
+    assert kinds(world["b"], b"1") == [Delivery]

@@ -2,8 +2,10 @@
 
 import pytest
 
+from rbfoundry.controller.machine.wire import Witness
 from testbed.controller.world import World
 from tests.controller.epochs_rig import RING, change, turn
+from tests.controller.test_catching_up import tamper
 from tests.controller.test_scenarios import payloads, stream, value
 
 
@@ -53,3 +55,20 @@ def test_a_member_that_follows_another_new_one_in_closing_the_epoch_gets_all_of_
     world.partition([])
     world.run(30)
     assert payloads(world["f"]) == [b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only witnesses for what it still lacks")
+def test_a_member_that_goes_to_sleep_before_it_has_the_history_cannot_be_forged_to():
+    world = World(0, RING, "crash:3", "abcd", signs=False).start()
+    world["a"].broadcast(b"old")
+    world.signs = True
+    change(world, RING, "crash:3", "abcd")
+    tamper(world, lambda _, to, section: [section] * (to != "e" or not isinstance(section, Witness)))
+    change(world, RING, "crash:3", "abcde")
+    world["e"].stop()
+    del world.send
+    change(world, RING, "crash:3", "abde")
+    turn(world, "c", 3).claims[stream("a", 5)] = value(1, b"OPEN")
+    world["e"].start()
+    world.run(30)
+    assert b"OPEN" not in payloads(world["e"])

@@ -114,3 +114,12 @@ def test_a_skip_ends_where_its_values_have_witnesses_again(count):
     assert world.until(has(world["c"], count + 99))
     assert len(misses(world["c"])) == 1
     assert numbers(world["c"])[0] <= skipped
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a liar that trickles")
+def test_a_correct_one_is_waited_for_though_its_uplink_is_slow():
+    world = lagging(100, 20_000)
+    world.uplinks = {"d": 20_000}
+    world["c"].start()
+    world.run(300)
+    assert numbers(world["c"]) == list(range(100))

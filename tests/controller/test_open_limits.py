@@ -1,13 +1,14 @@
-"""What a liar, or a lost disk beside a wrong clock, can still do to ids and versions."""
+"""What a liar, or a lost disk beside a wrong clock, can still do to ids, versions and slots."""
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.events import Delivery, Missed
-from rbfoundry.controller.machine.wire import LAST_TIME, Hello, read_value
+from rbfoundry.controller.machine.wire import LAST_TIME, Hello, Status, Votes, Witness, read_value
 from testbed.controller.judge import settings_of
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, change, come_back
-from tests.controller.test_scenarios import SEVEN, A, group, stream, value
+from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, is_sealed, turn
+from tests.controller.test_catching_up import tamper
+from tests.controller.test_scenarios import SEVEN, A, group, payloads, stream, value
 
 
 def open_bug(reason):
@@ -261,3 +262,30 @@ def test_a_setting_from_an_old_disk_does_not_win_while_members_are_down(down):
     origin.start()
     world.run(30)
     assert list(settings_of(world["b"].events).values()) == [b"new"]
+
+
+@open_bug("a member that has just heard that the epoch is open cannot tell that it has overslept")
+def test_void_keys_split_nothing_in_the_first_seconds_after_a_seal():
+    world = begin(RING, "crash:3", "abcd")
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+
+    def is_news(section):
+        is_ready = isinstance(section, Status) and max(section.ready, section.oldest_open) > 1
+        return is_ready or isinstance(section, Votes | Witness)
+
+    tamper(world, lambda _, receiver, section: [] if receiver == "d" and is_news(section) else [section])
+    world["c"].broadcast(b"second")
+    world.run(1)
+    change(world, BRACHA, ONE, "abde", seconds=0)
+    world.until(lambda: is_sealed(world, "ab"), step=0.01)
+    liar = turn(world, "c", 1)
+    world.until(lambda: world.connected("c", "d"), step=0.01)
+    world.partition(["da", "db", "de"])
+    del world.send
+    liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
+    world.run(0.2)
+    world.partition([])
+    world.run(60)
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1

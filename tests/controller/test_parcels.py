@@ -119,6 +119,41 @@ def test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_firs
     assert accounted(world["f"]) == 101
 
 
+def test_nobody_delivers_it_if_all_have_skipped_the_first():
+    world, liar = skip_the_first(20_000)
+    world["f"].start()
+    for name in "abcde":
+        world.run(30)
+        world[name].crash()
+        world[name].put_disk_back()
+        world[name].start()
+    world.run(30)
+    change(world, BRACHA, TWO, SEVEN)
+    liar.vote("abcdef", lane(liar), 0, A, parcel(world, stream("g"), 0, value(2000, b"other")))
+    world.run(30)
+    assert all(node.machine.streams.by_id[lane(liar)].delivered for node in world.nodes)
+    assert not any(b"other" in payloads(node) for node in world.nodes)
+    assert accounted(world["f"]) == 100
+
+
+def test_it_is_accounted_for_though_the_others_have_pruned_the_digest_of_the_first():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=2000)
+    liar = turn(world, "d", 1, 2)
+    world.run(3)
+    flood(world, liar, "abc", 1400, 1)
+    world["c"].crash()
+    world["c"].put_disk_back()
+    world["c"].events.clear()
+    world["c"].start()
+    world.run(30)
+    assert not any(n.machine.streams.digests(n.machine.streams.by_id[stream("d")], 0, 1) for n in world.nodes)
+    change(world, BRACHA, ONE, "abcd")
+    liar.vote("abc", lane(liar), 0, A, parcel(world, stream("d"), 0, value(2000, b"other")))
+    world.run(30)
+    assert b"other" in payloads(world["a"])
+    assert missed(world["c"], ("d", None)) + len(payloads(world["c"])) == 1401
+
+
 def test_so_are_a_third_and_a_fourth_value_where_the_others_still_have_the_first():
     world, liar = skip_the_first(1 << 30)
     for name in "abcde":

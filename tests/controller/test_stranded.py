@@ -311,3 +311,32 @@ def test_a_stranded_line_holds_up_no_change_to_liars(down):
     world[down].stop()
     change(world, BRACHA, ONE, "abcd", seconds=30)
     assert is_sealed(world, "ac")
+
+
+NEVER_LEVEL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody can send the line again")
+
+
+@pytest.mark.parametrize("origin", ["b", pytest.param("g", marks=NEVER_LEVEL)])
+def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_closed_to_forgeries(origin):
+    """b and g are down at the upgrade. b returns, and g is removed."""
+    world = World(0, RING, "crash:3", "abcdg", signs=False).start()
+    world.run(3)
+    world.partition((one, other) for one in "bg" for other in "acd")
+    world[origin].broadcast(b"alone")
+    world.run(3)
+    for name in "bg":
+        world[name].crash()
+    world.partition([])
+    world.signs = True
+    change(world, RING, "crash:3", "abcd")
+    change(world, BRACHA, ONE, "abcd")
+    come_back(world["b"])
+    world.run(60)
+    world["d"].stop()
+    for names in "bcde", "bdef":
+        change(world, BRACHA, ONE, names)
+    for name in "ac":
+        turn(world, name, 3, flatters=True).claims[stream("a", 5)] = value(1, b"OPEN")
+    world["d"].start()
+    world.run(30)
+    assert payloads(world["d"]) == [b"alone"] * (origin == "b")

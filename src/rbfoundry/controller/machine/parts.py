@@ -77,7 +77,9 @@ class Parts:
         self._pace, self._loans = Pace(epochs, streams, now), Loans(streams)
         self._lone_word = LoneWord(limits.timing, store, commits, epochs, streams, now)
         self._rechecks = Rechecks(limits.timing, epochs, streams, now)
-        self._watch = Watch(limits.timing, epochs, self.sealing, streams, log, self.origin, order.by_time, now)
+        self._watch = Watch(
+            limits.timing, epochs, self.sealing, streams, log, self.origin, order.by_time, now
+        )
         self._reporter = Reporter(
             limits, peers, epochs, doubt, self.sealing, self.unsigned, lambda: self.recovering, now
         )

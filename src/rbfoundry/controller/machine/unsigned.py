@@ -16,7 +16,7 @@ from rbfoundry.controller.machine.sealing import claim
 from rbfoundry.controller.machine.signatures import is_arrival, sign_arrival
 from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.controller.machine.streams import Streams
-from rbfoundry.controller.machine.wire import PAGE, Arrival, epoch_prefix
+from rbfoundry.controller.machine.wire import PAGE, Arrival, StreamName, epoch_prefix
 
 
 class Unsigned:
@@ -84,13 +84,19 @@ class Unsigned:
         if seals.open_from < newest.number:
             return
         own, sealed = self._own_counts(), claim(lambda status: status.oldest_open)
-        theirs = self._peers_counts().items()
-        level = [peer for peer, counts in theirs if counts == own and sealed(peer) >= newest.number]
+        theirs = (each for each in self._peers_counts().items() if sealed(each[0]) >= newest.number)
+        level = [peer for peer, counts in theirs if self._is_level(peer, counts, own)]
         absent = self._veterans() - self._arrived.keys()
         if level == newest.peers:
             seals.level_before = newest.number
         elif all(peer in level or (peer.name in absent and peer.outbox is None) for peer in newest.peers):
             seals.paused_before = newest.number
+
+    def _is_level(self, peer: Peer, counts: Counter[bytes], own: Counter[bytes]) -> bool:
+        """Among liars nobody can fetch what only its origin has. A correct origin sends that again."""
+        if not self._epochs.newest.config.liars:
+            return counts == own
+        return own <= counts and all(StreamName.read(each).origin == peer.name for each in counts - own)
 
     def _own_counts(self) -> Counter[bytes]:
         return self._counts((stream.id, stream.taken) for stream in self._streams)
