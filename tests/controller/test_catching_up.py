@@ -340,9 +340,11 @@ def test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream(
         world["x"].stop()
         world["x"].start()
     world.run(20)
+    assert HELD in world["x"].machine.health().warnings
     del world.send
     world.run(5)
     assert numbers(world["x"]) == [*range(old.taken), *range(60, 100)]
+    assert HELD not in world["x"].machine.health().warnings
 
 
 GUESSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the one report may be a lie for ever")
