@@ -177,6 +177,31 @@ def test_a_line_that_waits_across_a_removal_is_not_older_than_the_one_before():
     assert old < new
 
 
+@pytest.mark.parametrize("names", ["abd", "abde"], ids=["removal", "replacement"])
+def test_a_removal_leaves_the_time_that_the_others_have_shown(names):
+    world = group(RING, "crash:1", names="abcd")
+    origin = world["a"]
+    world.partition((one, other) for one in "ad" for other in "bc")
+    origin.broadcast(b"k=old")
+    world.run(1)
+    for name in "ad":
+        world[name].crash()
+    world.partition([])
+    origin.put_disk_back()
+    origin.clock_offset = -3600
+    origin.start()
+    world.run(10)
+    world.add_epoch(RING, "crash:1", names)
+    for name in "abc":
+        world[name].move()
+    world.run(1)
+    origin.broadcast(b"k=new")
+    world.run(1)
+    come_back(world["d"])
+    world.run(60)
+    assert settings_of(world["d"].events) == {("a", b"k"): b"new"}
+
+
 def pulses(node):
     return [
         isinstance(event, Delivery)

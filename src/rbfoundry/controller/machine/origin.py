@@ -388,15 +388,23 @@ class Origin:
         (epoch, began), newest = self._began, self._epochs.newest
         if epoch is not None and epoch is not newest:
             all_stay = set(epoch.peers) <= set(newest.peers)
-            self._began = newest, began if all_stay else min(began, self._clock_at_start())
+            self._began = newest, began if all_stay else min(began, self._clock_of_those_that_stay())
         return max(self._earlier_time, min(self._began[1], LAST_TIME // 2))
 
     def _clock_at_start(self) -> int:
         """When this life began, by most clocks in reach, and more than the liars and one that is wrong."""
-        epoch = self._epochs.newest
-        clocks = sorted(peer.clock_at_start for peer in epoch.peers if peer.past is not None)
-        rank = max((1 + len(clocks)) // 2, epoch.config.liars + 1)
-        return clocks[-1 - rank] if rank < len(clocks) else 0
+        clocks = self._clocks()
+        rank = max((1 + len(clocks)) // 2, self._epochs.newest.config.liars + 1)
+        return clocks[rank] if rank < len(clocks) else 0
+
+    def _clock_of_those_that_stay(self) -> int:
+        """It only caps what most clocks have shown, so one correct member's is enough, or else the lowest."""
+        return min(self._clocks()[: self._epochs.newest.config.liars + 1], default=0)
+
+    def _clocks(self) -> list[int]:
+        """Of the peers that have answered, the highest first."""
+        peers = self._epochs.newest.peers
+        return sorted((peer.clock_at_start for peer in peers if peer.past is not None), reverse=True)
 
     def _above_floor(self, time: int) -> int:
         """A floor that has raised one version stays, since a later line may have taken its time already."""
