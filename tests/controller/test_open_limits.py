@@ -192,7 +192,7 @@ def test_a_removal_leaves_the_time_that_the_others_have_shown(names):
     origin.start()
     world.run(10)
     world.add_epoch(RING, "crash:1", names)
-    for name in "abc":
+    for name in "ab":
         world[name].move()
     world.run(1)
     origin.broadcast(b"k=new")
