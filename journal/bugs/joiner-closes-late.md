@@ -1,6 +1,6 @@
 # A new member that soon goes to sleep can be forged to in the unsigned epoch
 
-Status: fixed
+Status: fixed, unless it falls asleep before it has the whole unsigned history
 
 Rank 2. Found by the [simulator](../testing/controller-simulator.md), in changing seed 3900062.
 
@@ -20,4 +20,4 @@ new member closed it with less. Each now says so only once that is on its disk.
 **What is left.** A member that falls asleep before it has the whole unsigned history has only witnesses for the rest, as in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
 
 **Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` and the next, in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py), and
-`test_nor_does_it_once_the_stranded_lines_are_pruned` in [test_stranded.py](../../tests/controller/test_stranded.py).
+`test_nor_does_it_once_the_stranded_lines_are_pruned` in [test_stranded.py](../../tests/controller/test_stranded.py). The last test in the first file is what is left, and is expected to fail.

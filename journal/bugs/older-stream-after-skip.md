@@ -27,6 +27,8 @@ Take a member that hears f peers report an earlier stream and f deny it, while f
 
 Reports are the same in both. Waiting for ever would keep from this member what the others deliver in the second run, and dropping the late lines would lose them in the first.
 
+So can a skipped line that its origin sends again after a seal that comes later. On real processes one came as `replayed`, 0.15 s after the skip. Nothing at the skip says that it will come.
+
 **Tried.** Comparing times alone left lines out of order that an origin with a slow clock had raised to one time at its start.
 Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
 Not waiting for streams of later epochs broke the order again: they repeat lines that a skip in the earlier one has passed.

@@ -1,6 +1,6 @@
 # A member skips what one connected peer still holds
 
-Status: fixed
+Status: fixed, unless the holder is too slow to tell from a liar
 
 Rank 3. Found by the [simulator](../testing/controller-simulator.md), about once in 5,000 seeds (steady 1006113 and 253828).
 
@@ -20,4 +20,4 @@ gets what it has earned while the gap grew, six times until all gaps are closed 
 **Cost.** A liar that is the only holder, and serves steadily but less than the origin sends, keeps a member behind for 70 seconds where it was 10. A correct holder that is slower than the
 load for that long looks the same, and the member then skips: it could not catch up while the load lasts. So does one whose uplink is too busy to give this member 64 KiB a second.
 
-**Test.** [test_only_holder.py](../../tests/controller/test_only_holder.py). The last of them is the liar's side.
+**Test.** [test_only_holder.py](../../tests/controller/test_only_holder.py). `test_one_that_serves_less_...` is the liar's side. The last is the slow correct holder, and is expected to fail.

@@ -1,6 +1,6 @@
 # A sleeper that was ready for the seal keeps a void value to itself
 
-Status: fixed
+Status: fixed, unless void keys reach the member within three seconds of the seal
 
 Rank 1: a split. Found by the [simulator](../testing/controller-simulator.md)'s scheming liars.
 
@@ -11,7 +11,8 @@ ready, or it comes back in the middle of the next change.
 
 **Fix.** It has also overslept if a peer had sealed first, and no correct one has said in the last three seconds that the epoch was open.
 
-**What is left.** Void keys that reach a ready member within those three seconds go unnoticed. Carrying at every seal would close that, and would send the last tenth of a second of every
+**What is left.** Void keys that reach a ready member within those three seconds go unnoticed, and the set stays split. Carrying at every seal would close that, and would send the last tenth of a second of every
 origin's lines again from every member, in every change.
 
 **Test.** `test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_heard_of_it` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+What is left is `test_void_keys_split_nothing_in_the_first_seconds_after_a_seal` in [test_open_limits.py](../../tests/controller/test_open_limits.py), and is expected to fail.

@@ -12,7 +12,9 @@ answered with that alone, however many others landed.
 **Fix.** One mark is enough, and it yields a `missed` of one with no origin, where it used to yield the value. So nothing is counted, and a false mark puts no line out of order.
 A member that has the first value also carries each value after the second, with the first as proof.
 
-**Cost.** A liar that has not handed over can cause such a `missed` at a member that has skipped the slot. If nobody has even the first value's digest, that member's count
-of the liar's lines is still one short.
+**Cost.** A liar that has not handed over can cause such a `missed` at a member that has skipped the slot.
 
-**Tests.** `test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_first` and the next, in [test_parcels.py](../../tests/controller/test_parcels.py).
+No count is short if nobody has the first value's digest. A member that has folded it into a summary still marks the second value. If all have skipped the slot, none
+delivers the second, so none has missed it.
+
+**Tests.** `test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_first` and the three after it, in [test_parcels.py](../../tests/controller/test_parcels.py).

@@ -1,6 +1,6 @@
 # A stranded line that a new member fetches is lost to the rest, and keeps its epoch open to forgery
 
-Status: fixed, unless the origin dies before it has sent the line again, unless the origin dies before it has sent the line again
+Status: fixed, unless the origin is gone before it has sent the line again
 
 Rank 1, after a rare sequence. Found by trying the neighbours of [stranded-lines-blame-a-member](stranded-lines-blame-a-member.md). Shown in simulated time only.
 
@@ -15,8 +15,14 @@ A member closed the epoch only when it had exactly what a correct one had closed
 **Fix.** The origin also sends again what a correct peer lacks that has closed the epoch (`Epochs.refused`). A member closes the epoch once it has at least
 what a correct one has closed.
 
-**What is left.** By reading, members that have only paused the epoch never close it once a returning member has more than they can take. If the origin dies for good between the fetch and the repeat, only the new member has the line, and it shows the others as `behind`. They cannot take
+The same held of a member that was down at the upgrade and returned, after a change to liars, with a line that only it had. The others could not fetch that, so they were never
+level with it and never closed the epoch. Among liars, what an origin alone has of its own streams no longer counts in that comparison.
+
+**What is left.** If that line is of another origin, which is gone, the epoch still stays open, and removed members can forge there to a sleeper. Closing it would lose the line for
+good, which a later model without liars can still spread.
+
+If the origin dies for good between the fetch and the repeat, only the new member has the line, and it shows the others as `behind`. They cannot take
 its word: it is what a removed member says to a sleeper in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md).
 
 **Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the three after it, in [test_stranded.py](../../tests/controller/test_stranded.py).
-The first of those is what is left, and is expected to fail.
+The first of those is expected to fail. So is one case of the last test there, which is of the member that was down at the upgrade.
