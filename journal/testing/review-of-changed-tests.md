@@ -104,7 +104,7 @@ At 3464c89, `machine/lone_word.py` let two liars among seven split the group for
 every sync. That endorser then told nobody, not even what it had saved before. `gaps.pml` cannot show this, since its claims never rise.
 Commit 0901375 fixes it, and was read too. It changes no existing test, and [the test of the split](../../tests/controller/test_rising_gap.py) fails without it.
 
-## From 2858177 to 7e2e40e
+## From 2858177 to 8cfbab4
 
 A fifth reader, who wrote none of these changes, read what was changed in existing tests, in `testbed`, in `benchmarks` and in `chaos`. No existing script of a bug changed.
 The old forms of the six tests marked * were run on the new code.
@@ -125,6 +125,9 @@ The old forms of the six tests marked * were run on the new code.
 | The filter that hides [one more record of uvloop](../bugs/abandoned-handshake-logs-error.md) | Upheld. It needs two of uvloop's own frames, which a callback of the product does not have: one that raised the same error was still logged. It is not limited to handshakes, but elsewhere too it can hide only a write to a closed socket |
 | A replica whose own state takes the room | Upheld. On the old fake disk, deleting the state could not have made room |
 | The ledger's simulator starts lives from their floor, and empties disks | Stricter. It never puts an old log under a later floor, and so missed [a bug](../bugs/old-log-under-a-floor.md). It ends each run with all five up, and so missed [another](../bugs/no-room-for-a-copy.md) |
+| The plant `canonical-prunes-a-tie`, rewritten for the new search | Upheld. Seven tests fail with it |
+| The test of a line that waits across a removal | A later fix to clocks had left it passing without its own. It now fails without that again |
+| In the test of clocks after a removal, the removed member keeps its files | Upheld. It still fails without its fix |
 | Even shares; the mocks of loans and proofs; the starved check; reserved ports; renamed fields | The same, or stricter |
 
 The [new search for keys](../bugs/key-depends-on-spelling.md) was compared with 0.4.0 on 1,929 random symmetric files of up to 31 roles. No key differed, none was newly refused, and 11 gained one.

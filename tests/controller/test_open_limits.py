@@ -161,10 +161,10 @@ def test_nor_can_they_use_up_its_versions():
 
 
 def test_a_line_that_waits_across_a_removal_is_not_older_than_the_one_before():
-    world = group(BRACHA, ONE, names="abcd")
+    world = group(RING, "crash:1", names="abcde")
     node = world["a"]
     node.stop()
-    node.clock_offset = -300
+    node.clock_offset = world["b"].clock_offset = -300
     node.start()
     node.broadcast(b"k=old")
     read_at = node.machine.origin.next_time()  # as for a line behind a full window
