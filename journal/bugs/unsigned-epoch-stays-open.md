@@ -1,6 +1,6 @@
 # If a member was dead at the upgrade, a removed liar can forge in the unsigned epoch
 
-Status: fixed, unless the dead member is itself among the removed liars
+Status: fixed, unless the dead member is itself among the removed liars, or a liar keeps the epoch open
 
 Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -25,8 +25,12 @@ d hears the same in both, and has the same disk. Release 0.4.0 gave a no key tha
 can add a proof afterwards, and d cannot wait for a third member, since in the first run there is none. The same holds of any member, until d has compared the epoch once: for about six seconds after the seal, or for as long as
 an old member that has shown new keys is down. So the manual's step stays: run the first new epoch with every member up, or remove the one that is not.
 
+A liar does the same by staying connected and never reporting what the others have (cunning seed 4009402 on b96c6ed). No member can then close the epoch until that liar is removed,
+and one that sleeps through the removal is open to more removed members than may lie. The two runs above are of a model without liars. Where a value needs several
+witnesses, n - f members might agree in two rounds to close the epoch. That was not built or tried.
+
 **What was tried.** Closing without the absent members needs no signature, and splits the set when one of them returns with a value that only it has delivered.
 
 **Tests.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in [test_sleepers.py](../../tests/controller/test_sleepers.py),
-and [test_unsigned.py](../../tests/controller/test_unsigned.py), whose last is the second run and is expected to fail.
+and [test_unsigned.py](../../tests/controller/test_unsigned.py), whose last two are the second run and the silent liar, and are expected to fail.
 The member that joins later is in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py).

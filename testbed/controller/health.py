@@ -52,6 +52,8 @@ def _check_own_state(judge, node, running, seconds):
     """It can know what it lacks once more of its peers have it than can lie. A slow one is not stuck."""
     program, since, holders = judge.program(node), judge.world.now - seconds, Counter()
     moving = {event.origin for event, when in program.first.values() if when > since}
+    # A skip ends the warning at once, and its events come only after the next sync.
+    moving |= {origin for origin, when in program.skipped_at.items() if when > judge.world.now - 0.05}
     for theirs in (judge.program(peer) for peer in running if judge.reaches(node, peer, seconds)):
         events = (event for event in theirs.on_this_disk if event.origin not in moving)
         lacking = {event.id for event in events if _lacks(judge, program, event)}

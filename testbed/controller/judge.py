@@ -81,6 +81,7 @@ class Program:
         self.clock_offset, self.clock_set_at = 0, -1  # across that start it cannot tell how old a seal is
         self.starts = {}  # by life, but for the first: when it began
         self.old_news = set()  # ids that were confirmed before the member was added
+        self.skipped_at = {}  # by origin
 
     @property
     def on_this_disk(self):
@@ -295,6 +296,7 @@ class Judge:
             return
         self.watch()
         program, liars = self.program(node), self.groups[node.epoch - 1].roster.liars
+        program.skipped_at[found[1]] = self.world.now
         sent = self.world[found[1]].submitted.keys()
         lacking = sent - program.first.keys()
         program.before_gap |= stored(node, sent)

@@ -11,8 +11,9 @@
  * With EPOCHS no disk is lost, and without it no epoch is sealed, which keeps each run to a few seconds.
  * Each PLANT_ macro takes one rule out, and must lead to a violation.
  *
- * It leaves out pruning, and so parcels that are marked as doubled; epochs without signers; void keys; and
- * changes of members. Only the simulator covers those. gaps.pml has the skip on one member's word.
+ * It leaves out pruning, and so parcels that are marked as doubled; epochs without signers; void keys;
+ * changes of members; and values that wait for another stream. Only the simulator covers those. gaps.pml has
+ * the skip on one member's word.
  *
  * A lost disk beside a liar is one fault too many in general. The model allows it for as long as the member
  * has taken nothing and every peer still has the instance, which is what receipts are for.

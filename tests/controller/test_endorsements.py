@@ -128,8 +128,8 @@ def test_a_liar_that_tells_each_member_of_another_gap_splits_nothing():
     assert payloads(world["a"])
 
 
-@pytest.mark.parametrize("holders", ["a", "ab", "abc"])
-def test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever(holders):
+def leave_a_value_waiting(holders):
+    """The liar d has made them take a value that waits for ever, in the epoch before this one."""
     world = begin(BRACHA, ONE, "abcd")
     liar, claimed = turn(world, "d", 1, 2), stream("d")
     world.run(1)
@@ -146,6 +146,12 @@ def test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever
         name in holders for name in "abc"
     ]
     change(world, BRACHA, ONE, "abcd")
+    return world, liar, claimed
+
+
+@pytest.mark.parametrize("holders", ["a", "ab", "abc"])
+def test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever(holders):
+    world, liar, claimed = leave_a_value_waiting(holders)
     liar.say("abc", Report([(claimed, 5, 5)]), Last(claimed, 4, world.signed(claimed, 4, value(1, b"x"))))
     liar.vote("abc", stream("d", epoch=2), 0, A, following(claimed))
     world.run(60)
@@ -273,3 +279,15 @@ def test_void_keys_give_a_sleeper_nothing_that_it_could_not_hand_over(generation
     witness(world, liars, stream("d", generation), slot, value(2, b"open"))
     world.run(15)
     wake(world)
+
+
+@pytest.mark.parametrize("holders", ["ab", "a"])
+def test_a_gap_that_is_no_longer_than_what_waits_for_ever_is_skipped_by_all(holders):
+    world, liar, claimed = leave_a_value_waiting(holders)
+    last = Last(claimed, 0, world.signed(claimed, 0, value(1, b"x")))
+    liar.say("c", Report([(claimed, 1, 1)]), last)
+    liar.say("abc", replace(last, endorsed=1))
+    liar.vote("abc", stream("d", epoch=2), 0, A, following(claimed, 1))
+    world.run(60)
+    assert [(missed(node), payloads(node)) for node in world.nodes] == [(1, [b"open"])] * 3
+    assert all_up(world, "abc")

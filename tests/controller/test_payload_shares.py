@@ -2,6 +2,7 @@
 
 import tracemalloc
 
+import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.config import MAX_PAYLOAD
@@ -135,3 +136,18 @@ def test_a_stream_that_waits_for_ever_and_grows_keeps_nobody_recovering():
     world["a"].stop()
     world["a"].start()
     assert world.until(lambda: own_state(world["a"]) == "up", 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a source that has made no transfer ranks first"
+)
+def test_a_source_that_has_been_quick_is_not_left_for_one_that_has_not_been_tried():
+    world = honest_group("bracha", "byzantine:1", "abcd")
+    world["d"].stop()
+    send(world, "b", range(100), 600)
+    tamper(
+        world, lambda sender, _, section: [] if sender != "b" and isinstance(section, Chunk) else [section]
+    )
+    world["d"].start()
+    world.run(1)
+    assert numbers(world["d"]) == list(range(100))

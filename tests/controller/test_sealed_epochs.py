@@ -121,6 +121,21 @@ def test_two_removed_members_cannot_broadcast_through_one_that_starts_with_the_n
     assert nobody_has_it(world)
 
 
+def test_nor_if_the_first_correct_member_that_it_reaches_is_alone_for_a_while():
+    world = begin(BRACHA, ONE, "abcd")
+    world["b"].crash()
+    change(world, BRACHA, ONE, "abce", seconds=30)
+    change(world, BRACHA, ONE, "abef", seconds=30)
+    for name in "cd":
+        turn(world, name, 1).claims[stream("d")] = world.signed(stream("d"), 0, FORGED)
+    world.partition(["be", "bf"])
+    come_back(world["b"])
+    world.run(10)
+    world.partition([])
+    world.run(30)
+    assert nobody_has_it(world)
+
+
 def test_an_old_key_file_is_no_use_against_a_member_that_starts_with_the_new_files():
     world = begin(EAGER, "crash:1", "abcd")
     world["c"].crash()

@@ -242,3 +242,20 @@ def test_nor_does_that_of_a_member_that_is_down_once_the_old_epoch_has_stopped_d
     come_back(world["d"])
     world.run(60)
     assert [payloads(world[name])[-1] for name in "cefgh"] == [b"99"] * 5
+
+
+def test_a_member_that_has_slept_through_the_old_epoch_is_no_sign_that_it_still_delivers():
+    world = begin(BRACHA, ONE, "abcd", history_bytes=20_000)
+    world["b"].stop()
+    change(world, BRACHA, ONE, "abcd", seconds=400)
+    for number in range(100):
+        world["d"].broadcast(b"%d" % number)
+        world.run(0.02)
+    world.run(1)
+    world["d"].stop()
+    change(world, BRACHA, ONE, "abde", seconds=0)
+    come_back(world["b"])
+    world["a"].broadcast(b"alarm")
+    world.run(world.limits.overlap_seconds + 60)
+    assert is_sealed(world, "abe")
+    assert [payloads(world[name]) for name in "be"] == [[b"alarm"]] * 2

@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.wire import Report, Status, Votes, Witness
 from testbed.controller.world import World
@@ -140,6 +142,105 @@ def test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_hea
     liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
     world.run(1)
     assert b"other" in payloads(world["d"])
+    world.partition([])
+    world.run(60)
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_sleeper_with_another_value_is_told_of_the_one_that_its_peers_have_pruned(restarts):
+    world = begin(RING, "crash:3", "abcd", history_bytes=20_000)
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+    world["d"].stop()
+    for payload in b"second", b"third":
+        world["c"].broadcast(payload.ljust(12_000))
+        world.run(1)
+    change(world, BRACHA, ONE, "abde")
+    assert world["a"].machine.streams.by_id[used.id].floor == 2
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
+    world.run(3)
+    world["d"].move()
+    assert world.until(lambda: b"other" in payloads(world["a"]))
+    if restarts:
+        world["d"].stop()
+        world["d"].start()
+    world.run(60)
+    assert [payload.strip() for payload in payloads(world["d"])] == [b"first", b"other", b"third"]
+    assert [event.count for event in world["d"].events if isinstance(event, Missed)] == [1]
+
+
+def test_a_second_sleepers_word_that_the_epoch_is_open_hides_no_other_value():
+    world = begin(RING, "crash:3", "abcd")
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+    world["d"].stop()
+    world["c"].broadcast(b"second")
+    world.run(1)
+    world["b"].stop()
+    change(world, RING, "crash:3", "abde", seconds=400)
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
+    world.run(3)
+    world["b"].start()
+    world.run(10)
+    world["d"].move()
+    world.run(10)
+    world["b"].move()
+    world.run(60)
+    assert [sorted(payloads(node)) for node in world.nodes] == [[b"first", b"other", b"second"]] * 4
+
+
+def test_nor_does_that_of_new_members_which_have_heard_only_the_sleeper():
+    world, used = oversleep("c")
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.vote("d", used, 1, 0, value(1 << 62, b"other"))
+    world.run(3)
+    world.add_epoch(RING, "crash:1", "abdefg")
+    world.partition([(one, other) for one in "abe" for other in "dfg"])
+    world["d"].move()
+    for name in "fg":
+        world[name].start(first_start=True)
+    world.run(10)
+    for name in "abe":
+        world[name].move()
+    world.partition([])
+    world.run(60)
+    assert [sorted(payloads(node)) for node in world.nodes] == [[b"first", b"other", b"second"]] * 6
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it takes the other's word that it was not away"
+)
+def test_nor_does_a_second_sleepers_if_the_first_was_ready_for_the_seal():
+    world = begin(RING, "crash:3", "abcd")
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+
+    def is_news(section):
+        is_ready = isinstance(section, Status) and max(section.ready, section.oldest_open) > 1
+        return is_ready or isinstance(section, Votes | Witness)
+
+    tamper(world, lambda _, receiver, section: [] if receiver in "bd" and is_news(section) else [section])
+    change(world, RING, "crash:2", "abdef", seconds=9)
+    world["c"].broadcast(b"second")
+    world.run(6)
+    world.partition([(one, other) for one in "bd" for other in "aef"])
+    del world.send
+    liar = turn(world, "c", 1)
+    world.run(5)
+    liar.vote("d", used.id, 1, 0, value(1 << 62, b"other"))
+    world.run(4)
     world.partition([])
     world.run(60)
     assert len({frozenset(payloads(node)) for node in world.nodes}) == 1

@@ -156,3 +156,21 @@ def test_the_member_that_was_down_cannot_forge_either_once_it_is_removed():
     world["d"].start()
     world.run(30)
     assert payloads(world["d"]) == [b"old"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a silent liar looks like a member that is down"
+)
+def test_nor_can_a_liar_that_has_kept_the_epoch_open_by_its_silence():
+    world = World(0, BRACHA, ONE, "abcd", signs=False).start()
+    world.signs = True
+    liar = turn(world, "b", 1, 2)
+    change(world, BRACHA, ONE, "abcd", seconds=400)
+    world["d"].stop()
+    change(world, BRACHA, ONE, "acdef", seconds=400)
+    change(world, BRACHA, ONE, "adefg", seconds=400)
+    for each in liar, turn(world, "c", 2):
+        each.flatters, each.claims[stream("a", 5)] = True, value(1, b"OPEN")
+    world["d"].start()
+    world.run(30)
+    assert not payloads(world["d"])

@@ -1,13 +1,17 @@
 """What a sleeper alone has in a sealed epoch neither hides a value from it nor stays with it."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.wire import Last, Report, read_value
 from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, turn, warnings
+from tests.controller.test_endorsements import all_up, following
 from tests.controller.test_lone_pruner import SEVEN, has_the_rest, outlive_the_origin
-from tests.controller.test_scenarios import payloads, value
+from tests.controller.test_scenarios import A, B, C, payloads, stream, value
+from tests.controller.test_sleepers import oversleep
 
 
 @pytest.mark.parametrize("history", [1 << 30, 2000], ids=["kept", "pruned"])
@@ -66,3 +70,63 @@ def test_an_origin_does_not_skip_what_its_own_disk_has_accepted_on_one_members_w
     liar.say("abcef", Report([(used.id, 1, 1)]), Last(used.id, 0, raw))
     world.run(60)
     assert [[event.payload for event in node.events] for node in world.nodes] == [[b"line"]] * 5
+
+
+def tell_a_sleeper_that_it_is_pruned():
+    """All hold a value of d that waits for ever. b hears only c and d, which were removed while it slept."""
+    world = begin(BRACHA, ONE, "abcd")
+    liar, claimed = turn(world, "d", 1, 2), stream("d")
+    world.run(1)
+    liar.vote("abc", claimed, 0, A, following(stream("d", 1), 1))
+    change(world, BRACHA, ONE, "abcd")
+    world["b"].stop()
+    change(world, BRACHA, ONE, "abcef", seconds=400)
+    change(world, BRACHA, ONE, "abefg", seconds=400)
+    liars = liar, turn(world, "c", 2)
+    world.partition(("b", name) for name in "aefg")
+    world["b"].start()
+    world.run(5)
+    for each in liars:
+        each.say("b", Report([(claimed, 1, 1)]))
+    world.run(0.5)
+    assert world["b"].machine.streams.by_id[claimed].overtaken == 1
+    return world, liars, claimed
+
+
+def test_the_word_of_void_keys_that_a_waiting_value_is_pruned_ends_with_their_epoch():
+    world, _, _ = tell_a_sleeper_that_it_is_pruned()
+    world["b"].move()
+    world.partition([])
+    world.run(60)
+    assert not world["b"].events
+    assert all_up(world, "abefg")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peers hold that slot, and do not skip it")
+def test_what_a_sleeper_delivers_once_it_has_skipped_that_value_reaches_all():
+    world, liars, claimed = tell_a_sleeper_that_it_is_pruned()
+    world.run(20)
+    for liar, kind in itertools.product(liars, (A, B, C)):
+        liar.vote("b", stream("d", epoch=2), 0, kind, following(claimed, 1))
+    world.run(5)
+    world["b"].move()
+    world.partition([])
+    world.run(60)
+    assert payloads(world["a"]) == payloads(world["b"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="void keys look like correct peers that have pruned"
+)
+def test_void_keys_make_no_sleeper_skip_a_line_that_the_group_still_has():
+    world, used = oversleep("a")
+    last = world["a"].machine.streams.last(world["a"].machine.streams.by_id[used])
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    for _ in range(10):
+        liar.say("d", Report([(used, 2, 2)]), last)
+        world.run(3)
+    world["d"].move()
+    world.run(60)
+    assert payloads(world["d"]) == [b"first", b"second"]

@@ -19,7 +19,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import islice
+from itertools import takewhile
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
@@ -39,6 +39,7 @@ from rbfoundry.controller.machine.wire import (
     PAGE,
     Status,
     StreamName,
+    Value,
     digest,
     flow_of,
     read_value,
@@ -81,7 +82,7 @@ class Handover:
         self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
         self._marks = Marks(store)
-        # By peer: where the log was when it last said that the oldest epoch here was open.
+        # By peer that runs the oldest epoch here: where the log was when it last said that this was open.
         self._met = read_note(store, "met", dict[str, int], {})
         self._met_at: dict[str, float] = {}  # and when that was, in this life
         self._checked_at = self._spread_at = now
@@ -120,7 +121,7 @@ class Handover:
     def on_status(self, peer: Peer, status: Status, position: int, now: float) -> None:
         if status.handed_over is not None and status.oldest <= peer.epoch:
             self._on_finished(peer.name, status.oldest, status.handed_over)
-        if 0 < status.oldest_open <= self._epoch.number:
+        if 0 < status.oldest_open <= self._epoch.number and status.oldest <= self._epoch.number:
             self._met_at[peer.name] = now
             if self._met.get(peer.name) != position:
                 self._met[peer.name] = position
@@ -136,17 +137,21 @@ class Handover:
     def on_overslept(self) -> None:
         """Void keys may have given it other values than its peers have, which no count would show.
 
-        So it carries all that it has taken since a correct member last said that the epoch was open.
+        So it carries all that it has taken since more than f members last said that the epoch was open. Any f
+        may lie, or have overslept too.
         """
         met = sorted(
             (self._met[peer.name] for peer in self._epoch.peers if peer.name in self._met), reverse=True
         )
-        since = met[: self._epoch.liars + 1][-1] if met else 0
+        since = met[: self._epoch.roster.f + 1][-1] if met else 0
+        unsure: dict[bytes, range] = {}
         for stream in [each for each in self._unheld if not each.own and each.name.lane != CARRY]:
             for slot in reversed(range(stream.floor, stream.taken)):
                 if slot < stream.delivered and self._streams.position(stream, slot) <= since:
                     break
                 self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
+                unsure[stream.id] = range(slot, stream.taken)
+        self._marks.note_unsure(unsure)
 
     def on_given_back(self, stream: Stream) -> None:
         for key, kept in list(self._kept.items()):
@@ -260,12 +265,19 @@ class Handover:
                 for peer in self._epoch.present():  # they can only skip
                     if peer.taken(stream.id) < stream.floor:
                         peer.say(last)
-        tails = (self._tail(stream, held[stream]) for stream in self._unheld)
-        for _, stream_id, slot, raw in islice(heapq.merge(*tails), PAGE):
+        stopped: set[bytes] = set()
+        tails = (
+            takewhile(lambda item: item[1] not in stopped, self._tail(stream, held[stream]))
+            for stream in self._unheld
+        )
+        for _, stream_id, slot, raw in heapq.merge(*tails):
             stream = self._streams.by_id[stream_id]
-            if not self._send(self._parcel(stream, slot, raw).packed(), None):
+            if self._follows_uncarried(stream, read_value(raw), held):
+                stopped.add(stream_id)
+            elif self._send(self._parcel(stream, slot, raw).packed(), None):
+                self._carried[stream] = slot + 1
+            else:
                 return
-            self._carried[stream] = slot + 1
         for key, kept in sorted(self._kept.items()):
             stream, slot = kept.stream, kept.slot
             if kept.why == _ANSWERED or key in self._on_the_way.values():
@@ -277,10 +289,22 @@ class Handover:
             parcel = unpack(packed, self._epoch.number)[0]
             if slot >= stream.delivered and self._order.awaits(stream, slot, parcel.value):
                 continue
+            if not parcel.rival and self._follows_uncarried(stream, parcel.value, held):
+                continue
             if not self._send(packed, key):
                 return
             if slot >= stream.taken:
                 self._carried[stream] = max(self._carried.get(stream, 0), slot + 1)
+
+    def _follows_uncarried(self, stream: Stream, value: Value, held: dict[Stream, int]) -> bool:
+        """Whether it would wait for what must be carried too, and cannot be until the peers have skipped."""
+        named = ((self._streams.by_id.get(each), count) for each, count in value.after)
+        return any(
+            max(held[earlier], self._carried.get(earlier, 0)) < min(count, earlier.delivered)
+            for earlier, count in named
+            if earlier is not None and earlier is not stream and earlier in self._unheld
+            if earlier.flow == stream.flow and earlier.name.epoch <= stream.name.epoch
+        )
 
     def _tail(self, stream: Stream, held: int) -> Iterator[tuple[float, bytes, int, bytes]]:
         first = max(held, self._carried.get(stream, 0))
@@ -374,21 +398,23 @@ class Handover:
             instance.decided = instance.candidate(parcel.raw)
             self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
             self._order.advance(stream)
+            self._marks.note_unsure({stream.id: range(slot, slot + 1)})
         is_marked = _key(parcel) in self._marks
         if (there := self._digest(stream, slot)) is not None:
             fits = there == digest(parcel.raw)
         else:  # if it was skipped, it has been counted as missed, unless the slot had two
             fits = not (parcel.rival or summaries.is_folded(self._store, stream, slot))
-            if fits and parcel.doubled and not is_marked:
-                self._order.miss_doubled(lane)
-        if parcel.doubled:
+        may_lack_first = there is None or self._marks.is_unsure(stream.id, slot)
+        if parcel.doubled and fits and may_lack_first and not is_marked:
+            self._order.miss_doubled(lane)
+        if is_counted := parcel.doubled or (parcel.rival and there is None):  # the latter is delivered
             self._marks.add(_key(parcel))
-        is_known = parcel.rival or parcel.doubled or is_marked
+        is_known = is_counted or is_marked
         has_landed = stream.name.lane != CARRY or stream.delivered > slot
         if not fits and has_landed and slot >= stream.floor:
             self._answer(self._parcel(stream, slot, self._streams.value(stream, slot)), parcel)
         elif not fits and stream.name.lane != CARRY and not is_known:
-            self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that have skipped the slot
+            self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that lack its first value
         if stream.delivered == slot:
             self._order.deliver_next(stream, None)
         return fits

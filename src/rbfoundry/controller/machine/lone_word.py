@@ -96,7 +96,7 @@ class LoneWord:
                 continue
             counts = sorted([last.endorsed, *claims])
             agreed = min(counts[-epoch.quorum], last.endorsed) if len(counts) >= epoch.quorum else 0
-            if agreed > max(stream.taken, stream.overtaken):
+            if agreed > max(stream.delivered, stream.overtaken):
                 if stream.last is None or stream.last.slot < last.slot:
                     stream.last = replace(last, endorsed=0)
                 stream.witnessed, stream.pruned = max(stream.witnessed, agreed), max(stream.pruned, agreed)

@@ -131,7 +131,7 @@ class Order:
 
         An origin keeps what it has put in a slot, since the peers may have only its digest left.
         """
-        stream.stable, stream.pruned = min(stream.stable, stream.taken), min(stream.pruned, stream.taken)
+        stream.stable, stream.pruned = min(stream.stable, stream.taken), min(stream.pruned, stream.delivered)
         stream.witnessed, self._streams.changed[stream] = min(stream.witnessed, stream.taken), None
         for slot in [slot for slot in stream.instances if slot >= stream.taken]:
             own = stream.instances[slot].broadcast if keeps_own and stream.name.lane != CARRY else None

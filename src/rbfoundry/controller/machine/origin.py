@@ -25,6 +25,7 @@ from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.greetings import Greetings
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.receipts import own_value
+from rbfoundry.controller.machine.signatures import is_authentic
 from rbfoundry.controller.machine.store import Commits, Store, Surroundings
 from rbfoundry.controller.machine.stranded import Stranded
 from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
@@ -359,8 +360,13 @@ class Origin:
             sent = [each.broadcast.value.time for each in stream.instances.values() if each.broadcast]
             # A liar can withhold a payload past the wait for it, but the vouched value has its time.
             liars = (stream.epoch or self._epochs.newest).config.liars
-            there = (one for each in stream.instances.values() for one in each.candidates.values())
-            values = [one.value for one in there if len(one.witnesses) > liars]
+            values = [
+                one.value
+                for slot in stream.instances
+                for one in stream.candidates(slot)
+                if len(one.witnesses) > liars
+                and is_authentic(self._epochs, stream.name, slot, one.raw, one.value)
+            ]
             if stream.last and self.stranded.is_signed(stream):  # or else any peer can make that up
                 values.append(read_value(stream.last.value))
             self._rise_above(max([stream.latest, *sent, *(max(one.time, one.highest) for one in values)]))

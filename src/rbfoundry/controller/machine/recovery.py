@@ -77,7 +77,11 @@ class Recovery:
         waited = now > self._started_at + self._timing.recovery
         for epoch in self._epochs.open:
             # Members that a later epoch has removed must not be enough to bring theirs back to life.
-            answered = [peer for peer in epoch.peers if peer.answered >= epoch.number]
+            # Nor does one help them that has sealed it.
+            unsealed = (
+                peer for peer in epoch.peers if not peer.status or peer.status.oldest_open <= epoch.number
+            )
+            answered = [peer for peer in unsealed if peer.answered >= epoch.number]
             leaving = sum(peer not in self._epochs.newest.peers for peer in answered)
             heard = 1 + len(answered) - max(leaving - epoch.config.f, 0)
             if answered == epoch.peers or (waited and heard >= epoch.quorum):
@@ -98,7 +102,7 @@ class Recovery:
     def tick(self, now: float) -> None:
         """Liars can vouch for a value and then not serve it, and only this member's votes may complete it."""
         for stream in list(self._quiet):
-            if now > stream.moved_at + self._timing.stall and not self._awaits_own_payload(stream):
+            if now > stream.moved_at + self._timing.stall and not self._awaits_own(stream):
                 stream.quiet_below = 0
                 del self._quiet[stream]
             self.on_moved(stream)
@@ -111,8 +115,13 @@ class Recovery:
             if stream.taken < count and now <= max(stream.moved_at, self._started_at) + self._timing.stall
         }
 
-    def _awaits_own_payload(self, stream: Stream) -> bool:
-        """Later slots may hold its highest version, so one source that stalls must not end the wait."""
+    def _awaits_own(self, stream: Stream) -> bool:
+        """Later slots may hold its highest version, so one source that stalls must not end the wait.
+
+        Nor must a gap that has yet to be skipped, unless a signature can show what lies beyond it.
+        """
+        if stream.own and stream.taken < stream.overtaken and not self._epochs.is_signed(stream.name.epoch):
+            return True
         liars = self._epochs.newest.config.liars
         return stream.own and any(
             len(each.witnesses) > liars and not (each.held or each.unobtainable)

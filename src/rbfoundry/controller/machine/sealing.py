@@ -98,7 +98,7 @@ class Sealing:
             return False
         wait = self._waits.setdefault(epoch, _Wait(now, now, now))
         oldest = self._epochs.open[0]
-        voters = [peer for peer in oldest.present() if peer.status and peer.status.oldest <= oldest.number]
+        voters = [peer for peer in oldest.present() if peer.status and peer.status.oldest == oldest.number]
         wait.served_at = now if 1 + len(voters) >= oldest.quorum else wait.served_at
         if any(jury.vouched(_readiness) >= epoch.number for jury in self._epochs.judges(epoch.number - 1)):
             return self._has_history(epoch, wait, now, follows=True)

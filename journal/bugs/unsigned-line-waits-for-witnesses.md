@@ -1,0 +1,15 @@
+# In an epoch without signers, a line can take more than the tenth of a second that the manual adds
+
+Status: open
+
+Rank 4. Found by the [simulator](../testing/controller-simulator.md), in steady seed 4011172 on 36cc668.
+
+**How it shows.** A group with liars runs the files of release 0.4.0, and f members are down or silent. An origin has restarted since. With links of 30 ms, its lines take 0.24 seconds where
+signed ones take 0.10. Nothing is lost, and one epoch with new keys ends it.
+
+**Cause.** An origin that not every peer has answered takes its own value only from witnesses, since a lost disk may have put another in the slot. Such an epoch delivers only what n - f
+members report, so the others wait for that round trip too.
+
+**What was considered.** Letting the origin take the value on the protocol's word removes the guard against its own lost disk. Nothing was built.
+
+**Test.** The last in [test_unsigned_delay.py](../../tests/controller/test_unsigned_delay.py), expected to fail.
