@@ -132,3 +132,6 @@ The old forms of the six tests marked * were run on the new code.
 
 The [new search for keys](../bugs/key-depends-on-spelling.md) was compared with 0.4.0 on 1,929 random symmetric files of up to 31 roles. No key differed, none was newly refused, and 11 gained one.
 `export` refused a saved key that is past today's bound, and now takes it.
+
+Read last, by a third reader: the controller's judge lets a skip count as progress for 50 ms, until its events are synced, which hides no stall. The ledger's simulator resumes an emptied
+replica's life as the product does, with the same checks.
