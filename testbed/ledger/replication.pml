@@ -323,7 +323,7 @@ end:
             counted[campaigns] = BIT(_pid); loyal[campaigns] = BIT(_pid)
         :: /* restart */
             restarts < RESTARTS -> restarts++; restart(_pid); maybe_spoil(_pid)
-        :: RESUMES && restarts < RESTARTS && standing[_pid] == RECOVERED && SIZE(bad | BIT(_pid)) <= BAD_DISKS ->
+        :: RESUMES && restarts < RESTARTS && standing[_pid] != DOUBTFUL && SIZE(bad | BIT(_pid)) <= BAD_DISKS ->
             restarts++; disk_error(_pid)
         fi;
         d_step { renumber() }

@@ -183,6 +183,7 @@ class World:
         if (stopped := self.stopped.pop(index, None)) is not None:
             process.machine.resume(stopped)
             self.counts["resumed lives"] += process.machine.life == stopped.life
+            self.counts["resumed while catching up"] += process.machine.standing is Standing.CATCHING_UP
         self.after(self.chance.random(), self._tick, process, self.chance.uniform(0.8, 1.25))
         self.after(0, self.give, process, lambda: None)
         return process

@@ -44,6 +44,7 @@ def test_a_replaced_process_that_runs_on_counts_for_nothing():
 def test_seeds_pass_with_passing_disk_errors_and_invited_disks(beside):
     counts = sum((simulate(seed, second_chances=True, **{beside: True}) for seed in range(75)), Counter())
     assert counts["resumed lives"] > 50
+    assert counts["resumed while catching up"] > 5
     assert beside == "twins" or counts["invited disks"] > 5
 
 
@@ -58,6 +59,7 @@ def test_a_life_that_goes_on_though_its_disk_has_lost_something_is_caught(monkey
 def test_seeds_pass_with_replicas_that_empty_themselves_to_make_room(beside):
     counts = sum((simulate(seed, cramped=True, **{beside: True}) for seed in range(75)), Counter())
     assert counts["emptied disks"] > 20
+    assert counts["resumed while catching up"] > 5
 
 
 def test_a_replica_that_empties_itself_too_soon_is_caught(monkeypatch):

@@ -29,7 +29,8 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
 A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
-holds that, the same life goes on (`resume`). To the others it was only paused.
+holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
+keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -150,8 +151,9 @@ class Machine:
         """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
         synced, meta = earlier._durable, earlier.disk.meta
         if (
-            earlier.standing is Standing.RECOVERED
-            and (self.disk.meta.identity, self.disk.meta.blank) == (meta.identity, False)
+            earlier.standing is not Standing.DOUBTFUL
+            and self.disk.meta.identity == meta.identity
+            and (meta.blank or not self.disk.meta.blank)
             and self.view >= meta.view
             and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
