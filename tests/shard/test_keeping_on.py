@@ -113,6 +113,22 @@ def test_a_worker_that_stays_out_of_the_loan_is_let_go(seconds, left):
     assert len(world.shards) == world.director.progress().shards == left
 
 
+@pytest.mark.parametrize("seconds", [TIMING.gather / 2, 2 * TIMING.gather])
+def test_a_check_whose_loan_is_empty_at_first_waits_and_then_uses_every_host(seconds):
+    world = World(GRAPH, 3, slice_states=4)
+    world.director.workers = []
+    world.after(seconds, lambda: setattr(world.director, "workers", world.addresses))
+    assert_like_one_process(world)
+    assert len(set(world.director.plan.owner_lives())) == len(world.director.progress().stayed) == 3
+
+
+def test_a_check_that_is_never_lent_a_host_stops_and_says_so():
+    world = World(GRAPH, 3)
+    world.director.workers = []
+    verdict = world.run()
+    assert verdict.reason is Reason.LOST and "no worker has held a shard" in verdict.detail
+
+
 @pytest.mark.xfail(strict=True, reason="shards keep no checkpoint, so a check that loses all starts again")
 def test_a_check_keeps_its_progress_when_all_its_workers_restart():
     world = World(GRAPH, 3, slice_states=1)

@@ -200,6 +200,9 @@ class Director:
 
     def _begin(self) -> Outgoing:
         """Write the first plan of this term, once every worker has answered or had its time."""
+        if not self.workers and not self._offers:  # Its hosts have gone to a check that is ahead in line.
+            self._begin_by = self._clock + self._timing.gather
+            return []
         unfit = {
             address: refusal.reason for address, refusal in self._refusals.items() if not refusal.for_now
         }
@@ -211,7 +214,7 @@ class Director:
             return []
         if not self._offers:
             if not waiting:
-                reason = next(iter(unfit.values()), "none is running")
+                reason = next(iter(unfit.values()))
                 self.ending = Stopped(Reason.LOST, f"no worker can hold a shard: {reason}")
             return []
         self.plan = max(plans, key=lambda plan: plan.epoch, default=None)
