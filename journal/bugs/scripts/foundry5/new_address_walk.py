@@ -2,6 +2,7 @@
 
 The leader is replaced. With --two a follower is too. With --awake the old process was only out of reach, and
 wakes half way. With --control the address stays. In the end two other disks are lost.
+With --two --reversed the highest number restarts first, and the ledger stops until all three have restarted.
 """
 
 import os
@@ -23,6 +24,8 @@ def scenario(home):
     leader = cluster.health()["leader"]
     gone = [leader, leader % 5 + 1][: 1 + ("--two" in sys.argv)]
     rest, awake = [number for number in ALL if number not in gone], "--awake" in sys.argv
+    if "--reversed" in sys.argv:
+        rest.reverse()
     old = cluster.running[leader]
     os.killpg(old.pid, signal.SIGSTOP) if awake else cluster.kill(*gone)
     for number, port in zip(gone, free_ports(2), strict=False):
