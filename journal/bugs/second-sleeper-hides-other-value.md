@@ -16,4 +16,4 @@ It alone has that value, never gets the confirmed one, and all show all as `up`.
 **What stays.** A member that was ready for the seal takes itself for a sleeper only if too few have lately called the epoch open, and a second sleeper is enough. Asking for more than f there
 would make every member carry its history at an ordinary seal, whenever one is dead in a small group.
 
-**Tests.** The last three in [test_sleepers.py](../../tests/controller/test_sleepers.py). The third is expected to fail.
+**Tests.** `test_a_second_sleepers_word_that_the_epoch_is_open_hides_no_other_value` and the next two, in [test_sleepers.py](../../tests/controller/test_sleepers.py). The third is expected to fail.

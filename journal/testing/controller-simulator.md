@@ -93,6 +93,10 @@ Seeds from 3000000 then ran on each new build, and a few hundred from 3800000 an
 | cunning 3006637 | An endorsement that a liar had left with one member gave a false `missed` long after |
 | scheming 3034124 at ea5b697 | Removed members gave a sleeper a wrong clock, and its versions stayed ahead |
 
+Seeds 4000000 to 4036159 ran on 14 builds from eb18b47 to 8cfbab4. Ten of those 36,160 failed: 3 of 19,200 steady, 1 of 7,680 changing, 2 of 6,400 cunning and 4 of 2,880 scheming.
+Scheming seeds find the most for their time, and still find a new bug in about every thousand. One failure of later runs was the judge's: in scheming 4910212 it called a member stuck a
+millisecond after its skip, before the sync that lets its program see that. It now allows 0.05 seconds.
+
 On real processes, `chaos controllers` now also removes a member under another model and protocol, and adds it again. That
 held for Bracha among four and for `crash:2,uniform` among five.
 

@@ -291,3 +291,17 @@ def test_a_gap_that_is_no_longer_than_what_waits_for_ever_is_skipped_by_all(hold
     world.run(60)
     assert [(missed(node), payloads(node)) for node in world.nodes] == [(1, [b"open"])] * 3
     assert all_up(world, "abc")
+
+
+def test_a_value_that_waits_for_ever_is_skipped_though_the_group_has_just_dropped_liars():
+    world, liar, claimed = leave_a_value_waiting("abc")
+    for node in world.nodes:
+        node.stop()
+        node.start()
+    world.run(2.5)
+    liar.say("abc", Report([(claimed, 5, 5)]), Last(claimed, 4, world.signed(claimed, 4, value(1, b"x"))))
+    assert world.until(lambda: all(each.machine.streams.by_id[claimed].overtaken for each in world.nodes))
+    world.isolate("d")
+    change(world, RING, "crash:1", "abc", seconds=60)
+    assert [missed(node) for node in world.nodes] == [5] * 3
+    assert all_up(world, "abc")

@@ -244,3 +244,25 @@ def test_nor_does_a_second_sleepers_if_the_first_was_ready_for_the_seal():
     world.partition([])
     world.run(60)
     assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no last meeting to go back to")
+def test_a_ready_sleeper_that_has_never_met_a_member_that_stays_carries_its_other_value():
+    world = World(0, RING, "crash:3", "abcd")
+    world.partition(["da", "db"])
+    world.start().run(3)
+    world["d"].stop()
+    world["c"].broadcast(b"first")
+    world.run(1)
+    (used,) = world["a"].machine.streams
+    change(world, BRACHA, ONE, "abde", seconds=400)
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    liar.vote("d", used.id, 0, 0, value(1 << 62, b"other"))
+    world.run(3)
+    world["d"].machine.sealing.ready = 2  # as when it comes back in the middle of a change
+    world.partition([])
+    world["d"].move()
+    world.run(60)
+    assert len({frozenset(payloads(node)) for node in world.nodes}) == 1

@@ -340,3 +340,36 @@ def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_clos
     world["d"].start()
     world.run(30)
     assert payloads(world["d"]) == [b"alone"] * (origin == "b")
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer has said what it lacks")
+
+
+@pytest.mark.parametrize("links", ["stay", "are reset", pytest.param("are cut", marks=UNTOLD)])
+def test_no_line_overtakes_a_stranded_one_while_the_peers_are_still_listing_what_they_have(links):
+    world = World(0, RING, "crash:1", "ab", signs=False).start()
+    world.run(1)
+    node, copy, world.signs = world["a"], world["a"].copy_disk(), True
+    change(world, RING, "crash:1", "ab")
+    change(world, RING, "crash:1", "abc")
+    node.crash()
+    node.put_disk_back(copy)
+    node.epoch = 1
+    node.start()
+    node.broadcast(b"0")
+    world.run(5)
+    world.delay = lambda *_: 0.05
+    node.move()
+    assert world.until(lambda: is_sealed(world, "a"), step=0.001)
+    if links == "are reset":
+        world.run(0.5)
+        world.drop_connections("a")
+    elif links == "are cut":
+        world.isolate("a")
+    for number in range(1, 100):
+        node.broadcast(b"%d" % number)
+        world.run(0.02)
+    world.partition([])
+    world.run(30)
+    change(world, RING, "crash:1", "abcd", seconds=30)
+    assert [numbers(each) for each in world.nodes] == [list(range(100))] * 4

@@ -240,7 +240,9 @@ class CatchUp:
     def skip_if_blocked(self, stream: Stream) -> None:
         """A liar's value may wait for ever in its own gap, which the members that lack it have skipped."""
         floor = min(stream.overtaken, stream.taken)
-        if floor > stream.delivered and self._epochs.open[0].liars and self._order.is_blocked(stream):
+        rosters = self._epochs.rosters.values()
+        had_liars = any(each.liars for each in rosters if each.epoch >= stream.name.epoch)
+        if floor > stream.delivered and had_liars and self._order.is_blocked(stream):
             self._streams.keep_last(Last(stream.id, floor - 1, self._streams.value(stream, floor - 1)))
             self.missed.append((stream.name.origin, floor - stream.delivered))
             self._order.skip(stream, floor)

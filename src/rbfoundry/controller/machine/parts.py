@@ -116,10 +116,9 @@ class Parts:
         while True:
             while payloads.arrived:
                 stream, slot, candidate = payloads.arrived.pop()
-                if (instance := stream.instances.get(slot)) is not None:
-                    self.voting.on_payload(stream, slot, instance, candidate)
-                if (instance := stream.instances.get(slot)) is not None:
-                    catch_up.consider(stream, slot, instance, candidate)
+                for act in self.voting.on_payload, catch_up.consider:
+                    if candidate in stream.candidates(slot):  # or else its payload went with its instance
+                        act(stream, slot, stream.instances[slot], candidate)
             order.advance_decided()
             if catch_up.reported:
                 catch_up.weigh_reports(now)

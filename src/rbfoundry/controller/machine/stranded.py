@@ -45,7 +45,23 @@ class Stranded:
 
     def waits(self, flow: bytes) -> bool:
         """Whether a value of the flow could name slots that no peer will ever get."""
-        return bool(self._unshared(flow))
+        return bool(self._unshared(flow)) or self._may_be_refused(flow)
+
+    def _may_be_refused(self, flow: bytes) -> bool:
+        """Whether a peer has yet to list what it has, and none has shown how an unsigned epoch was closed.
+
+        Among liars `_is_at_risk` covers that, and a liar could keep its list back for ever.
+        """
+        epochs, epoch = self._epochs, self._epochs.open[0]
+        present = epoch.present()
+        if epoch.liars or all(peer in present or peer.outbox is None for peer in epoch.members()):
+            return False
+        return any(
+            _confirmed(stream) and not any(epochs.is_closed_at(peer, stream.name.epoch) for peer in present)
+            for stream in self._streams.by_origin.get(epoch.config.name, ())
+            if stream.flow == flow and stream.name.epoch < epochs.seals.open_from
+            if not (self.is_signed(stream) or stream.id in self._repeats)
+        )
 
     def has_more(self, flow: bytes) -> bool:
         return bool(self._repeats) and any(self._rests(flow))
