@@ -15,7 +15,9 @@ async def lose_the_last_moments(rig, origin, payloads):
     """Node b delivers `payloads` and dies before any peer has a mark of it. Its disk goes back."""
     await rig.settle()
     rig.copy_disk("b")
-    rig.machine("b")._report = lambda now: None
+    reporter = rig.machine("b")._reporter
+    assert reporter.report
+    reporter.report = lambda now, arrivals=False: None
     await rig.send(origin, payloads)
     await until(lambda: rig.payloads("b")[-1:] == payloads[-1:])
     await rig.stop("b", crash=True)
