@@ -3,6 +3,7 @@
 A pair is upgraded from 0.4.0 (RBF_OLD) and grows. b is put back to before that, confirms a line alone, and
 gets the newest files. Its links have a delay of 50 ms. Just after its seal they are reset once, while it goes
 on sending. All three get every line. Then d joins, and b sends another. `--control` leaves the reset out.
+With `--flap` they are reset every quarter of a second, for two seconds.
 """
 
 import asyncio
@@ -75,9 +76,10 @@ async def main():
     await rig.must(lambda: b.has("stranded"), 20, "b does not deliver alone")
     b.move(second)
     await rig.must(lambda: b.health["epoch"] == 2 and not b.health["warnings"], 20, "b does not seal")
-    for writer in () if rig.CONTROL else WRITERS:
-        writer.transport.abort()
+    resets = () if rig.CONTROL else range(0, 100, 11) if "--flap" in sys.argv else (0,)
     for number in range(100):
+        for writer in WRITERS if number in resets else ():
+            writer.transport.abort()
         b.say(f"next {number}")
         await asyncio.sleep(0.02)
     await rig.must(lambda: all(x.has("stranded") and x.has("next 99") for x in nodes), 40, "no spread")
