@@ -15,5 +15,8 @@ named the stranded stream. A new member fetches that stream, but too few hold it
 **What stays.** An origin that is cut off from all such peers cannot know, and under a model where it is a quorum it must go on alone. Making the new member ignore a count that
 can never become stable would cure the wait, but not the order. That was not built or tried.
 
+The testing of the fix showed this on real processes in two ways: with links that drop before the peer has listed (`joiner_waits_for_stranded_line.py --flap`), and after a
+[lone restart in a pair](scripts/core6/lone_restart_names_stranded_line.py). That a peer has closed the epoch is known only from its present connection. Saving that is a fix left to try.
+
 **Test.** The last in [test_stranded.py](../../tests/controller/test_stranded.py), of which one case is expected to fail, and
 [joiner_waits_for_stranded_line.py](scripts/core6/joiner_waits_for_stranded_line.py).
