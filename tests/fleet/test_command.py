@@ -70,6 +70,14 @@ def test_a_withdrawal_is_reported_though_no_worker_can_search(run):
     assert "every worker runs a withdrawn build" in " ".join(done.output.split())
 
 
+def test_a_withdrawal_is_reported_for_a_group_that_has_left_the_inventory(run, tmp_path):
+    run("--rollout", "out")
+    file = tmp_path / "fleet.csv"
+    file.write_text(file.read_text().replace("North", "South").replace("10.0.0.", "10.0.1."))
+    said = " ".join(run("--rollout", "out", refusal="every worker runs a withdrawn build").output.split())
+    assert "north is no longer in the inventory, and its protocol was disputed or withdrawn" in said
+
+
 def test_a_report_keeps_no_protocol_of_an_earlier_one(run, tmp_path):
     run(name="eager")
     (tmp_path / "report/protocols/mine.rbp").touch()
