@@ -239,8 +239,11 @@ def full_for_good(flag: Path) -> None:
 async def test_queries_are_answered_while_another_program_takes_every_free_byte(rig, client):
     await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
     saved = await fill(client, "saved", 5)
+    assert await client.settle(PATIENCE)
     (rig.data / "full").touch()
-    rig.kill((await until(client, lambda health: health.leader)).leader)
+    # An election on the full disks may have left no leader. One that comes later can save no entry.
+    health = await until(client, lambda health: all(r.state != "unreachable" for r in health.replicas))
+    rig.kill(*(replica.number for replica in health.replicas if replica.state == "leader"))
     assert await read(client, saved, timeout=5) == saved
 
 
