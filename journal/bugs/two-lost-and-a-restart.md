@@ -10,6 +10,7 @@ Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
 **Fix.** A passing disk error, or a full disk, counted as such a restart, so it stopped the ledger for good too. But the process outlives the error, and
 remembers what the life had synced and promised. If the reopened disk holds that, the same life goes on (`Machine.resume`). To the others it was paused.
+That includes an error [while the log is being cut back](disk-error-while-rejoining.md).
 
 **Why no fix exists for a crash of the machine.** Take two runs.
 

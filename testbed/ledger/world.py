@@ -228,6 +228,7 @@ class World:
             elif identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
                 self.counts["changed bases"] += basis(table) != process.machine.basis
                 self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
+                process.machine.restoring(position)
                 process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)
                 process.disk.log.fit(position)
                 process.service.state = State(process.table, Tickets())

@@ -3,13 +3,17 @@
 Owns how the log is made equal to the leader's, and how much of it is known to be.
 """
 
+from collections.abc import Callable
+
 from rbfoundry.ledger.disk import DiskUnusable, Entry, Log
 from rbfoundry.ledger.messages import Append
 
 
 class Following:
-    def __init__(self, log: Log, commit: int) -> None:
+    def __init__(self, log: Log, commit: int, dropping: Callable[[int], None]) -> None:
+        """`dropping` is told the first op of an unsaved tail, before the log is cut there."""
         self._log = log
+        self._dropping = dropping
         self.matched = commit
         """The log is known to equal the leader's up to this op."""
         self.basis: bytes | None = None
@@ -39,6 +43,7 @@ class Following:
                 continue
             _require_unsaved(op, commit)
             if op <= log.last.op:
+                self._dropping(op)
                 log.truncate(op - 1)
             log.append(entries[op - first :])
             return True

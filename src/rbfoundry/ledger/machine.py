@@ -112,11 +112,11 @@ class Machine:
         """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
         self._durable = self.log.base
-        """What the log had synced when messages last left."""
+        """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
         self._voted_for: int | None = None
         """The life of the candidate that has this replica's vote."""
-        self._following = Following(self.log, commit)
+        self._following = Following(self.log, commit, self._release_from)
         self._target: int | None = None
         """Having synced this op, a life that is catching up has recovered."""
         self._probe_all()
@@ -237,6 +237,11 @@ class Machine:
     def release_log(self) -> None:
         """The caller has ended this life to empty its outdone disk, and may `resume` it there."""
         self._durable = START
+
+    def restoring(self, snapshot: Position) -> None:
+        """The caller is about to install a snapshot, and to drop the log if that does not lead up to it."""
+        if self.log.view_at(snapshot.op) not in (None, snapshot.view):
+            self._release_from(snapshot.op)
 
     def restored(self, op: int, basis: bytes) -> None:
         """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
@@ -415,7 +420,7 @@ class Machine:
             self._patience.wait(0)
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
         self._voted_for = self._target = None
-        self._following = Following(self.log, self.commit)
+        self._following = Following(self.log, self.commit, self._release_from)
         self._patience.view_changed()
 
     # Following a leader
@@ -451,6 +456,11 @@ class Machine:
             self.commit = max(self.commit, min(append.commit, following.matched))
             if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
                 self._acknowledge(append.beat)
+
+    def _release_from(self, op: int) -> None:
+        """The entry at `op` is not the leader's, so `resume` must miss neither it nor those after it."""
+        if op <= self._durable.op:
+            self._durable = Position(self.log.view_at(op - 1) or 0, op - 1)
 
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         held = self._following.acknowledged = self.held

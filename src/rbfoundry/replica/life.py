@@ -396,6 +396,7 @@ class Life:
                     loan.identity, loan.position.op, applied, basis(table)
                 ):
                     unused.pop_all()
+                    self.machine.restoring(loan.position)
                     self._install(table)
         except (Unreachable, Refused, DiskUnusable) as error:
             _log.warning("no snapshot from replica %d: %s", source + 1, error)
