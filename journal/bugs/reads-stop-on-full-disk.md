@@ -21,6 +21,10 @@ So a fix must keep room that no other program can take. Space that is freed goes
 not on Btrfs or ZFS, and would serve for `meta` and the log. But RocksDB makes new files at each opening and flush, and its binding has no way to hand it reserved ones.
 Only the system can keep such room, by a partition or a quota for the replica's folder.
 
+**Tried and undone.** A follower's last write after an entry is the note of it in `floor`, which may safely be too low. With an error there ignored, the leader outlasted
+the filling of the disks in 60 of 60 runs, against 8 of 60. But a read after a change of leader still failed. It also helps only where overwriting needs room, as on Btrfs, and
+there the replica would keep its 12 MiB, and `floor` would stay behind for as long as the disk was full. Damage to the last saved entries would then pass for a power cut.
+
 **Cost.** 12 MiB of disk for each running replica.
 
 **Tests.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/test_disk_faults.py).

@@ -2,7 +2,8 @@
 
 The leader is replaced. With --two a follower is too. With --awake the old process was only out of reach, and
 wakes half way. With --control the address stays. In the end two other disks are lost.
-With --two --reversed the highest number restarts first, and the ledger stops until all three have restarted.
+With --reversed the highest number restarts first. With --two the other three restart together, and with
+--one-at-a-time too they do not, which stops the ledger until all three have restarted.
 """
 
 import os
@@ -39,7 +40,15 @@ def scenario(home):
     def states():
         return [replica["state"] for replica in cluster.health()["replicas"]]
 
-    for name in [] if CONTROL else [*rest, *OTHERS]:
+    together = len(gone) == 2 and "--one-at-a-time" not in sys.argv
+    if together and not CONTROL:
+        cluster.kill(*rest)
+        if awake:
+            os.killpg(old.pid, signal.SIGCONT)
+        cluster.start(*rest)
+        if not until(lambda: set(states()) == {"leader", "follower"}, 30):
+            saved.wrong.append(f"the ledger did not resume: {cluster.health()['summary']}")
+    for name in [] if CONTROL else [*([] if together else rest), *OTHERS]:
         if awake and name == rest[2]:
             os.killpg(old.pid, signal.SIGCONT)
         cluster.kill(name)
