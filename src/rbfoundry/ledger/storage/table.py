@@ -35,6 +35,8 @@ _DAMAGE = re.compile(
 _PASSING = (errno.EACCES, errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EDQUOT)
 _NO_DAMAGE = re.compile("|".join(map(os.strerror, (*_PASSING, errno.EROFS, errno.EIO, errno.ESTALE))))
 """RocksDB calls some failures to read a file corruption, and names the real cause after that."""
+_OPENED_AT_SECOND_TRY = "Direct I/O is not supported"
+"""What it says if CURRENT fails to open once, whatever the cause, and then opens."""
 
 # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
 _OPTIONS, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
@@ -67,7 +69,7 @@ def _translated(error: Exception) -> Exception:
         return error
     text = str(error)
     # Only what is known to be damage counts as such: a disk that is merely full must keep its data.
-    if _DAMAGE.search(text) and not _NO_DAMAGE.search(text):
+    if _DAMAGE.search(text) and not _NO_DAMAGE.search(text) and _OPENED_AT_SECOND_TRY not in text:
         return DiskUnusable(f"its state is damaged: {text}")
     return OSError(errno.EIO, text)
 
