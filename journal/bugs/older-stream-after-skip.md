@@ -27,7 +27,13 @@ Take a member that hears f peers report an earlier stream and f deny it, while f
 
 Reports are the same in both. Waiting for ever would keep from this member what the others deliver in the second run, and dropping the late lines would lose them in the first.
 
-So can a skipped line that its origin sends again after a seal that comes later. On real processes one came as `replayed`, 0.15 s after the skip. Nothing at the skip says that it will come.
+So can a skipped line that has a second slot, if that slot is only with a member that is away: an origin that sends the line again after a later seal, or a holder of its first copy.
+Until that member returns, the run looks like one in which it is dead, and there the later lines must be delivered. When the copy comes, the member can deliver it late or withhold it.
+Withholding is right only if the line was among the skipped ones, and a skip shows how many values it passed but not their ids. A line between two that one stream has delivered could be placed
+by its tag, but each recorded skip began at a stream's first slot. So withholding could lose a line that no `missed` has counted, and the line is delivered.
+
+Of 455 runs with random faults on real processes, five showed such a line. Three were [first copies that were being handed over](first-copy-after-skip.md), for which the member now waits.
+In the other two it came from an origin that had been away at the skip, or that skipped its own lines and got them back after a later seal.
 
 **Tried.** Comparing times alone left lines out of order that an origin with a slow clock had raised to one time at its start.
 Waiting for any earlier stream that peers report more of, even one whose next value is known, let a liar's streams wait for each other (steady seed 700838).
@@ -35,4 +41,5 @@ Not waiting for streams of later epochs broke the order again: they repeat lines
 Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
 
 **Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` and the two after it in
-[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is what stays, and is expected to fail.
+[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is what stays, and is expected to fail. So is the last test in
+[test_second_slots.py](../../tests/controller/test_second_slots.py), for a line that is sent again.

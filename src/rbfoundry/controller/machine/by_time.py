@@ -13,7 +13,7 @@ from rbfoundry.controller.machine.hearing import Hearing
 from rbfoundry.controller.machine.payloads import Payloads
 from rbfoundry.controller.machine.store import Surroundings
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import CARRY, Value, flow_of
+from rbfoundry.controller.machine.wire import CARRY, Value, flow_of, read_value
 
 
 class ByTime:
@@ -82,7 +82,7 @@ class ByTime:
         if now > self._hearing.until(stream, now) + self._timing.stall:
             self._since[stream.flow] = now
         is_early = now < self._since[stream.flow] + patience
-        if is_early and self._may_follow_unvouched(stream):
+        if is_early and (self._may_follow_unvouched(stream) or self._may_follow_parcels(stream)):
             self._held_back[stream] = None
             return None
         others = []
@@ -110,6 +110,18 @@ class ByTime:
                     if known is None or known.delivered >= max(known.witnessed, known.taken):
                         claims[earlier] += count > (known.taken if known else 0)
         return any(count and len(present) - count < epoch.roster.f + epoch.liars for count in claims.values())
+
+    def _may_follow_parcels(self, stream: Stream) -> bool:
+        """Whether the skipped slots held repeats, whose first copies their origin may yet hand over."""
+        epoch, slot = stream.epoch, stream.delivered
+        if epoch is None or epoch.number == 1 or stream.own or stream.name.origin in epoch.handed_over:
+            return False
+        first = stream.instances[slot].decided if 0 < stream.floor == slot < stream.taken else None
+        if first is None or not first.value.repeat:
+            return False
+        flow = (each for each in self._streams.by_origin[stream.name.origin] if each.flow == stream.flow)
+        ends = (self._streams.last(each) for each in flow if each.name.epoch < epoch.number)
+        return all(read_value(last.value).tag < first.value.tag for last in ends if last)
 
     def _is_sure_to_come(self, stream: Stream) -> bool:
         """Its next value, or a skip past it. Where n <= 2f, all who had a stable value can be gone."""
