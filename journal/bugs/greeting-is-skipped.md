@@ -1,6 +1,6 @@
 # A member that never sees its greeting gets all later lines of an origin as `replayed`
 
-Status: fixed, unless the origin and a restarted member reach no peer in common
+Status: fixed
 
 Rank 2. Found by reading `machine/deferred.py`, and on real processes by the testing of the core.
 
@@ -20,12 +20,13 @@ An origin also got its own new line as `replayed` if a seal made it send that ag
 the last life of every member that the sender has met, and a status has those of the members that another cannot reach. A line of the present life is always new at its origin.
 A newcomer places nothing until more peers have said that than can lie, or for two seconds.
 
-**Cost.** While a member is down, each value is ten bytes longer for each of its lives that the peers name, unless the member has had its greeting in that stream. The first values after a start name all members.
+If n > 2f, two members that each reach n - f have a peer in common. Other groups have no liars, and there a status also passes on the last three lives that its sender has heard of,
+for each member that it cannot reach. So a life travels along any chain of links, one link a second. Lives have no order, and one alone could be displaced by an older one that is heard of later.
 
-**What is left.** A life is passed on over one member only. An origin that is three links from a restarted member does not greet it, so its lines are `replayed` there until the
-two are closer. If n > 2f, two members that each reach n - f have a peer in common.
+**Cost.** While a member is down, each value is ten bytes longer for each of its lives that the peers name, unless the member has had its greeting in that stream. The first values after a start name all members.
+Where n <= 2f, that can be three more lives of each member that is down.
 
 **Tried.** Greeting again once the member's history begins after its greeting left all that it fetched meanwhile `replayed`. Believing the origin's count of what it had accepted at the
 member's start would let a [liar repeat its lines](liars-repeat-delivered-twice.md).
 
-**Test.** [test_greetings.py](../../tests/controller/test_greetings.py). `test_an_origin_greets_a_member_that_restarts_three_links_away` is expected to fail.
+**Test.** [test_greetings.py](../../tests/controller/test_greetings.py).

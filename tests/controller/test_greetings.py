@@ -1,5 +1,7 @@
 """How a member that has started without a position learns which lines are new."""
 
+from itertools import combinations, pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -182,14 +184,43 @@ def test_nor_in_the_life_that_began_without_one(text, fault):
     assert kinds(node, b"1") == kinds(node, b"2") == [Delivery]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member passes on only its own peers' lives")
-def test_an_origin_greets_a_member_that_restarts_three_links_away():
+@pytest.mark.parametrize("restarts", [1, 5])
+@pytest.mark.parametrize("chain", ["acdb", "acdeb"])
+def test_an_origin_greets_a_member_that_restarts_at_the_far_end_of_a_chain(chain, restarts):
+    world = World(0, EAGER, f"crash:{len(chain) - 2}", sorted(chain)).start()
+    send(world, "a", [0])
+    world.partition(set(combinations(chain, 2)) - set(pairwise(chain)))
+    for number in range(1, restarts + 1):
+        world["b"].crash()
+        world["b"].start(resume=False)
+        world.run(10)
+        send(world, "a", [number])
+        world.run(10)
+        assert kinds(world["b"], b"%d" % number) == [Delivery]
+
+
+@pytest.mark.parametrize("restarted", ["a", "c", "d"])
+def test_the_old_lives_that_a_restart_in_the_chain_brings_up_displace_no_present_one(restarted):
     world = World(0, EAGER, "crash:2", "abcd").start()
     send(world, "a", [0])
     world.partition(["ab", "ad", "bc"])
-    world["b"].crash()
-    world["b"].start(resume=False)
-    world.run(10)
+    for name in "b" + restarted:
+        world[name].crash()
+        world[name].start(resume=False)
+        world.run(10)
     send(world, "a", [1])
     world.run(10)
     assert kinds(world["b"], b"1") == [Delivery]
+
+
+def test_hearsay_of_the_largest_group_fits_in_a_status():
+    names = [f"m{number}" for number in range(32)]
+    world = World(0, EAGER, "crash:30", names)
+    for name in names[:3]:
+        world[name].start(first_start=True)
+    world.run(3)
+    greetings, peer = world["m0"].machine.origin.greetings, world["m0"].machine.peers["m1"]
+    for number in range(3):
+        greetings.on_lives(peer, [(name, bytes([number]) * 8) for name in names[3:]])
+    world.run(3)
+    assert not any("liar" in alarm for node in world.nodes for alarm in node.alarms)

@@ -3,9 +3,12 @@
 A value may lose its slot, and a member may skip it. So each names every life that is not yet known to have
 had one. A member that is out of reach is greeted by its last life here, and at each of the peers. A life's
 name is random, so a false or stale one proves nothing, and does no harm.
+
+Where n <= 2f, two members may have no peer in common, so lives are also passed on by hearsay. They have no
+order, and the last few that were heard of stand for the present one.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict, deque
 
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.peers import Peer
@@ -14,12 +17,17 @@ from rbfoundry.controller.machine.streams import Stream, Streams
 from rbfoundry.controller.machine.wire import Hello, Lives, read_value
 from rbfoundry.core.model import MAX_NODES
 
+_RECENT = 3  # lives of one member that are passed on and greeted by hearsay
+_REMEMBERED = 256  # so that an old one does not seem new when it comes round again
+
 
 class Greetings:
     def __init__(self, store: Store, epochs: Epochs, streams: Streams, life: bytes) -> None:
         self._store, self._epochs, self._streams, self._life = store, epochs, streams, life
         self._met = read_note(store, "lives", dict[str, bytes], {})  # by peer: its last life
         self._told: dict[Peer, dict[str, bytes]] = {}  # the same, as each peer has last said it
+        # By member: its lives, in the order in which they were first heard of.
+        self._heard: defaultdict[str, deque[bytes]] = defaultdict(lambda: deque(maxlen=_REMEMBERED))
         self._greeted: dict[Stream, set[bytes]] = {}  # the lives that have had their greeting there
         self._owed: dict[Stream, tuple[bytes, ...]] = {}  # the rest, until something changes
         self._is_newcomer = not self._met and epochs.newest.number > 1
@@ -44,6 +52,16 @@ class Greetings:
     def on_lives(self, peer: Peer, lives: Lives) -> None:
         names, told = self._epochs.newest.config.names, self._told.setdefault(peer, {})
         told.update((name, life) for name, life in lives if name in names)
+        epoch = self._epochs.newest
+        if epoch.quorum <= epoch.roster.f and not epoch.config.liars:
+            for name, life in lives:
+                if name in names and life not in self._heard[name]:
+                    self._heard[name].append(life)
+
+    def hearsay(self) -> list[tuple[str, bytes]]:
+        """Of the members that are out of reach."""
+        absent = (peer.name for peer in self._epochs.newest.peers if not (peer.outbox and peer.life))
+        return [(name, life) for name in absent for life in list(self._heard.get(name, ()))[-_RECENT:]]
 
     def owed(self, stream: Stream) -> tuple[bytes, ...]:
         """For the next value of one of this member's streams."""
@@ -69,4 +87,5 @@ class Greetings:
         known = [self._life, *(peer.life or self._met.get(peer.name) for peer in peers)]
         absent = [peer.name for peer in peers if not (peer.outbox and peer.life)]
         told = Counter(said.get(name) for name in absent for said in self._told.values())
-        return [life for life in dict.fromkeys([*known, *(life for life, _ in told.most_common())]) if life]
+        known += [life for life, _ in told.most_common()]
+        return [life for life in dict.fromkeys([*known, *(life for _, life in self.hearsay())]) if life]

@@ -80,8 +80,9 @@ class Parts:
         self._watch = Watch(
             limits.timing, epochs, self.sealing, streams, log, self.origin, order.by_time, now
         )
+        greetings = self.origin.greetings
         self._reporter = Reporter(
-            limits, peers, epochs, doubt, self.sealing, self.unsigned, lambda: self.recovering, now
+            limits, peers, epochs, doubt, self.sealing, self.unsigned, greetings, lambda: self.recovering, now
         )
         self._effects, self._alarms = Effects(), deque[str](maxlen=_KEPT_ALARMS)
         self._seal_due = False  # something has been said that may let an epoch be sealed

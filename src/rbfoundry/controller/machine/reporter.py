@@ -10,10 +10,12 @@ from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.catchup import reports
 from rbfoundry.controller.machine.doubt import Doubt
 from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.greetings import Greetings
 from rbfoundry.controller.machine.peers import Peers
 from rbfoundry.controller.machine.sealing import Sealing
 from rbfoundry.controller.machine.streams import Stream
 from rbfoundry.controller.machine.unsigned import Unsigned
+from rbfoundry.core.model import MAX_NODES
 
 
 class Standing(NamedTuple):
@@ -35,11 +37,12 @@ class Reporter:
         doubt: Doubt,
         sealing: Sealing,
         unsigned: Unsigned,
+        greetings: Greetings,
         is_recovering: Callable[[], bool],
         now: float,
     ) -> None:
         self._limits, self._peers, self._epochs, self._doubt = limits, peers, epochs, doubt
-        self._sealing, self._unsigned = sealing, unsigned
+        self._sealing, self._unsigned, self._greetings = sealing, unsigned, greetings
         self._is_recovering = is_recovering
         self.is_due = False  # the status has changed
         self._unreported: dict[Stream, int] = {}  # how many slots each has gained
@@ -88,6 +91,7 @@ class Reporter:
         unreachable = [peer.name for peer in epochs.newest.peers if peer.outbox is None]
         present = [peer for peer in epochs.newest.peers if peer.outbox and peer.life]
         cut_off = {name for peer in present if peer.status for name in peer.status.unreachable}
+        lives = [*((peer.name, peer.life) for peer in present), *self._greetings.hearsay()]
         recovering, ready, handed_over = self._news
         return wire.Status(
             self._saved.oldest_open,
@@ -100,7 +104,7 @@ class Reporter:
             self._saved.level_before,
             min(self._saved.paused_before, epochs.seals.paused_before),
             self._unsigned.arrivals() if arrivals else [],
-            [(peer.name, peer.life) for peer in present if peer.name in cut_off],
+            [(name, life) for name, life in lives if name in cut_off][:MAX_NODES],
         )
 
     def report(self, now: float, arrivals: bool = False) -> None:
