@@ -12,7 +12,7 @@ from testbed.controller.world import World
 from testbed.known import source
 from tests.controller.test_catching_up import group as honest_group
 from tests.controller.test_catching_up import numbers, own_state, repeat, send, tamper
-from tests.controller.test_scenarios import A, Liar, payloads, stream
+from tests.controller.test_scenarios import A, B, C, Liar, payloads, stream
 
 
 class Server(Liar):
@@ -138,9 +138,25 @@ def test_a_stream_that_waits_for_ever_and_grows_keeps_nobody_recovering():
     assert world.until(lambda: own_state(world["a"]) == "up", 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a source that has made no transfer ranks first"
-)
+@pytest.mark.parametrize("count", [15, 40])
+def test_nor_is_a_member_behind_that_has_no_room_for_the_payloads_there(count):
+    """d serves them only to a and b, each of which gets a smaller quota at c than the origin does."""
+    world, liar = group()
+    data = bytes(200_000)
+    world.delay = lambda sender, receiver, frame: 0.02 if {sender, receiver} == {"b", "c"} else 0.001
+    liar.on_want = lambda peer, want: liar.serve(peer, want, b"" if peer == "c" else data)
+    first = replace(value(0, b"first"), after=((stream("d", 7), 1),))
+    for slot in range(count):
+        for kind in A, B, C:
+            liar.vote("abc", stream("d"), slot, kind, encode(value(slot, data) if slot else first))
+    world.run(30)
+    assert world["a"].machine.streams.by_id[stream("d")].taken == count
+    assert [(own_state(node), node.machine.health().warnings) for node in world.nodes] == [("up", [])] * 3
+    liar.offer("abc", 7, 0, value(100, b"awaited"))
+    world.run(10)
+    assert [len(payloads(node)) for node in world.nodes] == [count + 1] * 3
+
+
 def test_a_source_that_has_been_quick_is_not_left_for_one_that_has_not_been_tried():
     world = honest_group("bracha", "byzantine:1", "abcd")
     world["d"].stop()
@@ -151,3 +167,43 @@ def test_a_source_that_has_been_quick_is_not_left_for_one_that_has_not_been_trie
     world["d"].start()
     world.run(1)
     assert numbers(world["d"]) == list(range(100))
+
+
+def test_nor_for_a_silent_one_whose_stall_has_faded():
+    world = honest_group("bracha", "byzantine:1", "abcd")
+    tamper(
+        world, lambda sender, _, section: [] if sender == "a" and isinstance(section, Chunk) else [section]
+    )
+    for first in range(0, 300, 100):
+        world.isolate("d")
+        send(world, "b", range(first, first + 100), 600)
+        world.partition([])
+        world.run(1.5)
+        assert numbers(world["d"]) == list(range(first + 100))
+        world.run(200)
+
+
+def test_a_source_that_was_left_for_a_quick_one_is_asked_again_before_any_is_given_up():
+    """Only a can serve the later payloads, and it takes a second."""
+    world = honest_group("bracha", "byzantine:1", "abcd")
+    world["d"].stop()
+    send(world, "b", range(20), 600)
+
+    def alter(sender, receiver, section):
+        if sender == "d" and isinstance(section, Want) and section.request and section.slot >= 10:
+            if receiver != "a":
+                World.send(world, receiver, "d", encode([Chunk(section.request, b"")]))
+                return []
+        elif sender == "a" and isinstance(section, Chunk):
+            world.at(world.now + 1, World.send, world, sender, receiver, encode([section]))
+            return []
+        return [section]
+
+    def has_given_up():
+        each = world["d"].machine.streams.by_id.get(stream("b"))
+        return each and any(one.unobtainable for slot in range(20) for one in each.candidates(slot))
+
+    tamper(world, alter)
+    world["d"].start()
+    assert not world.until(has_given_up, 10, step=0.01)
+    assert numbers(world["d"]) == list(range(20))

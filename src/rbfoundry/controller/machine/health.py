@@ -206,7 +206,9 @@ class Watch:
         is_with_all = all(have) and len(have) + 1 >= epoch.config.quorum
         is_next = not epoch.config.liars and slot == stream.delivered  # one holder can then supply it
         is_due = stream.epoch in self._epochs.open or is_with_all or is_next
-        has_room = slot < stream.base + epoch.config.limits.slots  # or else it waits for another stream
+        # One that waits for another stream runs out of room for slots, or for payloads.
+        waits = stream.delivered < min(stream.taken, stream.stable)
+        has_room = slot < stream.base + epoch.config.limits.slots and not waits
         return has_room and (slot < stream.overtaken or (is_due and sum(have) > epoch.config.liars))
 
     def _is_with_peers(self, stream: Stream) -> bool:

@@ -3,7 +3,8 @@
 A member fetches a payload only when a rule or enough witnesses would make it act, and acts only once it has
 it. So every correct voter can serve it, the wait is only a delay, and a junk digest costs nothing. The origin
 is asked first: when all is calm each member then gets exactly one copy, and no liar is in its way.
-After it comes the source whose transfers have lately been the quickest.
+After it comes the source whose transfers have lately been the quickest. One that has made none comes first,
+so it must begin at once if another is known to be quick.
 
 A program reads all origins' events from one queue. So where an origin may lie, its new payloads are fetched
 no faster than a program can take them, and its streams take turns. What others have taken never waits.
@@ -73,6 +74,7 @@ class _Fetch:
     supplier: str = ""  # the last source that it gave up on
     may_resume: bool = True
     paced: bool = False  # it counts toward its flow's rate
+    hurried: int = 0  # its one request that had only a moment to begin
 
 
 class Payloads:
@@ -212,6 +214,8 @@ class Payloads:
                 data = fetch.data if fetch.may_resume else bytearray()
                 self._stop(fetch)
                 fetch.data, fetch.supplier = data, source.name
+                if fetch.hurried == fetch.request:  # it may only be further away
+                    fetch.tried.remove(source.name)
             elif not _is_first_choice(source, fetch):
                 # It may be a liar that trickles. If all are slow, they get longer each time.
                 usual = self._limits.timing.stall + value.size / USUAL_BYTES_A_SECOND
@@ -251,7 +255,8 @@ class Payloads:
                     vote[1] is fetch.candidate for vote in stream.instances[fetch.slot].recalled
                 )
                 is_due = lost or fetch.slot <= fetches[0].slot + _SLOTS_AHEAD
-                for source in self._sources(fetch, now) if is_due else ():
+                sources = self._sources(fetch, now) if is_due else []
+                for source in sources:
                     if _is_paced(source, fetch) and self._used[stream.flow] >= _BURST_BYTES:
                         self._is_pacing = True
                         break
@@ -259,6 +264,7 @@ class Payloads:
                     if running[source, lowest] < room:
                         running[source, lowest] += 1
                         self._start(fetch, source, now)
+                        self._hurry(fetch, source, sources)
                         break
                     if not lowest:
                         break
@@ -313,6 +319,12 @@ class Payloads:
             self._turns[stream] = fetch.request
         self._charge(stream, source.name, candidate.value.size)
         source.say(Want(fetch.request, stream.id, fetch.slot, candidate.value.body, len(fetch.data)))
+
+    def _hurry(self, fetch: _Fetch, source: Peer, sources: list[Peer]) -> None:
+        lag = self._limits.timing.lag
+        quick = [each for each in sources if self._delays.get(each.name, (lag,))[0] < lag / 2]
+        if quick and source not in quick and not (fetch.hurried or _is_first_choice(source, fetch)):
+            fetch.hurried, fetch.deadline = fetch.request, fetch.began_at + lag
 
     def _stop(self, fetch: _Fetch) -> None:
         if fetch.source is not None:
