@@ -289,7 +289,6 @@ def test_a_setting_from_an_old_disk_does_not_win_while_members_are_down(down):
     assert list(settings_of(world["b"].events).values()) == [b"new"]
 
 
-@open_bug("a member that has just heard that the epoch is open cannot tell that it has overslept")
 def test_void_keys_split_nothing_in_the_first_seconds_after_a_seal():
     world = begin(RING, "crash:3", "abcd")
     world["c"].broadcast(b"first")

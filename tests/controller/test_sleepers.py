@@ -218,9 +218,6 @@ def test_nor_does_that_of_new_members_which_have_heard_only_the_sleeper():
     assert [sorted(payloads(node)) for node in world.nodes] == [[b"first", b"other", b"second"]] * 6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it takes the other's word that it was not away"
-)
 def test_nor_does_a_second_sleepers_if_the_first_was_ready_for_the_seal():
     world = begin(RING, "crash:3", "abcd")
     world["c"].broadcast(b"first")
@@ -246,7 +243,6 @@ def test_nor_does_a_second_sleepers_if_the_first_was_ready_for_the_seal():
     assert len({frozenset(payloads(node)) for node in world.nodes}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no last meeting to go back to")
 def test_a_ready_sleeper_that_has_never_met_a_member_that_stays_carries_its_other_value():
     world = World(0, RING, "crash:3", "abcd")
     world.partition(["da", "db"])

@@ -1,15 +1,27 @@
 """What a sleeper alone has in a sealed epoch neither hides a value from it nor stays with it."""
 
+import dataclasses
 import itertools
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.machine.wire import Last, Report, read_value
-from tests.controller.epochs_rig import BRACHA, ONE, RING, TWO, begin, change, come_back, turn, warnings
+from rbfoundry.controller.machine.wire import Last, Report, Status, read_value
+from tests.controller.epochs_rig import (
+    BRACHA,
+    ONE,
+    RING,
+    TWO,
+    begin,
+    change,
+    come_back,
+    is_sealed,
+    turn,
+    warnings,
+)
 from tests.controller.test_endorsements import all_up, following
-from tests.controller.test_lone_pruner import SEVEN, has_the_rest, outlive_the_origin
+from tests.controller.test_lone_pruner import SEVEN, has_the_rest, missed, outlive_the_origin
 from tests.controller.test_scenarios import A, B, C, payloads, stream, value
 from tests.controller.test_sleepers import oversleep
 
@@ -72,12 +84,14 @@ def test_an_origin_does_not_skip_what_its_own_disk_has_accepted_on_one_members_w
     assert [[event.payload for event in node.events] for node in world.nodes] == [[b"line"]] * 5
 
 
-def tell_a_sleeper_that_it_is_pruned():
+def tell_a_sleeper_that_it_is_pruned(held=()):
     """All hold a value of d that waits for ever. b hears only c and d, which were removed while it slept."""
     world = begin(BRACHA, ONE, "abcd")
     liar, claimed = turn(world, "d", 1, 2), stream("d")
     world.run(1)
     liar.vote("abc", claimed, 0, A, following(stream("d", 1), 1))
+    for stream_id, slot, each in held:
+        liar.vote("abc", stream_id, slot, A, each)
     change(world, BRACHA, ONE, "abcd")
     world["b"].stop()
     change(world, BRACHA, ONE, "abcef", seconds=400)
@@ -102,17 +116,70 @@ def test_the_word_of_void_keys_that_a_waiting_value_is_pruned_ends_with_their_ep
     assert all_up(world, "abefg")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peers hold that slot, and do not skip it")
-def test_what_a_sleeper_delivers_once_it_has_skipped_that_value_reaches_all():
-    world, liars, claimed = tell_a_sleeper_that_it_is_pruned()
+def skip_asleep(held=(), down=""):
+    """b skips the value that waits, and delivers one that follows it."""
+    world, liars, claimed = tell_a_sleeper_that_it_is_pruned(held)
     world.run(20)
     for liar, kind in itertools.product(liars, (A, B, C)):
         liar.vote("b", stream("d", epoch=2), 0, kind, following(claimed, 1))
     world.run(5)
+    assert b"open" in payloads(world["b"])
+    for name in down:
+        world[name].stop()
+    world.run(1)
+    world["b"].move()
+    world.partition([])
+    return world
+
+
+@pytest.mark.parametrize(
+    "held",
+    [
+        pytest.param([], id="alone"),
+        pytest.param([(stream("d"), 1, value(3, b"next"))], id="all hold what follows"),
+        pytest.param([(stream("d", 1), 0, following(stream("d", 2), 1))], id="chain"),
+        pytest.param([(stream("d", 1), 0, following(stream("d"), 1))], id="cycle"),
+    ],
+)
+def test_what_a_sleeper_delivers_once_it_has_skipped_that_value_reaches_all(held):
+    world = skip_asleep(held)
+    world.run(60)
+    assert len({(missed(world[name]), *sorted(payloads(world[name]))) for name in "abefg"}) == 1
+    assert all_up(world, "abefg")
+
+
+def test_so_does_what_all_held_behind_that_value_if_the_sleeper_has_nothing_else():
+    world, _, _ = tell_a_sleeper_that_it_is_pruned([(stream("d"), 1, value(3, b"next"))])
+    world.run(20)
+    assert payloads(world["b"]) == [b"next"]
     world["b"].move()
     world.partition([])
     world.run(60)
-    assert payloads(world["a"]) == payloads(world["b"])
+    assert [(missed(world[name]), payloads(world[name])) for name in "abefg"] == [(1, [b"next"])] * 5
+    assert all_up(world, "abefg")
+
+
+def test_the_others_skip_only_once_no_member_is_away_that_could_end_the_wait():
+    world = skip_asleep(down="g")
+    world.run(60)
+    assert not world["a"].events
+    assert world["a"].machine.health().members["b"] == "behind"
+    world["g"].start()
+    world.run(60)
+    assert [(missed(world[name]), payloads(world[name])) for name in "abefg"] == [(1, [b"open"])] * 5
+
+
+def test_a_liar_that_has_handed_over_cannot_set_off_what_follows_that_value():
+    world, _, claimed = tell_a_sleeper_that_it_is_pruned([(stream("d"), 1, value(3, b"next"))])
+    world["b"].move()
+    world.partition([])
+    world.run(60)
+    liar = turn(world, "g", 4)
+    world.run(5)
+    liar.say("abef", Report([(claimed, 1, 2)]), Status(4, False, [], b"", 4, 4, 0))
+    world.run(60)
+    assert world["a"].machine.epochs.newest.present() == world["a"].machine.epochs.newest.peers
+    assert not any(world[name].events for name in "abef")
 
 
 @pytest.mark.xfail(
@@ -130,3 +197,25 @@ def test_void_keys_make_no_sleeper_skip_a_line_that_the_group_still_has():
     world["d"].move()
     world.run(60)
     assert payloads(world["d"]) == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("is_removed", [False, True], ids=["the rest are dead", "the rest have removed it"])
+def test_a_sleeper_hears_the_same_from_a_correct_peer_and_must_then_skip(is_removed):
+    world = begin(RING, "crash:3", "abcd")
+    for name in "cd":
+        world[name].stop()
+    world["c"].limits = dataclasses.replace(world["c"].limits, history_bytes=20_000)
+    world["c"].start()
+    for payload in b"first", b"second":
+        world["a"].broadcast(payload.ljust(12_000))
+        world.run(5)
+    world.partition((one, other) for one in "ab" for other in "cd")
+    if is_removed:
+        change(world, RING, "crash:2", "abd", seconds=400)
+        assert is_sealed(world, "ab") and len(world["a"].machine.read(0)[0]) == 2
+    else:
+        for name in "ab":
+            world[name].crash()
+    world["d"].start()
+    world.run(60)
+    assert (missed(world["d"]), payloads(world["d"])) == (1, [b"second".ljust(12_000)])

@@ -16,6 +16,7 @@ member that does not say so.
 
 import heapq
 import math
+from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +25,7 @@ from itertools import takewhile
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import store as tables
 from rbfoundry.controller.machine import summaries
+from rbfoundry.controller.machine.comparisons import Comparisons
 from rbfoundry.controller.machine.epochs import Epoch, Epochs
 from rbfoundry.controller.machine.marks import Marks
 from rbfoundry.controller.machine.order import Order
@@ -40,6 +42,7 @@ from rbfoundry.controller.machine.wire import (
     Status,
     StreamName,
     Value,
+    Vouch,
     digest,
     flow_of,
     read_value,
@@ -47,6 +50,7 @@ from rbfoundry.controller.machine.wire import (
 
 _VOTED, _DISPUTED, _ANSWERED = b"v", b"d", b"a"  # why a parcel is kept; it follows in the row
 _DIGEST_BYTES = len(digest(b""))
+_OVERTAKING = 128  # entries of the log that may have come between a peer's status and its arrival
 
 
 @dataclass
@@ -82,6 +86,7 @@ class Handover:
         self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
         self._kept: dict[bytes, _Kept] = {}  # by key
         self._marks = Marks(store)
+        self._comparisons = Comparisons(limits.timing, store, epochs, streams)
         # By peer that runs the oldest epoch here: where the log was when it last said that this was open.
         self._met = read_note(store, "met", dict[str, int], {})
         self._met_at: dict[str, float] = {}  # and when that was, in this life
@@ -140,18 +145,34 @@ class Handover:
         So it carries all that it has taken since more than f members last said that the epoch was open. Any f
         may lie, or have overslept too.
         """
+        self._dispute(self._unsure(0))
+
+    def compare(self) -> None:
+        """It may have overslept even so, and the last word that the epoch was open may have come late."""
+        self._comparisons.begin(self._unsure(_OVERTAKING))
+
+    def on_vouch(self, peer: Peer, vouch: Vouch) -> None:
+        if slots := self._comparisons.on_vouch(peer, vouch):
+            self._dispute({self._streams.by_id[vouch.stream]: slots})
+
+    def _unsure(self, margin: int) -> dict[Stream, range]:
         met = sorted(
             (self._met[peer.name] for peer in self._epoch.peers if peer.name in self._met), reverse=True
         )
-        since = met[: self._epoch.roster.f + 1][-1] if met else 0
-        unsure: dict[bytes, range] = {}
+        since = (met[: self._epoch.roster.f + 1][-1] if met else 0) - margin
+        unsure = {}
         for stream in [each for each in self._unheld if not each.own and each.name.lane != CARRY]:
-            for slot in reversed(range(stream.floor, stream.taken)):
-                if slot < stream.delivered and self._streams.position(stream, slot) <= since:
-                    break
+            delivered = range(stream.floor, stream.delivered)
+            position = partial(self._streams.position, stream)
+            if slots := range(stream.floor + bisect_right(delivered, since, key=position), stream.taken):
+                unsure[stream] = slots
+        return unsure
+
+    def _dispute(self, unsure: dict[Stream, range]) -> None:
+        for stream, slots in unsure.items():
+            for slot in reversed(slots):
                 self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
-                unsure[stream.id] = range(slot, stream.taken)
-        self._marks.note_unsure(unsure)
+        self._marks.note_unsure({stream.id: slots for stream, slots in unsure.items()})
 
     def on_given_back(self, stream: Stream) -> None:
         for key, kept in list(self._kept.items()):
@@ -200,6 +221,7 @@ class Handover:
         if not self._origin.ready or 1 + len(epoch.present()) < epoch.quorum:
             self._spread_at = now
             return
+        self._comparisons.tick(now)
         held = {stream: self._held(epoch, stream) for stream in self._unheld}
         for stream, count in held.items():
             if count > max(self._unheld[stream], self._carried.get(stream, 0)):
@@ -219,7 +241,7 @@ class Handover:
             is_due = may_finish or (now > self._spread_at + self._limits.timing.lag and self._is_scarce(held))
             if is_due and not epoch.ignores_parcels(epoch.config.name):
                 self._carry(held)
-        if may_finish and not self._owes(held):
+        if may_finish and not (self._owes(held) or self._comparisons.is_awaited):
             self._on_finished(epoch.config.name, epoch.number, epoch.landed)
 
     def _is_scarce(self, held: dict[Stream, int]) -> bool:

@@ -108,12 +108,8 @@ class Watch:
         )
 
     def _may_carry(self, peer: Peer) -> bool:
-        """A parcel that has not landed may do so at any time, and would let its carrier go on."""
-        epoch, streams = self._epochs.newest, self._streams.by_origin.get(peer.name, ())
-        if not epoch.liars or self._sealing.is_due:
-            return False
-        lanes = (each for each in streams if each.name.lane == CARRY and each.epoch is epoch)
-        return not epoch.ignores_parcels(peer.name) or any(each.delivered < each.taken for each in lanes)
+        epoch = self._epochs.newest
+        return bool(epoch.liars) and not self._sealing.is_due and self._streams.may_carry(epoch, peer.name)
 
     def _note_carrying(self, now: float) -> None:
         """A member that has handed over cannot say so again while another's parcels keep landing."""

@@ -71,6 +71,15 @@ class LoneWord:
             is_lost = any(self._claim(last.stream, each) >= count for each in origins)
         return self._epochs.may_prune_alone(peer, name, slot, is_lost)
 
+    def on_vain_wait(self, stream: Stream) -> None:
+        """Void keys may have made a peer skip a value that nobody can deliver, and deliver what follows."""
+        epochs, epoch = self._epochs, self._epochs.open[0]
+        if epoch.liars and epochs.is_signed(stream.name.epoch) and epochs.is_removed(stream.name.origin):
+            carriers = (peer for peer in epoch.members() if self._streams.may_carry(epoch, peer.name))
+            count = min(max((peer.floor(stream.id) for peer in carriers), default=0), stream.taken)
+            if count > max(stream.delivered, self._own_claim(stream.id)):
+                self._endorse(Last(stream.id, count - 1, self._streams.value(stream, count - 1)), count)
+
     def tick(self, now: float) -> Iterator[Stream]:
         """Yields the streams whose `overtaken` it has raised."""
         for commit, stream_id in [each for each in self._unsaved if each[0] <= self._commits.durable]:

@@ -150,6 +150,7 @@ class Machine(Parts):
                 self._rechecks.on_answer(peer, section)
             case wire.Vouch():
                 self.catch_up.on_vouch(peer, section)
+                self.handover.on_vouch(peer, section)
                 self._rechecks.on_answer(peer, section)
             case wire.Last():
                 self.catch_up.on_last(section)
@@ -278,6 +279,8 @@ class Machine(Parts):
         refuted, waiting = self._rechecks.tick(now)
         for stream in waiting:
             self.catch_up.skip_if_blocked(stream)
+            if self.order.waits_in_vain(stream):
+                self._lone_word.on_vain_wait(stream)
         for stream in refuted:
             self.order.give_back(stream)
             self.handover.on_given_back(stream)

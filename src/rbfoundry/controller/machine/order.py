@@ -194,6 +194,22 @@ class Order:
         flow = (each for each in self._streams.by_origin[stream.name.origin] if each.flow == stream.flow)
         return waits(stream) and all(waits(each) for each in flow if each.delivered < each.stable)
 
+    def waits_in_vain(self, stream: Stream) -> bool:
+        """Whether its next value waits, through any others, for itself or for a slot that no member has."""
+        epoch, followed, named = self._epochs.open[0], set(), stream.id
+        while (
+            (each := self._streams.by_id.get(named)) and each.delivered < each.taken and each not in followed
+        ):
+            followed.add(each)
+            value = _decided(each.instances[each.delivered]).value
+            if (earlier := self._awaited(each, each.delivered, value)) is None:
+                return False
+            named = earlier
+        if self._epochs.may_be_unsigned(StreamName.read(named)):
+            return False  # the wait may end when that epoch is closed
+        lacks = (peer.taken(named) <= (each.taken if each else 0) for peer in epoch.peers)
+        return epoch.present() == epoch.peers and (each in followed or all(lacks))
+
     def awaits(self, stream: Stream, slot: int, value: Value) -> bool:
         """Whether the value must come after something that has not been delivered."""
         return stream.name.lane != CARRY and self._awaited(stream, slot, value) is not None

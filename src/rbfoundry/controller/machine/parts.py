@@ -185,9 +185,11 @@ class Parts:
             if self.sealing.step(now):
                 self._on_epochs_changed(now)
                 was_ready = self.sealing.ready >= self.epochs.open[0].number
-                if self.epochs.open[0] is not oldest and (
-                    not was_ready or self.handover.was_away(oldest, now)
-                ):
+                if self.epochs.open[0] is oldest:
+                    return
+                if was_ready and not self.handover.was_away(oldest, now):
+                    self.handover.compare()
+                else:
                     self.handover.on_overslept()
 
     def _on_epochs_changed(self, now: float) -> None:

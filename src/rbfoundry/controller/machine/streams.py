@@ -249,6 +249,12 @@ class Streams:
             return None
         return None if epoch.config.liars and name.generation >= GENERATIONS else epoch
 
+    def may_carry(self, epoch: Epoch, member: str) -> bool:
+        """A parcel that has not landed may do so at any time, and would let its carrier go on."""
+        streams = self.by_origin.get(member, ())
+        lanes = (each for each in streams if each.name.lane == CARRY and each.epoch is epoch)
+        return not epoch.ignores_parcels(member) or any(each.delivered < each.taken for each in lanes)
+
     def value(self, stream: Stream, slot: int) -> bytes:
         """The value taken in a slot that is not below the stream's floor."""
         return self._row(stream, slot)[VALUE_ROW.size :]
