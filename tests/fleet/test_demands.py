@@ -28,6 +28,9 @@ def problems(tmp_path, content, **options):
         *("Budget cut to 40 messages", "Limit reduced from 60 to 40 msgs", "no more than 50 messages"),
         *("Budget now 45", "Expanded to 9 controllers", "Delivery must be uniform", "must survive N-4"),
         *("Upgrade to 4 crashes", "1 compromised controller must be tolerated"),
+        *("No change: must survive 2 liars", "No firewall on site - needs to survive 2 liars"),
+        *("Per memo No 7 must survive 2 liars", "old modem; budget cut to 40 messages"),
+        "was max 80 messages, now max 40 messages",
     ],
 )
 def test_a_remark_that_asks_for_more(tmp_path, remark):
@@ -185,3 +188,26 @@ def test_a_stale_formula_in_a_workbook_that_claims_to_be_calculated(tmp_path):
         for name in old.namelist():
             new.writestr(name, old.read(name).replace(b'fullCalcOnLoad="1"', b""))
     assert read(tmp_path, tmp_path / "new.xlsx").groups[0].fault in (None, "byzantine:2")
+
+
+@pytest.mark.parametrize(
+    ("remark", "groups"),
+    [
+        *((words, ["South"]) for words in ("liars raised to 4", "Liars increased from 3 to 4", "liars = 4")),
+        *((words, ["South"]) for words in ("byzantine:4 from 2026", "was byzantine:3, now byzantine:4")),
+        *((words, []) for words in ("was byzantine:4", "liars raised to 3", "Previously, max 40 messages")),
+        *((words, []) for words in ("Does not need to survive 4 liars", "Not needed: 4 liars")),
+    ],
+)
+def test_a_remark_on_a_group_with_three_liars(tmp_path, remark, groups):
+    assert problems(tmp_path, TABLE.format("").replace("200,", f'200,"{remark}"')) == groups
+
+
+@pytest.mark.parametrize(
+    "words",
+    ["North now has 9 controllers", "North must survive 2 liars; budget cut to 40 messages"],
+)
+def test_a_choice_of_one_column_settles_no_other_role(tmp_path, words):
+    choice = {"columns": {"kind": "Failure kind"}}
+    assert problems(tmp_path, TABLE.format("") + f"\nNote: {words}\n", **choice) == ["North"]
+    assert problems(tmp_path, TABLE.format(words), **choice) == ["North"]

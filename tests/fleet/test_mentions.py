@@ -34,6 +34,11 @@ def with_remark(remark, title="Notes", old=""):
             for words in ("formerly RTU-007", "Also has RTU-003's modem", "Replaced 2 fuses")
         ),
         ("Uplink", "RTU-003", []),
+        *((title, "South", ["North", "South"]) for title in ("Moved to", "Reassigned to", "Move to")),
+        *((title, "North", []) for title in ("Moved to", "Belongs to")),
+        ("Reports to", "South", []),
+        *((title, "RTU-003", ["North"]) for title in ("Replaced by", "Successor")),
+        ("Replaced by", "Field crew", []),
         ("Configuration", "Dual (2 controllers)", ["North"]),
         ("Configuration", "Dual (2 PSUs)", []),
         ("South", "X", ["South"]),

@@ -66,7 +66,7 @@ def fault_count(cell: str) -> int:
 
 
 def step_limit(cell: str) -> int | None:
-    is_free = re.fullmatch(r"none|no limit|unlimited|any|n/a|[-\u2013\u2014]", fold(cell))
+    is_free = re.fullmatch(r"none|null|no limit|unlimited|any|n/a|[-\u2013\u2014]", fold(cell))
     return None if is_free else whole_number(cell)
 
 

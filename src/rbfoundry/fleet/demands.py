@@ -23,7 +23,11 @@ _SURVIVE = (
     r"|(?:upgraded?|raised?|increased?|changed?)(?: from \d+)? to(?= \w+ (?:crash|compromised|liar|byz))"
 )
 _ORDER = r"must|shall|should|needs?|needed|requir\w+|ha(?:s|ve) to|mandat\w+"
-_NEGATED = re.compile(r"(?:\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than)|n't\b)[^,]*")
+_A_NEW_DEMAND = rf",| (?:must|shall)\b|(?:[:;] | [-\u2013] )(?:\w+ ){{0,2}}(?:{_ORDER}|{_SURVIVE}) "
+_NOT = r"\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than)|n't\b"
+_NEGATED = re.compile(rf"(?:{_NOT})(?:(?!{_A_NEW_DEMAND}).)*")
+_OF_THE_PAST = re.compile(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)")
+_NEW_CLAUSE = re.compile(r"[;.!?] |(?<!previously), (?:but )?| - ")
 _BETWEEN = (
     rf"(?: (?:{UNIT}s?|simultaneous(?:ly)?|concurrent|single|more|further|additional|extra|of|the|its|being"
     r"|can|may|could|be|going|fully|total|complete|independent|arbitrary(?= \w)|\w+ed))"
@@ -43,9 +47,13 @@ _DISMISSED = re.compile(
     rf"(?:(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))(?:$|[;.,)])"
     r"|ruled out|rejected|declined|out of scope)"
 )
+_BECOMES = r"(?: (?:raised|increased|upgraded|changed|up))?(?: from \d)?\W+(?:to|now) "
 _RAISED = re.compile(
-    rf"\b(?:(liars?|byzantine)(?:: |\W+(?:to|now) )|(?:{CRASH_WORDS})\W+(?:to|now) )"
-    r"(\d|two|three|four|five)\b(?! ?[\w%])"
+    rf"\b(?:(liars?|byzantine)(?: ?[:=] ?|{_BECOMES})|(?:{CRASH_WORDS}){_BECOMES})"
+    r"(\d|two|three|four|five)\b(?! ?(?!(?:from|since|as of|after) )[\w%])"
+)
+_FORMER_COUNT = re.compile(
+    r"\b(?:was|formerly|previously|from|not) (?:liars?|byzantine) ?[:=] ?\d(?! ?(?:to|now)\b)"
 )
 _VALUE_OF_F = re.compile(r"\bf(?: ?[=:] ?|(?: \w+){0,3}? (?:to|is|now|be) )(\d)\b(?! ?m\b)")
 _UNIFORM = re.compile(
@@ -102,8 +110,8 @@ def demanded(cell: str) -> Demand | None:
     figures = [
         (role, int(found[found.lastindex or 0]))
         for role, pattern in _FIGURES.items()
-        if (found := pattern.search(text))
-        and not re.search(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)", text[: found.end()])
+        for found in pattern.finditer(text)
+        if not _OF_THE_PAST.search(_NEW_CLAUSE.split(text[: found.start()])[-1] + found[0])
     ]
     figures = figures or [
         (role, 0) for role, change in _CHANGES.items() if change.search(_NEGATED.sub("", text))
@@ -115,7 +123,7 @@ def demanded(cell: str) -> Demand | None:
 
 def _mentioned(text: str) -> Iterator[Kind]:
     """Such as "Treat as Byzantine (f=2)". These words have no other use in an inventory."""
-    if raised := _RAISED.search(text):
+    for raised in _RAISED.finditer(_FORMER_COUNT.sub("", text)):
         yield Kind((("byzantine" if raised[1] else "crash", cells.whole_number(raised[2])),))
     for clause in re.split(r"[;.!?:] |,? but | - ", _DISMISSED.sub("", text)):
         now = _FORMER_MODEL.sub("", _NEGATED.sub("", clause))
@@ -164,8 +172,6 @@ class Remark:
 def remarks(listings: list[Listing], others: Iterable[Sheet]) -> list[Remark]:
     """From the listings' sheets, and from `others` that hold no table."""
     layouts = {entry.layout: None for listing in listings for entry in listing.entries}
-    if any("kind" in layout.overrides for layout in layouts):
-        return []
     titles = {cell for layout in layouts for cell in layout.written_titles}
     outside = [
         (place, sheet.name, cell, row.cells)

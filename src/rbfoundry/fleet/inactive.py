@@ -29,6 +29,7 @@ Inactive = Literal["skip", "count"]
 _ROWS_NAMED = 8
 _SETTING = re.compile(r"disabled|inactive|obsolete|planned|future|proposed")
 _STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|usage)(?: .*)?")
+_SUCCESSOR = re.compile(rf"(?:replaced|superseded) (?:by|with)|(?:successor|replacement)(?: {UNIT})?")
 _TYPE_TITLE = re.compile(rf"(?:(?:{UNIT}|equipment|hardware|ci) )?(?:type|class|category)")
 _OTHER_EQUIPMENT = re.compile(
     r"(?:(?:ethernet|network|lan|managed|poe) )?switch"
@@ -238,9 +239,11 @@ class _Judge:
                 if "status" in layout.overrides and event(title) != "gone"
                 else _by_event(title, text, is_working)
             )
+        elif text in names and text != fold(entry["controller"]) and _SUCCESSOR.fullmatch(plain_name(title)):
+            said = "unclear"
         elif subject(title) == "part" and not _may_be_of_the_controller(title, text):
             return None
-        elif moved := self._by_move(entry, cell, _has(entry, column)):
+        elif moved := self._by_move(entry, cell, _has(entry, column), title):
             return moved
         else:
             said = wording(text.removeprefix(f"{fold(entry['controller'])} "))
@@ -264,9 +267,9 @@ class _Judge:
         is_plain = said == "gone" and column == entry.layout.column("controller") and not is_working
         return _Doubt(told, None if is_plain else comment) if said else self._by_move(entry, comment, told)
 
-    def _by_move(self, entry: Entry, cell: str, told: str) -> _Doubt | None:
-        """For a remark that sends a controller to another group."""
-        for name in words.destinations(fold(cell)) if entry["controller"] else ():
+    def _by_move(self, entry: Entry, cell: str, told: str, title: str = "") -> _Doubt | None:
+        """For a remark that sends a controller to another group, or a name under a title that does."""
+        for name in words.destinations(f"{plain_name(title)} {fold(cell)}") if entry["controller"] else ():
             if (other := self._groups.get(name)) and not any(one is entry for one in other.entries):
                 is_there = any(fold(one["controller"]) == fold(entry["controller"]) for one in other.entries)
                 news = f"{entry.place} {told}, and may belong to this group; move that row or reword it"

@@ -18,20 +18,17 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.cells import Both
 from rbfoundry.fleet.columns import Layout, find_layout
 from rbfoundry.fleet.doubts import cast_doubts
-from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled, stem
+from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled
 from rbfoundry.fleet.inactive import Inactive, set_aside
 from rbfoundry.fleet.listings import sort_rows
+from rbfoundry.fleet.other_sheets import adds_to, continues, find_asides
 from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
-from rbfoundry.fleet.sheets import Row, Sheet, fold, read_sheets, tidy
-from rbfoundry.fleet.titles import ROLES, concern, ranks
+from rbfoundry.fleet.sheets import Sheet, fold, read_sheets, tidy
+from rbfoundry.fleet.titles import ROLES
 from rbfoundry.fleet.unlisted import doubt_unlisted, require_whole
 
 T = TypeVar("T")
-
-_ABOUT_OTHER_TIMES = re.compile(
-    r"\b(old|archiv|histor|log|change|previous|retired|decom|removed|spare|stock|planned|example|incident)"
-)
 
 
 @dataclass(frozen=True)
@@ -88,7 +85,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     notes: list[str] = []
     sheets = read_sheets(path)
     layouts = _choose_layouts(path, sheets, options, notes)
-    asides = [] if options.sheets else [sheet for sheet in sheets if _is_an_aside(sheet, layouts[0])]
+    asides = find_asides(sheets, layouts, are_chosen=bool(options.sheets))
     listings = sort_rows(layouts, notes)
     remarks = demands.remarks(listings, asides)
     listings = set_aside(listings, asides, options.inactive, options.folded_meanings, notes)
@@ -104,13 +101,6 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     used = [*dict.fromkeys(entry.layout for listing in listings for entry in listing.entries), *layouts]
     columns = {role: one.chosen[role] for role in ROLES for one in used if role in one.chosen}
     return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
-
-
-def _is_an_aside(sheet: Sheet, read: Layout) -> bool:
-    """Whether another sheet holds notes or a legend, and no table of its own."""
-    if sheet is read.sheet or not sheet.name or sheet.hidden or _ABOUT_OTHER_TIMES.search(fold(sheet.name)):
-        return False
-    return all(sum(map(bool, row.cells)) < 3 for row in sheet.rows)
 
 
 def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes: list[str]) -> list[Layout]:
@@ -132,13 +122,13 @@ def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes
     if not wanted:
         layouts.sort(key=lambda layout: (layout.coverage, len(layout.candidates)), reverse=True)
         best, rivals = layouts[0], [layout for layout in layouts[1:] if layout.sheet.name]
-        if rivals and (best.coverage < 4 or any(_adds_to(rival, best) for rival in rivals)):
+        if rivals and (best.coverage < 4 or any(adds_to(rival, best) for rival in rivals)):
             choices = " ".join(f'--sheet "{layout.sheet.name}"' for layout in layouts)
             raise InputError(f"{path}: several sheets list groups; pass one or more of {choices}")
         notes += [f'sheet "{layout.sheet.name}" is not read; add it with --sheet' for layout in rivals]
         headed = {layout.sheet.name for layout in layouts}
         for sheet in (sheet for sheet in sheets if sheet.name not in headed and sheet.rows):
-            if row := next((row for row in sheet.rows if _continues(best, sheet, row)), None):
+            if row := next((row for row in sheet.rows if continues(best, sheet, row)), None):
                 raise InputError(
                     f'{path}: row {row.number} of sheet "{sheet.name}" looks like more of the inventory; '
                     f'give that sheet a header, or pass --sheet "{best.sheet.name}" to leave it out'
@@ -151,43 +141,6 @@ def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes
         layout.require_unambiguous()
         require_whole(layout)
     return layouts
-
-
-def _continues(layout: Layout, sheet: Sheet, row: Row) -> bool:
-    """Whether a row of a sheet with no header fills the layout's columns as its own rows do."""
-    if _ABOUT_OTHER_TIMES.search(fold(sheet.name or "")) or not row.cell(layout.column("group")):
-        return False
-    kind = layout.column("kind")
-    if kind is None:  # Any sheet of figures has numbers, but not in just these columns.
-        return layout.holds_a_requirement(row) and len(row.cells) == len(layout.header.cells)
-    return layout.holds_a_requirement(row) and cells.reads(cells.failure_kind, row.cell(kind))
-
-
-def _adds_to(other: Layout, best: Layout) -> bool:
-    """Whether another sheet has groups of its own, or more requirements or controllers for the best one's."""
-    if other.coverage == 4:
-        return True
-    if _ABOUT_OTHER_TIMES.search(fold(other.sheet.name or "")):
-        return False
-    lacking = (other.candidates.keys() - best.candidates.keys()) & {"liars", "crashes", "uniform", "steps"}
-    if any(concern(other.chosen[role]) for role in lacking):
-        return True
-    if "controller" not in other.candidates.keys() & best.candidates.keys():
-        return False
-    more, known = (
-        {
-            (fold(row.cell(layout.column("group"))), name)
-            for row in layout.sheet.rows[layout.header.number :]
-            if (name := fold(row.cell(layout.column("controller"))))
-        }
-        for layout in (other, best)
-    )
-    groups, names = {group for group, _ in known}, {name for _, name in known}
-    added = {stem(name) for group, name in more if group and group in groups and name not in names}
-    # Under another title, such as "Device", names of another pattern are other equipment.
-    title = other.chosen["controller"]
-    is_same = ranks(title).get("controller") == 0 or fold(title) == fold(best.chosen["controller"])
-    return bool(added if is_same else added & set(map(stem, names)))
 
 
 class _GroupReader:

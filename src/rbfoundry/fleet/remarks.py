@@ -163,8 +163,8 @@ class Table:
             return True
         if _ONLY_TOTAL.fullmatch(group):
             return not (entry["kind"] and self._is_named_alike(controller))
-        if entry["kind"]:
-            return False
+        if entry["kind"]:  # A report's total repeats one of the kinds.
+            return not (group or controller) and bool(_ONLY_TOTAL.fullmatch(fold(filled[0])))
         if TALLY.fullmatch(controller) and not self.describes_a_device(entry):
             return True
         label = next(filter(_MENTIONS_TOTAL.search, (group, controller, fold(entry.filled[0]))), None)

@@ -78,7 +78,7 @@ _NAMES = {
         rf"{_KIND}|(kind|type) of {_FAULT}s?( (to )?({_TOLERATE}))?",
         r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
         "kind",
-        "(fail|flt) (kind|type|model|mode)",
+        rf"(fail|flt) (kind|type|model|mode)|first {_KIND}",
     ),
     "count": (
         rf"f|(?!threat$){_HOW_MANY}{_FAULT}s?{_SUFFIX}( f)?|(fault )?tolerance|(must |to )?tolerate[sd]?"
@@ -210,6 +210,11 @@ def _parts(title: str) -> tuple[str, str]:
 
 def plain_name(title: str) -> str:
     return _parts(title)[0]
+
+
+def labelled_thing(title: str) -> str:
+    """Both "Group ID" and "Group name" label a "group"."""
+    return re.sub(f"{_LABEL}$", "", plain_name(title))
 
 
 def all_words(title: str) -> str:

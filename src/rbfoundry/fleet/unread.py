@@ -1,7 +1,7 @@
 """Accounts for the columns that have no role: each is named, and none may ask for more than was read."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 
 from rbfoundry.core.model import MAX_NODES
@@ -64,8 +64,7 @@ def unmet(remarks: list[Remark], listing: Listing, reading: Reading) -> Iterator
     for entry in listing.entries:
         said += [(f"a comment in {entry.place}", text, True) for text in entry.comments.values()]
     for place, text, is_pointed in said:
-        role = _asks_for_more(text, reading, is_pointed)
-        if role and role not in listing.entries[0].layout.overrides:
+        if role := _first_open(_unmet_roles(text, reading, is_pointed), listing.entries[0].layout):
             label = "failure kind" if role in _FAULTS else role
             yield (
                 "faults" if role in _FAULTS else role,
@@ -84,9 +83,9 @@ def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, st
                 continue
             seen.add((layout, column, cell))
             title = layout.header.cell(column)
-            role = concern if concern and _objects(concern, title, cell, reading) else None
-            role = role or (None if is_past(title) else _asks_for_more(cell, reading))
-            if role and role not in layout.overrides:
+            roles = [concern] if concern and _objects(concern, title, cell, reading) else []
+            roles += () if is_past(title) else _unmet_roles(cell, reading)
+            if role := _first_open(roles, layout):
                 other = letter(layout.candidates[role][0]) if role in layout.candidates else "none"
                 yield (
                     "faults" if role in _FAULTS else role,
@@ -96,19 +95,23 @@ def objections(entries: list[Entry], reading: Reading) -> Iterator[tuple[str, st
                 )
 
 
-def _asks_for_more(cell: str, reading: Reading, is_pointed: bool = True) -> str | None:
-    """The role on which a cell, under any title, states a requirement that the reading does not meet."""
+def _first_open(roles: Iterable[str], layout: Layout) -> str | None:
+    """A `--column` choice settles its own role, and no other."""
+    return next((role for role in roles if role not in layout.overrides), None)
+
+
+def _unmet_roles(cell: str, reading: Reading, is_pointed: bool = True) -> Iterator[str]:
+    """The roles on which a cell, under any title, states a requirement that the reading does not meet."""
     if not (demand := demanded(cell)):
-        return None
+        return
     if reading.faults and not all(map(reading.covers, demand.kinds + demand.mentioned * is_pointed)):
-        return "kind"
+        yield "kind"
     if reading.faults and demand.is_uniform and not reading.is_uniform:
-        return "uniform"
+        yield "uniform"
     for role, figure in demand.figures:
         value = None if (role, figure) == ("size", 0) and reading.is_listed else getattr(reading, role)
         if role == "steps" if value is None else figure != value if role == "size" else figure < value:
-            return role
-    return None
+            yield role
 
 
 def _objects(role: str, title: str, cell: str, reading: Reading) -> bool:

@@ -100,7 +100,7 @@ _OF_ANOTHER = re.compile(r"replaces|replacement for|replaced (?!by)")
 _DENIED = re.compile(rf"\b(?:not|never|n't)(?: (?:yet|to|be|been|a))* (?:{_OF_A_WHOLE}|removed?|spare)\b")
 _ENDS_GONE = re.compile(rf"\b{_GONE}\W*$")
 _MOVED = re.compile(
-    r"\b(?:(?:moved|transferred|relocated|reassigned|belongs)(?: \S+){0,3}? (?:to|into)"
+    r"\b(?:(?:moved?|moving|transferred|relocated|reassigned|belongs)(?: \S+){0,3}? (?:to|into)"
     r"|now (?:in|at|part of)) (?:the )?(?:group |substation |site )?"
 )
 _GENERIC = rf"{UNIT}s?|equipment|hardware|items|groups?|sites|substations|additions|stock"

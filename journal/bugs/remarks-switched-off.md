@@ -1,0 +1,17 @@
+# An option or a stray word switches off the check of remarks
+
+Status: fixed
+
+Rank 1. Found by the testing of the clients. Each gave a weaker model, a looser budget or a wrong size, with no problem shown.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `--column kind=...`, [a footer about the size or budget](scripts/clients6/kind_column_hides_footers.py) was ignored | The choice settled every footer, and only a remark's first demand was looked at | A choice settles its own role alone |
+| With `--sheet`, [a sheet of notes](scripts/clients6/other_sheets_unheard.py) was ignored | Naming a sheet left all others out | Notes are checked, but for those on the groups of a table that was left out |
+| Notes with a date and an author, or a sheet of corrected sizes or budgets, were passed over | Notes had at most two columns, and only roles that the main sheet lacks counted | A sheet is also one of notes by its name. Another size or a lower budget needs `--sheet` |
+| ["No change: must survive 2 liars"](scripts/clients6/demands_lost.py) and "old modem; budget cut to 40 messages" asked for nothing | "No" reached to the next comma, and "old" over the whole cell | Each ends where a new demand or clause begins |
+| "Liars raised to 2", and the columns "Moved to" and "Replaced by", went unnoticed | They were known only in other forms | Each gives a problem |
+
+**Cost.** A workbook that was read with `--sheet` can now have a problem, if its notes speak against a group.
+
+**Test.** `tests/fleet/test_other_sheets.py`, `test_demands.py` and `test_mentions.py`

@@ -1,0 +1,110 @@
+"""What the sheets that are not read may still say of the groups that are."""
+
+import re
+from collections import defaultdict
+from dataclasses import replace
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.columns import Layout, find_layout
+from rbfoundry.fleet.entries import stem
+from rbfoundry.fleet.sheets import Row, Sheet, fold
+from rbfoundry.fleet.titles import concern, ranks
+
+_ABOUT_OTHER_TIMES = re.compile(
+    r"\b(old|archiv|histor|log|change|previous|retired|decom|removed|spare|stock|planned|example|incident)"
+)
+_OF_NOTES = re.compile(r"\b(notes?|remarks?|comments?|read ?me|assumptions)\b")
+_OF_OTHERS_TOO = {"all", "every", "each", "except", "other", "others"}
+_NAME_WORDS = 4
+
+
+def find_asides(sheets: list[Sheet], read: list[Layout], are_chosen: bool) -> list[Sheet]:
+    """The sheets that hold notes or a legend.
+
+    If those to read `are_chosen`, the other tables are left out, and so are the notes on their groups alone.
+    """
+    own = {layout.sheet.name for layout in read}
+    others = [sheet for sheet in sheets if sheet.name and sheet.name not in own and not sheet.hidden]
+    tables = {sheet.name: layout for sheet in others if (layout := find_layout(sheet, {}))}
+    asides = [
+        sheet
+        for sheet in others
+        if not _ABOUT_OTHER_TIMES.search(name := fold(sheet.name or ""))
+        and (_OF_NOTES.search(name) or all(sum(map(bool, row.cells)) < 3 for row in sheet.rows))
+        and not (are_chosen and sheet.name in tables and not _OF_NOTES.search(name))
+    ]
+    if not are_chosen:
+        return asides
+    ours, theirs = (set().union(*map(_group_names, some)) for some in (read, tables.values()))
+
+    def is_ours(row: Row) -> bool:
+        words = re.findall(r"\w+", fold(" ".join(row.cells)))
+        said = {" ".join(words[i : i + 1 + k]) for i in range(len(words)) for k in range(_NAME_WORDS)}
+        return said.isdisjoint(theirs) or not said.isdisjoint(ours | _OF_OTHERS_TOO)
+
+    return [replace(sheet, rows=list(filter(is_ours, sheet.rows))) for sheet in asides]
+
+
+def _group_names(layout: Layout) -> set[str]:
+    """Without bare numbers, which any note may hold."""
+    names = {fold(row.cell(layout.column("group"))) for row in layout.sheet.rows[layout.header.number :]}
+    return {" ".join(re.findall(r"\w+", name)) for name in names if not name.isdigit()}
+
+
+def continues(layout: Layout, sheet: Sheet, row: Row) -> bool:
+    """Whether a row of a sheet with no header fills the layout's columns as its own rows do."""
+    if _ABOUT_OTHER_TIMES.search(fold(sheet.name or "")) or not row.cell(layout.column("group")):
+        return False
+    kind = layout.column("kind")
+    if kind is None:  # Any sheet of figures has numbers, but not in just these columns.
+        return layout.holds_a_requirement(row) and len(row.cells) == len(layout.header.cells)
+    return layout.holds_a_requirement(row) and cells.reads(cells.failure_kind, row.cell(kind))
+
+
+def adds_to(other: Layout, best: Layout) -> bool:
+    """Whether another sheet has groups of its own, or more requirements or controllers for the best one's."""
+    if other.coverage == 4:
+        return True
+    if _ABOUT_OTHER_TIMES.search(fold(other.sheet.name or "")):
+        return False
+    lacking = (other.candidates.keys() - best.candidates.keys()) & {"liars", "crashes", "uniform", "steps"}
+    if any(concern(other.chosen[role]) for role in lacking):
+        return True
+    sure = [role for role in ("size", "budget") if ranks(other.chosen.get(role, "")).get(role) == 0]
+    if any(_restates(other, best, role) for role in sure):
+        return True
+    if "controller" not in other.candidates.keys() & best.candidates.keys():
+        return False
+    more, known = (
+        {
+            (fold(row.cell(layout.column("group"))), name)
+            for row in layout.sheet.rows[layout.header.number :]
+            if (name := fold(row.cell(layout.column("controller"))))
+        }
+        for layout in (other, best)
+    )
+    groups, names = {group for group, _ in known}, {name for _, name in known}
+    added = {stem(name) for group, name in more if group and group in groups and name not in names}
+    # Under another title, such as "Device", names of another pattern are other equipment.
+    title = other.chosen["controller"]
+    is_same = ranks(title).get("controller") == 0 or fold(title) == fold(best.chosen["controller"])
+    return bool(added if is_same else added & set(map(stem, names)))
+
+
+def _restates(other: Layout, best: Layout, role: str) -> bool:
+    """Whether another sheet gives a group another size, or a lower budget. A higher one asks for nothing."""
+    given, known = _figures(other, role), _figures(best, role)
+    return any(
+        min(given[group]) < min(known[group]) if role == "budget" else max(given[group]) not in known[group]
+        for group in given.keys() & known.keys()
+    )
+
+
+def _figures(layout: Layout, role: str) -> dict[str, set[int]]:
+    """By group, but for totals and quantities of 1."""
+    figures = defaultdict(set)
+    for row in layout.sheet.rows[layout.header.number :]:
+        group, cell = fold(row.cell(layout.column("group"))), row.cell(layout.column(role))
+        if group and "total" not in group and cell != "1" and cells.reads(cells.whole_number, cell):
+            figures[group].add(cells.whole_number(cell))
+    return figures

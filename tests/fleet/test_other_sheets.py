@@ -1,0 +1,61 @@
+"""Sheets that are not read may still speak against a group, with or without `--sheet`."""
+
+import openpyxl
+import pytest
+
+from rbfoundry.core.errors import InputError
+from tests.fleet.test_demands import problems
+
+HEADER = ["Group", "Size", "Failure kind", "Budget"]
+WEST, EAST = [HEADER, ["North", 7, "3 crashes", 90]], [HEADER, ["Quay", 10, "1 liar", 200]]
+LIARS = "North must survive 2 liars"
+
+
+def book(tmp_path, **sheets):
+    workbook = openpyxl.Workbook()
+    workbook.remove(workbook.active)
+    for name, rows in sheets.items():
+        sheet = workbook.create_sheet(name)
+        for row in rows:
+            sheet.append(row)
+    workbook.save(tmp_path / "fleet.xlsx")
+    return tmp_path / "fleet.xlsx"
+
+
+@pytest.mark.parametrize(
+    ("note", "chosen", "groups"),
+    [
+        (LIARS, ("West", "East"), ["North"]),
+        (LIARS, ("West",), ["North"]),
+        (LIARS, ("East",), []),
+        ("All groups but North must survive 2 liars", ("East",), ["Quay"]),
+        ("Must survive 2 liars", ("East",), ["Quay"]),
+        ("North was surveyed in May", ("West", "East"), []),
+    ],
+)
+def test_notes_are_checked_when_sheets_are_chosen(tmp_path, note, chosen, groups):
+    assert problems(tmp_path, book(tmp_path, West=WEST, East=EAST, Notes=[[note]]), sheets=chosen) == groups
+
+
+def test_a_table_that_is_not_chosen_is_no_note(tmp_path):
+    path = book(tmp_path, West=WEST, Draft=[["Group", "Failure kind"], ["North", "2 liars"]])
+    assert problems(tmp_path, path) == ["North"]
+    assert problems(tmp_path, path, sheets=("West",)) == []
+
+
+def test_dated_notes_are_checked(tmp_path):
+    notes = [["Date", "By", "Note"], ["2025-01-02", "PL", LIARS]]
+    assert problems(tmp_path, book(tmp_path, West=WEST, Notes=notes)) == ["North"]
+
+
+@pytest.mark.parametrize(("title", "value"), [("Budget", 40), ("Size", 9), ("Controllers", 6)])
+def test_another_sheet_that_changes_a_figure_must_be_chosen_or_left_out(tmp_path, title, value):
+    path = book(tmp_path, West=WEST, Corrections=[["Group", title], ["North", value]])
+    with pytest.raises(InputError, match="several sheets"):
+        problems(tmp_path, path)
+    assert problems(tmp_path, path, sheets=("West",)) == []
+
+
+@pytest.mark.parametrize(("title", "value"), [("Budget", 90), ("Budget", 50_000), ("Size", 7), ("Qty", 2)])
+def test_another_sheet_that_asks_for_nothing_is_passed_over(tmp_path, title, value):
+    assert problems(tmp_path, book(tmp_path, West=WEST, Summary=[["Group", title], ["North", value]])) == []
