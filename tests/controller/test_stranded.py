@@ -342,16 +342,15 @@ def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_clos
     assert payloads(world["d"]) == [b"alone"] * (origin == "b")
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer has said what it lacks")
-
-
-@pytest.mark.parametrize("links", ["stay", "are reset", pytest.param("are cut", marks=UNTOLD)])
-def test_no_line_overtakes_a_stranded_one_while_the_peers_are_still_listing_what_they_have(links):
-    world = World(0, RING, "crash:1", "ab", signs=False).start()
+def strand_at_the_seal(fault, absent=""):
+    """a has just been given the newest files. A member that is `absent` has been down since the upgrade."""
+    world = World(0, RING, f"crash:{1 + len(absent)}", "ab" + absent, signs=False).start()
     world.run(1)
     node, copy, world.signs = world["a"], world["a"].copy_disk(), True
-    change(world, RING, "crash:1", "ab")
-    change(world, RING, "crash:1", "abc")
+    for name in absent:
+        world[name].crash()
+    change(world, RING, f"crash:{1 + len(absent)}", "ab" + absent)
+    change(world, RING, fault, "abc" + absent)
     node.crash()
     node.put_disk_back(copy)
     node.epoch = 1
@@ -359,6 +358,22 @@ def test_no_line_overtakes_a_stranded_one_while_the_peers_are_still_listing_what
     node.broadcast(b"0")
     world.run(5)
     world.delay = lambda *_: 0.05
+    return world, node
+
+
+def send_on(world, node):
+    for number in range(1, 100):
+        node.broadcast(b"%d" % number)
+        world.run(0.02)
+
+
+ABSENT = pytest.mark.parametrize("absent", ["", "g"], ids=["closed", "paused"])
+
+
+@ABSENT
+@pytest.mark.parametrize("links", ["stay", "are reset", "are cut"])
+def test_no_line_overtakes_a_stranded_one_while_the_peers_are_still_listing_what_they_have(links, absent):
+    world, node = strand_at_the_seal("crash:1", absent)
     node.move()
     assert world.until(lambda: is_sealed(world, "a"), step=0.001)
     if links == "are reset":
@@ -366,10 +381,74 @@ def test_no_line_overtakes_a_stranded_one_while_the_peers_are_still_listing_what
         world.drop_connections("a")
     elif links == "are cut":
         world.isolate("a")
-    for number in range(1, 100):
-        node.broadcast(b"%d" % number)
-        world.run(0.02)
+    send_on(world, node)
     world.partition([])
     world.run(30)
-    change(world, RING, "crash:1", "abcd", seconds=30)
-    assert [numbers(each) for each in world.nodes] == [list(range(100))] * 4
+    change(world, RING, "crash:1", "abcd" + absent, seconds=30)
+    assert [numbers(world[name]) for name in "abcd"] == [list(range(100))] * 4
+
+
+@ABSENT
+@pytest.mark.parametrize("listed", [False, True])
+def test_nor_if_its_origin_restarts_and_must_go_on_alone(listed, absent):
+    world, node = strand_at_the_seal(f"crash:{2 + len(absent)}", absent)
+    node.move()
+    peer = node.machine.peers["b"]
+    assert world.until(lambda: is_sealed(world, "a") and peer.status and peer.listed >= listed, step=0.001)
+    assert peer.listed == listed
+    node.stop()
+    world.isolate("a")
+    node.start()
+    send_on(world, node)
+    world.run(10)
+    assert (numbers(node), node.machine.health().unconfirmed) == (list(range(100)), 0)
+    world.partition([])
+    world.run(30)
+    assert [numbers(world[name]) for name in "bc"] == [list(range(100))] * 2
+
+
+def seal_unaware(absent):
+    """a is a quorum, seals while it is cut off, and sends on. Then the group gets a larger quorum."""
+    world, node = strand_at_the_seal(f"crash:{2 + len(absent)}", absent)
+    world.isolate("a")
+    node.move()
+    assert world.until(lambda: is_sealed(world, "a"))
+    send_on(world, node)
+    world.partition([])
+    world.run(30)
+    change(world, RING, "crash:1", "abc" + absent)
+    change(world, RING, "crash:1", "abcd" + absent, seconds=0)
+    world.partition(["db", "dc"])  # so that d fetches the stranded line before it can close the epoch
+    world.run(3)
+    world.partition([])
+    world.run(30)
+    return world
+
+
+@ABSENT
+def test_a_new_member_does_not_wait_for_a_stranded_line_that_a_later_one_names(absent):
+    world = seal_unaware(absent)
+    assert [sorted(numbers(world[name])) for name in "abcd"] == [list(range(100))] * 4
+
+
+def test_a_stranded_line_that_was_overtaken_is_marked_as_late():
+    assert [int(event.payload) for event in seal_unaware("")["b"].events if event.late] == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer has said that it has closed the epoch")
+def test_no_line_overtakes_a_stranded_one_if_its_origin_seals_alone():
+    assert numbers(seal_unaware("")["b"]) == list(range(100))
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_member_whose_peer_has_closed_the_epoch_with_all_its_lines_repeats_none_when_alone(restart):
+    world = World(0, RING, "crash:1", "ab", signs=False).start()
+    node, world.signs = world["a"], True
+    send(world, "a", range(3))
+    change(world, RING, "crash:1", "ab")
+    world["b"].crash()
+    if restart:
+        node.crash(keep_unsynced=False)
+        node.start()
+    world.run(30)
+    assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]

@@ -130,6 +130,7 @@ class Epochs:
         self.rosters = {roster.epoch: roster for roster in known}  # of every epoch that it has heard of
         self.open: list[Epoch] = []  # oldest first; the member broadcasts in the oldest
         self._bridges: list[Jury] = []
+        self.arrived: set[str] = set()  # the members of unsigned epochs that are known to have new keys
         for each in saved:
             if not each.sealed:
                 protocol = Protocol("", len(each.group.members), each.types, (), each.rules)
@@ -160,8 +161,10 @@ class Epochs:
         Members close an unsigned epoch at different times. Where it had liars, all that a correct origin can
         name was taken before, so that must not decide whether a liar's value is delivered.
         """
-        roster = self.rosters.get(name.epoch) or self.rosters[min(self.rosters)]
-        return self._fits_roster(name) and (bool(roster.liars) or not self.is_closed(name.epoch))
+        return self._fits_roster(name) and (self.had_liars(name.epoch) or not self.is_closed(name.epoch))
+
+    def had_liars(self, number: int) -> bool:
+        return bool((self.rosters.get(number) or self.rosters[min(self.rosters)]).liars)
 
     def may_be_unsigned(self, name: StreamName) -> bool:
         return self._fits_roster(name) and not self.is_signed(name.epoch)
@@ -182,12 +185,19 @@ class Epochs:
         before = max(status.level_before, status.paused_before) if status else 0
         return number < before and not self.is_signed(number)
 
-    def refused(self, name: StreamName, count: int, if_paused: bool = True) -> int:
+    def closed_before(self, peer: Peer) -> int:
+        """By a peer's word. Its pause is about to end if it has yet to hear of an arrival."""
+        if (status := peer.status) is None:
+            return 0
+        paused_before = status.paused_before if self.arrived <= peer.arrived else 0
+        return min(max(status.level_before, paused_before), peer.epoch)
+
+    def refused(self, name: StreamName, count: int, any_pause: bool = True) -> int:
         """How many of a stream's first slots a correct peer lacks that has closed their epoch."""
 
         def lacks(peer: Peer) -> int:
             lacking = count - peer.taken(name.id)
-            is_final = if_paused or (peer.status is not None and name.epoch < peer.status.level_before)
+            is_final = any_pause or name.epoch < self.closed_before(peer)
             return lacking if lacking > 0 and is_final and self.is_closed_at(peer, name.epoch) else 0
 
         return 0 if self.is_signed(name.epoch) else self.open[0].vouched(lacks)

@@ -129,9 +129,10 @@ class Machine(Parts):
                     self.origin.greetings.on_lives(peer, section.lives)
                 self.handover.on_status(peer, section, self.log.position, self._world.monotonic())
                 self._seal_due = True
-                if self.unsigned.on_arrivals(section.arrivals):
+                if self.unsigned.on_arrivals(peer, section.arrivals):
                     self._reporter.report(self._world.monotonic(), arrivals=True)
                     self.catch_up.reconsider()
+                self.origin.stranded.on_status(self.origin.flows)
             case wire.Ping():
                 peer.say(wire.Pong(section.token))
             case wire.Pong():

@@ -105,6 +105,10 @@ class Order:
     def tick(self) -> None:
         for stream in self.by_time.tick():
             self.advance(stream)
+        for earlier in list(self._followers):  # a peer may have shown that they wait for stranded slots
+            if self._epochs.may_be_unsigned(StreamName.read(earlier)):
+                for stream in self._followers.pop(earlier, ()):
+                    self.advance(stream)
 
     def skip(self, stream: Stream, floor: int) -> None:
         """Report the values below `floor` as missed. They are stable, and none can be delivered here."""
@@ -249,9 +253,12 @@ class Order:
                 or (name := StreamName.read(earlier)).epoch > stream.name.epoch
             ):
                 continue
-            if not self._epochs.may_exist(name):  # nothing more is taken there, so it would wait for ever
-                count = min(count, each.taken if (each := self._streams.by_id.get(earlier)) else 0)
             known = self._streams.by_id.get(earlier)
+            if not self._epochs.may_exist(name):  # nothing more is taken there, so it would wait for ever
+                count = min(count, known.taken if known else 0)
+            if not self._epochs.had_liars(name.epoch):  # stranded slots may never be stable, and come again
+                stranded = self._epochs.refused(name, count, any_pause=False)
+                count = max(count - stranded, min(count, known.stable if known else 0))
             if count > (slot if known is stream else known.delivered if known else 0):
                 return earlier
         return None

@@ -18,6 +18,7 @@ class Peer:
         self.pruned: dict[bytes, int] = {}  # by stream: what it knows some correct member to have pruned
         self.latest_epoch = 0  # of any stream that it has reported
         self.status: Status | None = None
+        self.arrived: set[str] = set()  # the members whose arrival it has passed on, or signed
         self.listed = False  # its reports have covered every stream
         self.cut_at: int | None = None  # how many streams were known when some of those found no room
 

@@ -7,7 +7,6 @@ them, and else sends them again as it would unconfirmed ones. That needs no old 
 
 import heapq
 from collections.abc import Iterator
-from functools import partial
 
 from msgspec import Struct
 
@@ -38,6 +37,15 @@ class Stranded:
         saved = read_note(store, "shared", dict[bytes, int], {})
         self._shared = {each: saved[each.id] for each in streams if each.id in saved}
         self._waits: dict[bytes, tuple[int, float]] = {}  # by flow: how many its peers lack, and since when
+        # A correct peer has closed the unsigned epochs before this one, which it says before its list.
+        self._closed_before = read_note(store, "closed elsewhere", int, 0)
+
+    def on_status(self, flows: list[bytes]) -> None:
+        if (closed_before := self._epochs.newest.vouched(self._epochs.closed_before)) > self._closed_before:
+            self._closed_before = closed_before
+            write_note(self._store, "closed elsewhere", closed_before)
+            for flow in flows:  # what the peer is known to have goes into the same commit
+                self._unshared(flow)
 
     def owed(self, stream: Stream, count: int) -> int:
         """How many of the stream's first `count` slots every member can get."""
@@ -96,7 +104,7 @@ class Stranded:
             self._waits[flow] = lacking, now
         waited = now - self._waits[flow][1]
         if epoch.ignores_parcels(epoch.config.name) or not all(map(self.is_signed, streams)):
-            gives_up = waited > self._timing.stall
+            gives_up = waited > self._timing.stall and not self._may_be_refused(flow)
         else:  # too few peers to be believed may ignore its parcels. But only those can lead past a gap
             is_whole = all(stream.floor <= self._shared[stream] for stream in streams)
             gives_up = is_whole and waited > self._timing.overdue
@@ -128,7 +136,7 @@ class Stranded:
         return ((read_value(self._streams.value(stream, slot)), stream, slot) for slot in slots)
 
     def _unshared(self, flow: bytes) -> list[Stream]:
-        epoch, seals, streams = self._epochs.open[0], self._epochs.seals, []
+        epoch, seals, streams, is_news = self._epochs.open[0], self._epochs.seals, [], False
         for stream in self._streams.by_origin.get(epoch.config.name, ()):
             if (
                 stream.flow != flow
@@ -138,28 +146,37 @@ class Stranded:
             ):
                 continue
             refused = self._epochs.refused(stream.name, _confirmed(stream))  # whoever else has them
-            if refused and not self._streams.ends_in_a_skip(stream):
-                self._shared[stream] = _confirmed(stream) - refused
-                streams.append(stream)
-            elif (
-                self._shared.get(stream, 0) < _confirmed(stream)
-                and self._is_at_risk(stream)
-                and not self._streams.ends_in_a_skip(stream)
-            ):
-                shared = epoch.vouched(partial(Peer.taken, stream=stream.id))
-                self._shared[stream] = max(self._shared.get(stream, 0), shared)
-                if self._shared[stream] < _confirmed(stream):
+            known = self._shared.get(stream, 0)
+            is_unsure = known < _confirmed(stream) and self._is_at_risk(stream)
+            if (refused or is_unsure) and not self._streams.ends_in_a_skip(stream):
+                shared = _confirmed(stream) - refused if refused else max(known, self._with_peers(stream))
+                self._shared[stream], is_news = shared, is_news or shared != known
+                if shared < _confirmed(stream):
                     streams.append(stream)
-                else:
-                    write_note(self._store, "shared", {each.id: n for each, n in self._shared.items()})
+        if is_news:
+            write_note(self._store, "shared", {each.id: count for each, count in self._shared.items()})
         return streams
 
     def _is_at_risk(self, stream: Stream) -> bool:
-        """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less."""
+        """What was stable has as many witnesses as a peer needs, unless they are fewer or count for less.
+
+        Without liars one is enough, but not for a peer that has closed the epoch.
+        """
         epoch, number = self._epochs.open[0], stream.name.epoch
         if self.is_signed(stream):  # `recount` lasts until `handover` has seen all of those spread
             return bool(epoch.liars) and self._epochs.seals.recount
-        return bool(epoch.liars) and not self._epochs.keeps_holders(number or 1, epoch.number)
+        if not epoch.liars:
+            return number < self._closed_before
+        return not self._epochs.keeps_holders(number or 1, epoch.number)
+
+    def _with_peers(self, stream: Stream) -> int:
+        """Without liars only a peer that has closed the epoch counts: another may have fetched them since."""
+        epoch, number = self._epochs.open[0], stream.name.epoch
+
+        def holds(peer: Peer) -> int:
+            return peer.taken(stream.id) if epoch.liars or self._epochs.is_closed_at(peer, number) else 0
+
+        return epoch.vouched(holds)
 
     def is_signed(self, stream: Stream) -> bool:
         return self._epochs.is_signed(stream.name.epoch)

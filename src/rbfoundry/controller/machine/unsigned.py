@@ -36,16 +36,19 @@ class Unsigned:
         own = [(name, number, sign_arrival(key)) for number, key in keys if key is not None]
         return [*self._arrived.values(), *own][-PAGE:]
 
-    def on_arrivals(self, arrivals: list[Arrival]) -> bool:
+    def on_arrivals(self, peer: Peer, arrivals: list[Arrival]) -> bool:
         """Returns whether any was news, which the peers must then be told at once."""
         epochs, known = self._epochs, len(self._arrived)
-        awaited = self._veterans() - {epochs.newest.config.name} if arrivals else set()
+        veterans, own = self._veterans(), {epochs.newest.config.name}
+        awaited = veterans - own
         for name, number, signature in arrivals:
             signer = epochs.rosters[number].signers.get(name) if number in epochs.rosters else None
             if name in awaited and name not in self._arrived and signer:
                 awaited.remove(name)
                 if is_arrival(signer, signature):
                     self._arrived[name] = name, number, signature
+        peer.arrived = {name for name, _, _ in arrivals} or peer.arrived
+        epochs.arrived = {*self._arrived, *(veterans & own)}
         if len(self._arrived) > known:
             write_note(self._store, "arrivals", list(self._arrived.values()))
             epochs.seals.paused_before = 0
