@@ -1,22 +1,32 @@
 # A line overtakes a stranded one, and a later new member gets nothing more of that origin
 
-Status: fixed, unless the origin sends while no peer that has closed the epoch is connected
+Status: fixed, but the order can still break if the origin sends on before it has heard from a peer that has closed the epoch
 
 Rank 1, after a rare sequence. Found by the testing of controllers on real processes.
 
 **How it showed.** A member is put back to an epoch without signers, confirms a line alone, and gets the newest files. Its links are reset just after its seal, while it sends on. The others get
 the [stranded line](stranded-line-at-a-joiner.md) after the later ones. A member that joins afterwards can wait for ever for all of that lane.
+Links that keep dropping do the same (`--flap`), and so does a [lone restart in a pair](scripts/core6/lone_restart_names_stranded_line.py).
 
-**Cause.** The origin learns that a line is stranded from the list of a peer that has closed the epoch. While each connection was still listing, it saw no refusal, and its next value
+**Cause.** The origin learned that a line is stranded from the list of a peer that has closed the epoch, and forgot it with the connection. Without such a list its next value
 named the stranded stream. A new member fetches that stream, but too few hold it for it to become stable.
 
-**Fix.** Without liars, a lane that would name an unsigned stream waits while a connected peer has not listed, unless one that has closed the epoch has.
+**Fix.**
 
-**What stays.** An origin that is cut off from all such peers cannot know, and under a model where it is a quorum it must go on alone. Making the new member ignore a count that
-can never become stable would cure the wait, but not the order. That was not built or tried.
+- Without liars, a lane that would name an unsigned stream waits while a connected peer has not listed, unless one that has closed the epoch has.
+- A peer says that it has closed the epoch before it lists. The origin saves that, and what such a peer is known to have. It names nothing else of that epoch, and sends the rest again after three seconds.
+- A member that is a quorum alone waits for its connected peers to speak before it seals, as long as it does for one that is absent.
+- No value waits for slots that are not stable, and that a correct peer has closed the epoch without. So a new member gets the lane, whatever the origin named.
 
-The testing of the fix showed this on real processes in two ways: with links that drop before the peer has listed (`joiner_waits_for_stranded_line.py --flap`), and after a
-[lone restart in a pair](scripts/core6/lone_restart_names_stranded_line.py). That a peer has closed the epoch is known only from its present connection. Saving that is a fix left to try.
+A [pause](unsigned-epoch-stays-open.md) counts as closing here once the peer has heard of every arrival that this member knows of. Until then it is about to end, and the slots will spread.
 
-**Test.** The last in [test_stranded.py](../../tests/controller/test_stranded.py), of which one case is expected to fail, and
+**Cost.** The folder has one more note, which reads as zero when it is absent. An origin that hears of the closing, and then gets no list for three seconds, also repeats lines that the peers have. They drop those, but the copies take room in the history.
+
+**What stays.** An origin that is a quorum without the members that have closed the epoch, and has heard from none of them, must go on. Those members get the stranded line after the later ones, marked `late`. Nothing is lost.
+They cannot hold the later lines back, since the origin may be dead. The origin cannot tell its disk from one of a plain upgrade with the peers down.
+
+**What was tried.** Sending every unsigned line again whenever no peer is there keeps the order. But it does so in that plain upgrade too, where the copies push the first lines out of the history.
+A pair whose history held 30 lines lost 14 of them that way, and reported 29 as missed. Without the repeat it lost none.
+
+**Tests.** Those after `strand_at_the_seal` in [test_stranded.py](../../tests/controller/test_stranded.py), where `test_no_line_overtakes_a_stranded_one_if_its_origin_seals_alone` is expected to fail, and
 [joiner_waits_for_stranded_line.py](scripts/core6/joiner_waits_for_stranded_line.py).

@@ -394,7 +394,7 @@ def test_nor_if_its_origin_restarts_and_must_go_on_alone(listed, absent):
     world, node = strand_at_the_seal(f"crash:{2 + len(absent)}", absent)
     node.move()
     peer = node.machine.peers["b"]
-    assert world.until(lambda: is_sealed(world, "a") and peer.status and peer.listed >= listed, step=0.001)
+    assert world.until(lambda: is_sealed(world, "a") and peer.listed >= listed, step=0.001)
     assert peer.listed == listed
     node.stop()
     world.isolate("a")

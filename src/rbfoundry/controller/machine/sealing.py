@@ -112,8 +112,10 @@ class Sealing:
                 return False
             older = (each for each in self._epochs.open if each.number < epoch.number)
             leaving = any(peer.outbox and peer not in epoch.peers for each in older for peer in each.peers)
-            # A peer on the old keys may only be between two connections.
-            if (behind and now < wait.calm_since + limits.timing.recovery) or (
+            # A peer on the old keys may only be between two connections. One on the new may be about to say
+            # that it has closed an epoch, which `stranded` must know before the next line.
+            unheard = behind or any(peer.status is None for peer in epoch.peers)
+            if (unheard and now < wait.calm_since + limits.timing.recovery) or (
                 leaving and now < wait.since + limits.timing.drain
             ):
                 self.busy = True
