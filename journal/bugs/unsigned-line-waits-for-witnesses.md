@@ -10,6 +10,8 @@ signed ones take 0.10. Nothing is lost, and one epoch with new keys ends it.
 **Cause.** An origin that not every peer has answered takes its own value only from witnesses, since a lost disk may have put another in the slot. Such an epoch delivers only what n - f
 members report, so the others wait for that round trip too.
 
-**What was considered.** Letting the origin take the value on the protocol's word removes the guard against its own lost disk. Nothing was built.
+**What was tried.** Letting the origin take its value on the protocol's word brings the delay within the bound, and the tests of lost disks and liars still pass. It was not kept. An origin with
+two values in one slot is a faulty node, so the proof says nothing of what it decides, and a protocol may let it deliver at once. Reports hold only counts, so it would confirm a line whose slot holds another at its peers.
+Peers could instead witness to the origin unasked, which would save the round trip but change the exchange. That was not built.
 
 **Test.** The last in [test_unsigned_delay.py](../../tests/controller/test_unsigned_delay.py), expected to fail.

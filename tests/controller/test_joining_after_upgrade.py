@@ -57,8 +57,8 @@ def test_a_member_that_follows_another_new_one_in_closing_the_epoch_gets_all_of_
     assert payloads(world["f"]) == [b"old"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only witnesses for what it still lacks")
-def test_a_member_that_goes_to_sleep_before_it_has_the_history_cannot_be_forged_to():
+def sleep_before_the_history():
+    """e has heard that the epoch is closed, and how many lines it has, but none of them."""
     world = World(0, RING, "crash:3", "abcd", signs=False).start()
     world["a"].broadcast(b"old")
     world.signs = True
@@ -67,8 +67,25 @@ def test_a_member_that_goes_to_sleep_before_it_has_the_history_cannot_be_forged_
     change(world, RING, "crash:3", "abcde")
     world["e"].stop()
     del world.send
+    return world
+
+
+def test_a_member_that_goes_to_sleep_before_it_has_the_history_gets_it_from_the_one_peer_that_is_left():
+    world = sleep_before_the_history()
+    for name in "abd":
+        world[name].crash()
+    world["e"].start()
+    world.run(30)
+    assert payloads(world["e"]) == [b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only witnesses for what it still lacks")
+@pytest.mark.parametrize("slot", ["made up", "lacking"])
+def test_a_member_that_goes_to_sleep_before_it_has_the_history_cannot_be_forged_to(slot):
+    world = sleep_before_the_history()
+    (used,) = world["a"].machine.streams.by_origin["a"]
     change(world, RING, "crash:3", "abde")
-    turn(world, "c", 3).claims[stream("a", 5)] = value(1, b"OPEN")
+    turn(world, "c", 3).claims[used.id if slot == "lacking" else stream("a", 5)] = value(1, b"OPEN")
     world["e"].start()
     world.run(30)
     assert b"OPEN" not in payloads(world["e"])

@@ -7,7 +7,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.machine.store import NOTE, STREAM
 from rbfoundry.controller.machine.streams import StreamRow
-from rbfoundry.controller.machine.wire import Hello, Report, encode
+from rbfoundry.controller.machine.wire import Hello, Report, Status, Witness, encode
 from testbed.controller.world import World
 from tests.controller.epochs_rig import (
     BRACHA,
@@ -313,12 +313,8 @@ def test_a_stranded_line_holds_up_no_change_to_liars(down):
     assert is_sealed(world, "ac")
 
 
-NEVER_LEVEL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody can send the line again")
-
-
-@pytest.mark.parametrize("origin", ["b", pytest.param("g", marks=NEVER_LEVEL)])
-def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_closed_to_forgeries(origin):
-    """b and g are down at the upgrade. b returns, and g is removed."""
+def upgrade_without_a_line_of(origin):
+    """b and g are down at the upgrade, and only they have the line. g is removed, and liars are allowed."""
     world = World(0, RING, "crash:3", "abcdg", signs=False).start()
     world.run(3)
     world.partition((one, other) for one in "bg" for other in "acd")
@@ -330,6 +326,15 @@ def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_clos
     world.signs = True
     change(world, RING, "crash:3", "abcd")
     change(world, BRACHA, ONE, "abcd")
+    return world
+
+
+NEVER_LEVEL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody can send the line again")
+
+
+@pytest.mark.parametrize("origin", ["b", pytest.param("g", marks=NEVER_LEVEL)])
+def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_closed_to_forgeries(origin):
+    world = upgrade_without_a_line_of(origin)
     come_back(world["b"])
     world.run(60)
     world["d"].stop()
@@ -340,6 +345,24 @@ def test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_clos
     world["d"].start()
     world.run(30)
     assert payloads(world["d"]) == [b"alone"] * (origin == "b")
+
+
+def test_a_line_with_one_holder_reaches_all_once_a_liar_has_been_its_second_witness_to_one_member():
+    """So such a line must keep its epoch open. The liar c tells a nothing until then, and d nothing new."""
+    world = upgrade_without_a_line_of("g")
+    tamper(world, lambda by, to, section: [section] * ((by, to) != ("c", "a") or type(section) is not Status))
+    world.drop_connections("c")
+    come_back(world["b"])
+    world.run(60)
+    assert not payloads(world["a"])
+    streams, liar = world["b"].machine.streams, world["c"]
+    (used,) = streams.by_origin["g"]
+    for section in Report([(used.id, 0, 1)]), Witness(used.id, 0, [streams.value(used, 0)]):
+        liar.machine.say("a", section)
+        liar.wake()
+        world.run(2)
+    world.run(30)
+    assert [payloads(world[name]) for name in "abd"] == [[b"alone"]] * 3
 
 
 def strand_at_the_seal(fault, absent=""):
