@@ -1,6 +1,7 @@
 """What scripts rely on: each command's JSON and exit codes, seen only through the real command."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -131,9 +132,9 @@ def test_a_cluster_needs_no_home_folder(user):
 def test_a_full_disk_is_reported_and_is_no_pass(user):
     command = [user.program, "check", RIGHT, *map(str, FOUR), "--json"]
     with open("/dev/full", "w") as full:
-        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
-    assert done.returncode not in (0, 10)
-    assert "No space left" in done.stderr and "Traceback" not in done.stderr
+        buffered = os.environ | {"PYTHONUNBUFFERED": ""}
+        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True, env=buffered)
+    assert (done.returncode, done.stderr) == (1, "error: [Errno 28] No space left on device\n")
 
 
 def test_live_confirms_a_right_protocol_and_follows_a_trace(user):

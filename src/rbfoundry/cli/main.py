@@ -1,6 +1,7 @@
 """Lists the commands, loads only the one that runs, and reports bad input."""
 
 import sys
+from contextlib import suppress
 from importlib import import_module
 from typing import NoReturn
 
@@ -64,6 +65,15 @@ def _fail(reason: object, code: int) -> NoReturn:
     sys.exit(code)
 
 
+def _give_up_unwritten_output() -> None:
+    """Or Python would try it again at the exit, and end with 120."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        with suppress(OSError):
+            sys.stdout.close()
+
+
 def _load(name: str) -> click.Command:
     command: click.Command = import_module(f"rbfoundry.cli.commands.{name.replace('-', '_')}").command
     return command
@@ -93,6 +103,7 @@ class _Commands(click.Group):
         except BrokenPipeError:
             raise  # click ends quietly on it
         except OSError as error:  # such as a full disk
+            _give_up_unwritten_output()
             _fail(error, FAILED)
         except KeyboardInterrupt as interrupt:
             for note in getattr(interrupt, "__notes__", ()):

@@ -62,7 +62,7 @@ class Controller:
         self.on_confirmed: Callable[[str], None] | None = None  # is given each id that n - f members have
         self._limits = limits
         self._config = self.configure(bundle, group, keys)
-        self._folder, self._first_start, self._on_alarm = Path(folder), first_start, on_alarm
+        self.folder, self._first_start, self._on_alarm = Path(folder), first_start, on_alarm
         self._listening, self._by_own_name = (
             listening or group.members[self._config.me].address,
             not listening,
@@ -90,7 +90,7 @@ class Controller:
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
         with ExitStack() as resources:
-            self._store = store = self.open_store(self._folder)
+            self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
             listening = self._listening
             if isinstance(listening, str):

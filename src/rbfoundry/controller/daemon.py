@@ -80,6 +80,10 @@ class Daemon:
             self._keep_unwritten_events_new()
             intake.close()
         await _drain(self._output)  # closing saves the last broadcasts, which are then reported as accepted
+        if self._replies and self._replies[-1][0] > self._output.written and self._output_error is None:
+            self.tell_operator(
+                "the reader took no more output, so some lines that were broadcast got no answer"
+            )
         for task in done:
             task.result()
         if self._output_error is not None:
@@ -192,6 +196,8 @@ async def _flush(output: Output) -> None:
 
 async def _drain(output: Output) -> None:
     """As long as the reader goes on reading. An urgent line may have passed many, whose answers are owed."""
+    await asyncio.sleep(0)  # for the last answers
+    output.make_room()
     before = None
     while before != output.written:
         before = output.written

@@ -8,8 +8,6 @@ A line takes its time when it is read, so versions rise in the order of the line
 import asyncio
 import base64
 import binascii
-import os
-import select
 from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import CancelledError
@@ -17,10 +15,10 @@ from contextlib import suppress
 
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.input import Input, MarkFailed
 from rbfoundry.core.errors import InputError
 
 _MAX_LINE_BYTES = 2 * MAX_PAYLOAD
-_READ_BYTES = 64 << 10
 _AHEAD_BYTES, _LINE_OVERHEAD = 32 << 20, 128  # of ordinary lines that an urgent one can pass
 _LINES_AT_ONCE = 256
 
@@ -66,6 +64,7 @@ class Intake:
         self._controller, self._answers, self._wait_for_reader = controller, _Answers(reply), wait_for_reader
         self._binary, self._urgent, self._loop = binary, urgent, asyncio.get_running_loop()
         self._line = self._last_urgent_line = 0
+        self._begins_inside_a_line = False
         self._ahead: deque[tuple[int, bytes | str, int]] = deque()  # line; payload or refusal; time
         self._ahead_bytes, self._may_submit, self._may_read = 0, asyncio.Event(), asyncio.Event()
         controller.on_confirmed = self._on_confirmed
@@ -75,10 +74,15 @@ class Intake:
         rest = b""
         with suppress(RuntimeError, CancelledError):  # the node has stopped
             try:
-                while data := _read_some():
+                source = Input(0, self._controller.folder / "input")
+                self._begins_inside_a_line = source.begins_inside_a_line
+                while data := source.read():
                     *lines, rest = (rest + data).split(b"\n")
                     rest = rest[:_MAX_LINE_BYTES]  # still too long to be accepted
                     asyncio.run_coroutine_threadsafe(self.take(lines), self._loop).result()
+            except MarkFailed as error:
+                self._loop.call_soon_threadsafe(self._controller.fail, error)
+                return
             except OSError as error:
                 text = f"standard input cannot be read, so no more lines are broadcast: {error.strerror}"
                 self._loop.call_soon_threadsafe(self._controller.alarm, text)
@@ -155,6 +159,8 @@ class Intake:
         saved.add_done_callback(answer)
 
     def _payload_or_error(self, line: bytes) -> bytes | str:
+        if self._line == 1 and self._begins_inside_a_line:
+            return "this may be only the end of a line that the node was reading when it last stopped"
         if len(line) >= _MAX_LINE_BYTES - 1:
             return f"the line is too long: expected a payload of at most {MAX_PAYLOAD:,} bytes"
         try:
@@ -164,11 +170,3 @@ class Intake:
         except InputError as error:
             return str(error)
         return payload
-
-
-def _read_some() -> bytes:
-    while True:
-        try:
-            return os.read(0, _READ_BYTES)
-        except BlockingIOError:
-            select.select([0], [], [])

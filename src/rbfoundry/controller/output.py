@@ -18,6 +18,7 @@ from queue import SimpleQueue
 
 _EVENT_START = b'{"event":'
 _LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
+_WIDE_BYTES = 1 << 20  # the most that Linux gives any user by default
 
 
 class Output:
@@ -55,6 +56,12 @@ class Output:
         with self._beginning:
             self._dropped = self.given
             return self._begun
+
+    def make_room(self) -> None:
+        """Widen a pipe, so that a slow reader can take the last lines after this process has ended."""
+        with suppress(OSError):  # it is no pipe, or may be no wider
+            if self.written < self.given and fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < _WIDE_BYTES:
+                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, _WIDE_BYTES)
 
     async def wait_until_written(self, count: int) -> None:
         """Also returns if they never will be."""

@@ -87,7 +87,7 @@ class Actor(Controller):
         machine.prepare(self._setup.seed, self._stir)
         self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
-        self._log = self._resources.enter_context(self._folder.with_name(LOG).open("a+b"))
+        self._log = self._resources.enter_context(self.folder.with_name(LOG).open("a+b"))
         self._log.seek(0)
         data = self._log.read()
         self._log.truncate(data.rfind(b"\n") + 1)
@@ -121,7 +121,7 @@ class Actor(Controller):
         """The copy must survive a power loss, and so must the log of what the copy counts as handled."""
         self._write_log()
         os.fdatasync(self._log.fileno())
-        shutil.copytree(self._folder, self._folder.with_name(OLD_DATA), copy_function=_copy_durably)
+        shutil.copytree(self.folder, self.folder.with_name(OLD_DATA), copy_function=_copy_durably)
 
     async def obey(self, order: orders.Order) -> None:
         machine = self.machine

@@ -1,0 +1,18 @@
+# Half a line from a writer that died is broadcast
+
+Status: open
+
+Rank 1, for programs that write a line in several pieces. Found by the testing of the clients (`scripts/clients6/half_a_line_from_a_dead_writer.py`).
+
+**How it showed.** `sed` was stopped while it wrote settings to a node's FIFO. The next writer's alarm was delivered as `feALARM fire in bay 2`. On a plain pipe,
+the piece is broadcast by itself at the end of the input.
+
+**Cause.** A pipe carries bytes, and does not say where one writer ended.
+
+**Why there is no fix.** The node reads the same bytes if a living writer pauses in the middle of a line, as each buffered writer does, and then that line must be sent.
+At the end of input, it reads the same as from `printf hello`, which has always been one broadcast. Only framing would tell them apart, and that is another interface.
+A pipe takes a write of up to 4,096 bytes whole, and `Controller.submit` takes any payload whole.
+
+A node that [ends in the instant](half-a-line-after-a-stop.md) after it first read half a line leaves such a piece too.
+
+**Test.** `test_half_a_line_from_a_dead_writer_is_not_joined_to_the_next` in [test_input.py](../../tests/controller/test_input.py)
