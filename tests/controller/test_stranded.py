@@ -475,3 +475,19 @@ def test_a_member_whose_peer_has_closed_the_epoch_with_all_its_lines_repeats_non
         node.start()
     world.run(30)
     assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]
+
+
+def test_nor_does_one_whose_arrival_ends_the_pause_that_its_peers_tell_it_of():
+    world = World(0, RING, "crash:2", "abc", signs=False).start()
+    node, world.signs = world["a"], True
+    world.run(1)
+    world.isolate("a")
+    send(world, "a", range(3))
+    node.stop()
+    world.partition([])
+    change(world, RING, "crash:2", "abc")
+    world["c"].stop()  # so that b cannot close the epoch again
+    come_back(node)
+    world.run(30)
+    assert numbers(world["b"]) == [0, 1, 2]
+    assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]
