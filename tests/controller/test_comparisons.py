@@ -122,6 +122,30 @@ def test_and_if_only_one_does_while_the_liar_stays():
     assert all(map(has_both, world.nodes))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has nothing left to carry")
+@pytest.mark.parametrize("name", "ad", ids=["peer", "sleeper"])
+def test_a_member_has_both_or_is_told_though_all_have_pruned_the_slot(name):
+    world = begin(RING, "crash:3", "abcd", history_bytes=20_000)
+    world["d"].stop()
+    genuine = []
+    for slot in range(60):
+        world["c"].broadcast(b"%d" % slot)
+        world.run(0.1)
+        (used,) = world["a"].machine.streams
+        genuine.append(world["a"].machine.streams.value(used, slot))
+    change(world, BRACHA, ONE, "abde")
+    liar = turn(world, "c", 1)
+    world["d"].start()
+    world.run(3)
+    for slot, raw in enumerate([value(1, b"other"), *genuine[1:]]):
+        liar.vote("d", used.id, slot, 0, raw)
+    world.run(3)
+    world["d"].move()
+    world.run(60)
+    missed = sum(event.count for event in world[name].events if isinstance(event, Missed))
+    assert missed + len(payloads(world[name])) == 61
+
+
 def change_under_load(world, text, fault, names):
     for number in range(300):
         if number == 250:
