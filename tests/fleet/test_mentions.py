@@ -238,3 +238,32 @@ def test_a_title_that_a_database_has_cut_short(tmp_path):
     assert sizes(read(tmp_path, "GROUP,SIZE,FAIL_KIND,MAX_FAULTS,BUDGET\nNorth,7,Crash,3,60\n")) == {
         "North": 7
     }
+
+
+@pytest.mark.parametrize("choice", [{}, {"group": "Group ID"}])
+@pytest.mark.parametrize("name", ["G-01", "North"])
+@pytest.mark.parametrize(
+    ("cell", "footer"),
+    [("moved to {}", ""), ("", "Note: {} also includes RTU-15"), ("", "Note: {} is Byzantine")],
+)
+def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer, name, choice):
+    rows = [f"RTU-{k},{'G-01,North' if k < 8 else 'G-02,South'},3 crashes,90," for k in range(1, 16)]
+    text = "\n".join(["Controller,Group ID,Group name,Failure kind,Budget,Notes", *rows])
+    first, _ = read(tmp_path, f"{text}{cell}\n\n{footer}\n".format(name), columns=choice).groups
+    assert first.problem
+    assert read(tmp_path, text.replace("Notes", "Also in group") + name).groups[0].problem
+
+
+@pytest.mark.parametrize(
+    ("footer", "groups"),
+    [
+        ("Must survive 2 liars", ["1", "2", "3"]),
+        ("Groups 1 and 3 must survive 2 liars", ["1", "3"]),
+        ("Groups 1 to 3 must survive 1 liar", ["1", "2", "3"]),
+        ("At most 2 steps", ["1", "2", "3"]),
+        ("Group 3 must survive 2 liars", ["3"]),
+    ],
+)
+def test_a_count_in_a_footer_is_no_groups_number(tmp_path, footer, groups):
+    rows = "".join(f"{number},7,3 crashes,90\n" for number in (1, 2, 3))
+    assert problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\nNote: {footer}\n") == groups

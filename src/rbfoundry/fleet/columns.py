@@ -106,6 +106,12 @@ class Layout:
         }
 
     @cached_property
+    def other_labels(self) -> list[int]:
+        """The columns that are not read, and give a group's id beside its name, or the reverse."""
+        thing = labelled_thing(self.chosen["group"])
+        return [index for index in self.unread if thing and labelled_thing(self.header.cell(index)) == thing]
+
+    @cached_property
     def places(self) -> list[int]:
         """The region's column, and every other that names a region or a site."""
         others = [

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import permutations
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS, UNIT, Kind
@@ -206,12 +207,7 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
 
     If it picks out none, it may mean any. `said` holds the cells of each listing.
     """
-
-    def names(words: str) -> bool:
-        return words in subject and bool(re.search(rf"(?<!\w){re.escape(words)}(?!\w)", subject))
-
-    subject, mark = text, _FOOTNOTE_MARK.match(text)
-    named = [one for one in listings if names(_FOOTNOTE_MARK.sub("", fold(one.name)).strip())]
+    mark, named = _FOOTNOTE_MARK.match(text), _named(text, listings)
     if named and re.search(r"\b(except|but|other|others|apart|like)\b", text):
         return frozenset(map(id, listings)) - frozenset(map(id, named if "like" not in text else ())), False
     subject = re.split(rf"\b(?:{_ORDER}|{_SURVIVE})\b", text)[0]
@@ -223,9 +219,38 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
     described = [
         one
         for one, own in zip(listings, said, strict=True)
-        if any(len(cell) > 3 and names(cell) and not re.fullmatch(rf"{UNIT}|\d+", cell) for cell in own)
+        if any(
+            len(cell) > 3 and _has_words(subject, cell) and not re.fullmatch(rf"{UNIT}|\d+", cell)
+            for cell in own
+        )
     ]
     is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
     is_told = named or (is_for_all and re.search(rf"\b(?:as|is|are|be|to|now) {_MODEL_WORD.pattern}", text))
     meant = named + marked or (listings if is_for_all else described or listings)
     return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_told and "crash" not in text))
+
+
+def _named(text: str, listings: list[Listing]) -> list[Listing]:
+    """A count names no group: "2 liars" says nothing of group 2. A range of groups may hold any."""
+    uncounted = text
+    for pattern in (*_FIGURES.values(), _RAISED, _VALUE_OF_F, _FAILURE):
+        uncounted = pattern.sub("", uncounted)
+    named = [
+        one
+        for one in listings
+        if any(
+            _has_words(uncounted if name.isdigit() else text, name)
+            for name in (_FOOTNOTE_MARK.sub("", name).strip() for name in one.names)
+        )
+    ]
+    ends = {name for one in named for name in one.names} if len(named) == 2 else ()
+    is_a_range = any(
+        re.search(rf"{re.escape(first)}(?: ?[-\u2013] ?| to | through ){re.escape(last)}", uncounted)
+        for first, last in permutations(ends, 2)
+        if first[-1:].isdigit()
+    )
+    return listings if is_a_range else named
+
+
+def _has_words(text: str, words: str) -> bool:
+    return words in text and bool(re.search(rf"(?<!\w){re.escape(words)}(?!\w)", text))

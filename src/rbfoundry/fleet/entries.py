@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
 from rbfoundry.fleet.columns import Layout
-from rbfoundry.fleet.sheets import Row, Sheet
+from rbfoundry.fleet.sheets import Row, Sheet, fold
 from rbfoundry.fleet.titles import ROLES
 
 _BLANK = dict.fromkeys(ROLES, "")
@@ -63,10 +63,22 @@ class Listing:
     def name(self) -> str:
         return self.spellings.most_common(1)[0][0]
 
+    @cached_property
+    def names(self) -> set[str]:
+        """What a remark may call the group, folded: its name, and its id if it has both."""
+        labels = {entry.row.cell(column) for entry in self.entries for column in entry.layout.other_labels}
+        return set(map(fold, {self.name, *labels} - {""}))
+
     @property
     def members(self) -> list[Entry]:
         """The rows that should each name a controller."""
         return [entry for entry in self.entries if entry.has_column("controller") and not entry.is_heading]
+
+
+def by_name(listings: list[Listing]) -> dict[str, Listing]:
+    """By each folded name or id. One group's name goes before another's id."""
+    ids = {name: listing for listing in listings for name in listing.names}
+    return ids | {fold(listing.name): listing for listing in listings}
 
 
 def rows_outside(listings: list[Listing], others: Iterable[Sheet]) -> Iterator[tuple[str, Sheet, Row]]:

@@ -16,7 +16,7 @@ from rbfoundry.fleet import wording as words
 from rbfoundry.fleet.cells import CROSSES, TICKS, UNIT
 from rbfoundry.fleet.colours import RULED, key_labels, set_apart
 from rbfoundry.fleet.columns import Layout, letter
-from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing
+from rbfoundry.fleet.entries import FAULT_ROLES, GROUP_ROLES, Entry, Listing, by_name
 from rbfoundry.fleet.mentions import Mentions
 from rbfoundry.fleet.sections import Section, below_headings
 from rbfoundry.fleet.sheets import Sheet, fold
@@ -125,7 +125,7 @@ def _advice(unknown: list[_Doubt]) -> str:
 class _Judge:
     def __init__(self, listings: list[Listing], asides: list[Sheet], meanings: Mapping[str, str]) -> None:
         self._asides, self._meanings = asides, meanings
-        self._groups = {fold(listing.name): listing for listing in listings}
+        self._groups = by_name(listings)
         self._rows: dict[Layout, list[Entry]] = {}
         for entry in (entry for listing in listings for entry in listing.entries):
             self._rows.setdefault(entry.layout, []).append(entry)

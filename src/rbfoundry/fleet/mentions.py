@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from rbfoundry.fleet import wording as words
 from rbfoundry.fleet.cells import UNIT
-from rbfoundry.fleet.entries import Entry, Listing, rows_outside, stem
+from rbfoundry.fleet.entries import Entry, Listing, by_name, rows_outside, stem
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, all_words, plain_name
 
@@ -108,7 +108,7 @@ class Mentions:
     """`asides` are other sheets, which hold no table."""
 
     def __init__(self, listings: list[Listing], asides: list[Sheet]) -> None:
-        self._groups = {fold(listing.name): listing for listing in listings}
+        self._groups = by_name(listings)
         self._rows = {
             id(listing): {
                 name: entry for entry in listing.members if (name := _plain(fold(entry["controller"])))
@@ -133,7 +133,7 @@ class Mentions:
 
     def as_gone(self, listing: Listing) -> Iterator[tuple[Entry, str]]:
         """The rows that a remark on another row, or outside the table, says are replaced or gone."""
-        rows, group = self._rows[id(listing)], fold(listing.name)
+        rows, group = self._rows[id(listing)], listing.names
         for entry in listing.members:
             for text in _remarks_of(entry):
                 for one in _mentions(text):
@@ -142,21 +142,19 @@ class Mentions:
         for place, text, named in self._outside:
             for one in _mentions(text):
                 is_its = (
-                    one.name in rows
-                    and self._tags[one.name]
-                    and (self._tags[one.name] == 1 or group in named)
+                    one.name in rows and self._tags[one.name] and (self._tags[one.name] == 1 or group & named)
                 )
                 if is_its and (one.is_gone or self._has_left(group, one.after.strip(" :,-"))):
                     yield rows[one.name], f'is named by "{text[:40]}" in {place}'
 
-    def _has_left(self, group: str, said: str) -> bool:
+    def _has_left(self, group: set[str], said: str) -> bool:
         if to := [name for name in words.destinations(said) if name in self._groups]:
-            return group not in to
+            return group.isdisjoint(to)
         return bool(words.wording(said)) and not words.is_of_a_part(said)
 
     def doubt_the_unlisted(self, listing: Listing) -> None:
         """For a controller that a remark gives to the group, in which it has no row."""
-        group = fold(listing.name)
+        group = listing.names
         added = [
             (entry.place, text, one)
             for entry in listing.members
@@ -166,9 +164,9 @@ class Mentions:
         ]
         for place, text, named in self._outside:
             if (
-                group in named
+                group & named
                 and not words.mentions_gone(text)
-                and group in (words.destinations(text) or named)
+                and group.intersection(words.destinations(text) or named)
             ):
                 added += [
                     (place, text, one)

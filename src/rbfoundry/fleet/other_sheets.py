@@ -47,7 +47,8 @@ def find_asides(sheets: list[Sheet], read: list[Layout], are_chosen: bool) -> li
 
 def _group_names(layout: Layout) -> set[str]:
     """Without bare numbers, which any note may hold."""
-    names = {fold(row.cell(layout.column("group"))) for row in layout.sheet.rows[layout.header.number :]}
+    rows, columns = layout.sheet.rows[layout.header.number :], (layout.column("group"), *layout.other_labels)
+    names = {fold(row.cell(column)) for row in rows for column in columns}
     return {" ".join(re.findall(r"\w+", name)) for name in names if not name.isdigit()}
 
 

@@ -8,7 +8,7 @@ from itertools import groupby
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.cells import TICKS, UNIT
 from rbfoundry.fleet.columns import Layout, letter
-from rbfoundry.fleet.entries import Entry, Listing, shape
+from rbfoundry.fleet.entries import Entry, Listing, by_name, shape
 from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import all_words, is_past
 
@@ -63,7 +63,7 @@ def require_whole(layout: Layout) -> None:
 
 def doubt_unlisted(listings: list[Listing]) -> None:
     """For columns that are not read, and give a group more controllers."""
-    by_name = {fold(listing.name): listing for listing in listings}
+    groups = by_name(listings)
     own = {id(one): {fold(entry["controller"]) for entry in one.entries} for one in listings}
     listed = set().union(*own.values())
     counted = {id(one) for one in listings if not any(entry["size"] for entry in one.entries)}
@@ -72,8 +72,8 @@ def doubt_unlisted(listings: list[Listing]) -> None:
             entries = list(rows)
             if id(listing) in counted:
                 listing.doubts += [_doubt(*cell, "controller") for cell in _partners(layout, entries, listed)]
-            for entry, column, name in _memberships(layout, entries, by_name):
-                other = by_name.get(name, listing)
+            for entry, column, name in _memberships(layout, entries, groups):
+                other = groups.get(name, listing)
                 if id(other) in counted and fold(entry["controller"]) not in own[id(other)]:
                     other.doubts.append(_doubt(entry, column, "group"))
 
