@@ -15,4 +15,7 @@ A pipe takes a write of up to 4,096 bytes whole, and `Controller.submit` takes a
 
 A node that [ends in the instant](half-a-line-after-a-stop.md) after it first read half a line leaves such a piece too.
 
-**Test.** `test_half_a_line_from_a_dead_writer_is_not_joined_to_the_next` in [test_input.py](../../tests/controller/test_input.py)
+The reverse is of rank 3. After a stop in the middle of a line, a FIFO that is opened anew, or made anew under the same inode number, looks like the old one. Its first line is
+answered `refused`, though it is whole (`scripts/clients6/new_fifo_taken_for_the_old.py`). A FIFO's times change with each write, and nothing says that its buffer was dropped.
+
+**Test.** `test_half_a_line_from_a_dead_writer_is_not_joined_to_the_next` and `test_a_fifo_that_is_opened_anew_begins_with_a_whole_line` in [test_input.py](../../tests/controller/test_input.py)

@@ -11,6 +11,7 @@ Rank 1. Found by the testing of the clients. Each gave a weaker model, a looser 
 | Notes with a date and an author, or a sheet of corrected sizes or budgets, were passed over | Notes had at most two columns, and only roles that the main sheet lacks counted | A sheet is also one of notes by its name. Another size or a lower budget needs `--sheet` |
 | ["No change: must survive 2 liars"](scripts/clients6/demands_lost.py) and "old modem; budget cut to 40 messages" asked for nothing | "No" reached to the next comma, and "old" over the whole cell | Each ends where a new demand or clause begins |
 | "Liars raised to 2", and the columns "Moved to" and "Replaced by", went unnoticed | They were known only in other forms | Each gives a problem |
+| A controller that was also on a sheet "Decommissioned" was counted, as were those with "Duplicate of" or "should be in North" | The same | The same |
 | Beside "Group name", [a remark that used the group's id](scripts/clients6/group_named_by_its_id.py) was not heard. Reading such files had just added this | Groups were looked up by one label | A group answers to both |
 | Among groups called 1, 2 and 3, the footer "must survive 2 liars" held only for group 2, and "groups 1 to 3" not for group 2 (found while fixing) | A count was taken for a name, and a range for its ends | Counts are taken out first. A range holds for all groups |
 

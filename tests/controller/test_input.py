@@ -78,3 +78,13 @@ def test_the_mark_follows_each_read(tmp_path):
         assert source.read() == piece
         marks.append(Input(reading, tmp_path / "mark").begins_inside_a_line)
     assert marks == [False, True, True, False, True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that a FIFO has lost its buffer")
+def test_a_fifo_that_is_opened_anew_begins_with_a_whole_line(tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
+        fifo.write(b"limit=4")
+        Input(fifo.fileno(), tmp_path / "mark").read()
+    with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
+        assert not Input(fifo.fileno(), tmp_path / "mark").begins_inside_a_line

@@ -30,7 +30,7 @@ def problems(tmp_path, content, **options):
         *("Upgrade to 4 crashes", "1 compromised controller must be tolerated"),
         *("No change: must survive 2 liars", "No firewall on site - needs to survive 2 liars"),
         *("Per memo No 7 must survive 2 liars", "old modem; budget cut to 40 messages"),
-        "was max 80 messages, now max 40 messages",
+        *("was max 80 messages, now max 40 messages", "Must not fail with 2 liars"),
     ],
 )
 def test_a_remark_that_asks_for_more(tmp_path, remark):

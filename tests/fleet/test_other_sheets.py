@@ -59,3 +59,22 @@ def test_another_sheet_that_changes_a_figure_must_be_chosen_or_left_out(tmp_path
 @pytest.mark.parametrize(("title", "value"), [("Budget", 90), ("Budget", 50_000), ("Size", 7), ("Qty", 2)])
 def test_another_sheet_that_asks_for_nothing_is_passed_over(tmp_path, title, value):
     assert problems(tmp_path, book(tmp_path, West=WEST, Summary=[["Group", title], ["North", value]])) == []
+
+
+@pytest.mark.parametrize(
+    ("rows", "groups"),
+    [
+        ([["RTU-3"]], ["North"]),
+        ([["Date", "Controller", "Group"], ["2025-01-02", "RTU-3", "North"]], ["North"]),
+        ([["Controller", "Replaced by"], ["RTU-30", "RTU-3"]], []),
+        ([[f"RTU-{number}"] for number in range(300, 6, -1)], ["North"]),
+    ],
+)
+def test_a_controller_that_is_also_on_a_sheet_of_retired_ones(tmp_path, rows, groups):
+    fleet = [
+        ["Group", "Controller", *HEADER[2:]],
+        *(["North", f"RTU-{k}", "3 crashes", 90] for k in range(8)),
+    ]
+    path = book(tmp_path, West=fleet, Decommissioned=rows)
+    assert problems(tmp_path, path) == groups
+    assert problems(tmp_path, path, inactive="count") == []

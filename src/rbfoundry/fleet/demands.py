@@ -25,7 +25,7 @@ _SURVIVE = (
 )
 _ORDER = r"must|shall|should|needs?|needed|requir\w+|ha(?:s|ve) to|mandat\w+"
 _A_NEW_DEMAND = rf",| (?:must|shall)\b|(?:[:;] | [-\u2013] )(?:\w+ ){{0,2}}(?:{_ORDER}|{_SURVIVE}) "
-_NOT = r"\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than)|n't\b"
+_NOT = r"\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than| fail )|n't\b"
 _NEGATED = re.compile(rf"(?:{_NOT})(?:(?!{_A_NEW_DEMAND}).)*")
 _OF_THE_PAST = re.compile(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)")
 _NEW_CLAUSE = re.compile(r"[;.!?] |(?<!previously), (?:but )?| - ")

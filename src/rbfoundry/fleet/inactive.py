@@ -29,7 +29,9 @@ Inactive = Literal["skip", "count"]
 _ROWS_NAMED = 8
 _SETTING = re.compile(r"disabled|inactive|obsolete|planned|future|proposed")
 _STATUS_TITLE = re.compile(r"(?:.* )?(?:status|state|stage|condition|usage)(?: .*)?")
-_SUCCESSOR = re.compile(rf"(?:replaced|superseded) (?:by|with)|(?:successor|replacement)(?: {UNIT})?")
+_SUCCESSOR = re.compile(
+    rf"(?:replaced|superseded) (?:by|with)|duplicate of|(?:successor|replacement)(?: {UNIT})?"
+)
 _TYPE_TITLE = re.compile(rf"(?:(?:{UNIT}|equipment|hardware|ci) )?(?:type|class|category)")
 _OTHER_EQUIPMENT = re.compile(
     r"(?:(?:ethernet|network|lan|managed|poe) )?switch"

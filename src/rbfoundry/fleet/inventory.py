@@ -21,7 +21,7 @@ from rbfoundry.fleet.doubts import cast_doubts
 from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled
 from rbfoundry.fleet.inactive import Inactive, set_aside
 from rbfoundry.fleet.listings import sort_rows
-from rbfoundry.fleet.other_sheets import adds_to, continues, find_asides
+from rbfoundry.fleet.other_sheets import adds_to, continues, find_asides, lists_of_the_gone
 from rbfoundry.fleet.places import doubt_reused_names
 from rbfoundry.fleet.requirements import FaultReader, agreed, required
 from rbfoundry.fleet.sheets import Sheet, fold, read_sheets, tidy
@@ -88,6 +88,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     asides = find_asides(sheets, layouts, are_chosen=bool(options.sheets))
     listings = sort_rows(layouts, notes)
     remarks = demands.remarks(listings, asides)
+    asides += lists_of_the_gone(sheets, layouts)
     listings = set_aside(listings, asides, options.inactive, options.folded_meanings, notes)
     if not listings:
         raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")

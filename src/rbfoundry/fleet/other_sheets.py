@@ -2,10 +2,11 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.columns import Layout, find_layout
+from rbfoundry.fleet.columns import HEADER_SEARCH_ROWS, Layout, find_layout
 from rbfoundry.fleet.entries import stem
 from rbfoundry.fleet.sheets import Row, Sheet, fold
 from rbfoundry.fleet.titles import concern, ranks
@@ -15,6 +16,8 @@ _ABOUT_OTHER_TIMES = re.compile(
 )
 _OF_NOTES = re.compile(r"\b(notes?|remarks?|comments?|read ?me|assumptions)\b")
 _OF_OTHERS_TOO = {"all", "every", "each", "except", "other", "others"}
+_OF_THE_GONE = re.compile(rf"(decommissioned|retired|removed|scrapped)( ({cells.UNIT}s|equipment|\d+))*")
+_LABELS = ("controller", "group")
 _NAME_WORDS = 4
 
 
@@ -43,6 +46,25 @@ def find_asides(sheets: list[Sheet], read: list[Layout], are_chosen: bool) -> li
         return said.isdisjoint(theirs) or not said.isdisjoint(ours | _OF_OTHERS_TOO)
 
     return [replace(sheet, rows=list(filter(is_ours, sheet.rows))) for sheet in asides]
+
+
+def lists_of_the_gone(sheets: list[Sheet], read: list[Layout]) -> list[Sheet]:
+    """For each sheet such as "Decommissioned": as remarks, its rows that name a controller that is read."""
+    own = {layout.sheet.name for layout in read}
+    titled = [(sheet, _OF_THE_GONE.fullmatch(fold(sheet.name or ""))) for sheet in sheets]
+    lists = [(sheet, title[1]) for sheet, title in titled if title and sheet.name not in own]
+    rows = [(layout, row) for layout in read if lists for row in layout.sheet.rows[layout.header.number :]]
+    names, groups = ({fold(row.cell(one.column(role))) for one, row in rows} - {""} for role in _LABELS)
+
+    def remarks(sheet: Sheet, word: str) -> Iterator[Row]:
+        header = (cell for row in sheet.rows[:HEADER_SEARCH_ROWS] for cell in enumerate(row.cells))
+        column = next((index for index, cell in header if "controller" in ranks(cell)), 0)
+        for row in sheet.rows:
+            if fold(name := row.cell(column)) in names:
+                places = [f"in {cell}" for cell in row.cells if fold(cell) in groups]
+                yield Row(row.number, (f"{word}: {name}", *places))
+
+    return [replace(sheet, rows=list(remarks(sheet, word))) for sheet, word in lists]
 
 
 def _group_names(layout: Layout) -> set[str]:
