@@ -12,4 +12,7 @@ that slot. The sleeper alone delivers it, and never gets the confirmed one. All 
 **Fix.** A member that learns of a seal which it was not ready for carries all that it has taken since a correct member last said that the epoch was
 open. Where its peers have another value, all deliver both.
 
+**Delay.** Carrying needs n - f members. Until they are there, the counts are equal, and a member that lacks one of the two values shows itself as `up`. The judge fails changing seed 10001920 on ade7096 for that,
+though all have both values once the handover ends.
+
 **Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
