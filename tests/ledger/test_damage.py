@@ -3,6 +3,8 @@
 import random
 import resource
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import msgspec
@@ -11,6 +13,7 @@ import pytest
 from rbfoundry.ledger.disk import DiskUnusable, Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.promises import Tickets
 from testbed.ledger.rig import spoil
@@ -64,6 +67,48 @@ def test_damage_is_noticed_or_leaves_a_true_prefix(tmp_path, rounds=150):
         shutil.rmtree(copy)
     assert unusable > rounds // 4
     assert whole > rounds // 10
+
+
+OPENS = """
+import sys
+from pathlib import Path
+from rbfoundry.ledger.storage.table import RocksTable
+RocksTable(Path(sys.argv[1])).close()
+"""
+
+
+def long_manifest(folder: Path) -> Path:
+    """It names each file's keys, so its records run across several blocks."""
+    table = RocksTable(folder)
+    for number in range(3):
+        table.write({bytes([5 + number]) * 20_000: b""})
+        table.flush(wait=True)
+    table.close()
+    return max(folder.glob("MANIFEST-*"))
+
+
+@pytest.mark.parametrize(("kind", "place"), [(5, "second record"), (8, "second block"), (11, "end")])
+def test_a_manifest_whose_rot_would_hang_the_database_is_found_unusable(tmp_path, kind, place):
+    content = bytearray((manifest := long_manifest(tmp_path)).read_bytes())
+    second = 7 + int.from_bytes(content[4:6], "little")
+    start = {"second record": second, "second block": 32 << 10, "end": len(content)}[place]
+    content += bytes(20 if place == "end" else 0)
+    content[start + 6] = kind
+    manifest.write_bytes(content)
+    done = subprocess.run(
+        [sys.executable, "-c", OPENS, tmp_path], capture_output=True, text=True, timeout=120
+    )
+    assert "DiskUnusable" in done.stderr
+
+
+@pytest.mark.parametrize("tail", [b"", bytes(512) + b"\5" * 99, b"torn\xff\x7f\1" + b"\5" * 99])
+def test_a_manifest_that_is_sound_up_to_a_torn_end_opens(tmp_path, tail):
+    with long_manifest(tmp_path).open("ab") as manifest:
+        manifest.write(tail)
+    (tmp_path / "MANIFEST-000001").write_bytes(b"\0\0\0\0\0\0\5" * 9)  # It is no longer in use.
+    table = RocksTable(tmp_path)
+    assert len(list(table.scan(b""))) == 3
+    table.close()
 
 
 @pytest.mark.parametrize("room", [0, 50, 500, 5000])

@@ -10,6 +10,7 @@ import contextlib
 import errno
 import os
 import re
+import struct
 import weakref
 from collections.abc import Generator, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -37,6 +38,10 @@ _NO_DAMAGE = re.compile("|".join(map(os.strerror, (*_PASSING, errno.EROFS, errno
 """RocksDB calls some failures to read a file corruption, and names the real cause after that."""
 _OPENED_AT_SECOND_TRY = "Direct I/O is not supported"
 """What it says if CURRENT fails to open once, whatever the cause, and then opens."""
+
+_MANIFEST_BLOCK_BYTES = 32 << 10
+_MANIFEST_HEADER = struct.Struct("<4xHB")  # after a checksum: body bytes, type
+_RECYCLABLE_TYPES = 5, 6, 7, 8, 11
 
 # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
 _OPTIONS, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
@@ -82,6 +87,27 @@ def _translating() -> Iterator[None]:
         raise _translated(error) from None
 
 
+def _refuse_endless_manifest(folder: Path) -> None:
+    """RocksDB 9.8 loops for ever at a record of a recyclable type, which only damage puts in a manifest."""
+    with contextlib.suppress(FileNotFoundError):  # RocksDB judges a missing file, or a garbled name.
+        if named := re.fullmatch(rb"(MANIFEST-\d{1,20})\n", (folder / "CURRENT").read_bytes()):
+            with (folder / (name := named[1].decode())).open("rb") as manifest:
+                while block := manifest.read(_MANIFEST_BLOCK_BYTES):
+                    if any(kind in _RECYCLABLE_TYPES for kind in _record_types(block)):
+                        raise DiskUnusable(f"its state is damaged: {name} has a record of a wrong type")
+
+
+def _record_types(block: bytes) -> Iterator[int]:
+    """A header of zeros ends the block."""
+    offset = 0
+    while offset + _MANIFEST_HEADER.size <= len(block):
+        size, kind = _MANIFEST_HEADER.unpack_from(block, offset)
+        if not (size or kind):
+            return
+        yield kind
+        offset += _MANIFEST_HEADER.size + size
+
+
 class RocksTable:
     def __init__(self, folder: Path, *, read_only: bool = False) -> None:
         if str(folder) != str(folder).encode(errors="replace").decode():
@@ -94,6 +120,7 @@ class RocksTable:
         self._scans: weakref.WeakSet[Generator[tuple[bytes, bytes], None, None]] = weakref.WeakSet()
         with contextlib.suppress(FileNotFoundError):
             os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
+        _refuse_endless_manifest(folder)
         options = _options()
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
