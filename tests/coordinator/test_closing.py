@@ -357,6 +357,18 @@ def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
     assert world.costs("r") == [(30, 2)]
 
 
+def test_after_a_restore_idle_workers_search_the_cells_that_were_asked_about():
+    world = asked()
+    world.find(TWO_STEP)
+    world.run(timing.LONG_STRETCH + 2 * timing.CALM)
+    assert world.request("r").closed
+    world.do(c.Restored("origin"), "operator")
+    for job in world.jobs:
+        world.offer(*(proved(job.source, model) for model in job.models), job=job.id)
+    world.fail_over()
+    assert world.run(30)[7] > 15
+
+
 def test_after_a_restore_a_request_has_its_cells_own_protocols_proved_again_first():
     world = World(4, EVERYTHING)
     world.offer(proved(OPTIMAL, LIAR))
