@@ -24,7 +24,10 @@ def scenario(home):
             api.ok("POST", f"checks/c{number}/cancel")
 
     def is_lending(folder):
-        return any(LOAN.fullmatch(file.parent.name) for file in folder.glob("lent-*/*.sst"))
+        try:
+            return any(LOAN.fullmatch(file.parent.name) for file in folder.glob("lent-*/*.sst"))
+        except FileNotFoundError:  # A copy was renamed or removed meanwhile.
+            return False
 
     cluster = Roles(home)
     cluster.start(1, 2, 3, 4, 5, "coordinator1")

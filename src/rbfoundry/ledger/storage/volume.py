@@ -29,6 +29,8 @@ MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
 _SCRUBBED_COPY = "lent-to-scrub"
+_COPIES = rf"(lent-[0-9a-f]{{16}}|{_SCRUBBED_COPY})(\.tmp)?"
+"""RocksDB builds a copy under the longer name."""
 
 
 class Volume:
@@ -71,7 +73,7 @@ class Volume:
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
-        for leftover in layout.files_named(folder, layout.STATE_FOLDERS, "lent-[0-9a-f]{16}", _SCRUBBED_COPY):
+        for leftover in layout.files_named(folder, layout.STATE_FOLDERS, _COPIES):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
         for draft in layout.files_named(
