@@ -11,9 +11,12 @@ Rank 1. Found by the testing of the clients (`scripts/clients6/half_a_line_after
 **Fix.** The file `input` in the data folder names the pipe while a line may be half read. The next life on that pipe refuses its first line, after a stop or a kill.
 Once a read has ended inside a line, the mark is set before each read and cleared after it. A program that writes each line whole never causes a mark.
 
-**Cost.** Two small writes for each read of such a pipe, with no sync. After a kill in the middle of a read, a whole line may be refused.
+The test of this fix (`scripts/core8`) found it incomplete: a read that was waiting took half a line while the node exited, an open file that lives share had no check,
+and a stop in the middle of `cat` left a mark on a FIFO that was then empty. So a stop now ends the reading, and takes the rest of a begun line if that has come. A file says by itself where it stands.
 
-**What was tried.** Reading on to the end of the line covers no kill, and waits for a writer that may never flush. Marking before every read of every pipe would
-refuse whole lines of programs that do nothing wrong. So one gap is left, and is listed with [the dead writer](dead-writers-half-line.md): an end between the first split read of a life and its mark.
+**Cost.** One `select` for each read. Two small writes for each read of such a pipe, with no sync. After a kill in the middle of a read, a whole line may be refused.
+
+**What was tried.** Only reading on to the end of the line covers no kill, and waits for a writer that may never flush. Marking before every read of every pipe would
+refuse whole lines of programs that do nothing wrong. So one gap is left, and is listed with [the dead writer](dead-writers-half-line.md): a kill between the first split read of a life and its mark.
 
 **Test.** [test_input.py](../../tests/controller/test_input.py)

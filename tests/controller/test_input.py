@@ -4,6 +4,7 @@ import fcntl
 import os
 import signal
 import subprocess
+from concurrent.futures import CancelledError
 
 import pytest
 
@@ -70,13 +71,39 @@ async def test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy(tm
             assert answers(pipe.read()) == list(range(1, 1501))
 
 
+def opened(descriptor, folder):
+    (source := Input(descriptor, folder / "mark")).open()
+    return source
+
+
+def test_a_stop_reads_the_end_of_a_begun_line_and_nothing_more(tmp_path):
+    reading, writing = os.pipe()
+    source = opened(reading, tmp_path)
+    os.write(writing, b"limit=4")
+    source.read()
+    os.write(writing, b"021\nlast\n")
+    source.close(100)
+    with pytest.raises(CancelledError):
+        source.read()
+    assert not Input(reading, tmp_path / "mark").open()
+    assert os.read(reading, 100) == b"last\n"
+
+
+@pytest.mark.parametrize(("offset", "is_inside"), [(0, False), (2, True), (4, False)])
+def test_a_file_may_be_open_inside_a_line(tmp_path, offset, is_inside):
+    (tmp_path / "lines").write_bytes(b"one\ntwo\n")
+    with open(tmp_path / "lines", "rb", buffering=0) as file:
+        file.seek(offset)
+        assert Input(file.fileno(), tmp_path / "mark").open() == is_inside
+
+
 def test_the_mark_follows_each_read(tmp_path):
     reading, writing = os.pipe()
-    source, marks = Input(reading, tmp_path / "mark"), []
+    source, marks = opened(reading, tmp_path), []
     for piece in (b"a\n", b"b", b"c", b"\n", b"d\ne", b"\n"):
         os.write(writing, piece)
         assert source.read() == piece
-        marks.append(Input(reading, tmp_path / "mark").begins_inside_a_line)
+        marks.append(Input(reading, tmp_path / "mark").open())
     assert marks == [False, True, True, False, True, False]
 
 
@@ -85,6 +112,6 @@ def test_a_fifo_that_is_opened_anew_begins_with_a_whole_line(tmp_path):
     os.mkfifo(tmp_path / "fifo")
     with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
         fifo.write(b"limit=4")
-        Input(fifo.fileno(), tmp_path / "mark").read()
+        opened(fifo.fileno(), tmp_path).read()
     with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
-        assert not Input(fifo.fileno(), tmp_path / "mark").begins_inside_a_line
+        assert not Input(fifo.fileno(), tmp_path / "mark").open()

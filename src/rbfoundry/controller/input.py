@@ -1,15 +1,19 @@
 """A process's input, and whether an earlier life left off in the middle of one of its lines.
 
-A pipe may outlive the node, and what has been read from it is gone. The rest of a line is then no line.
+A pipe or an open file may outlive the node, and what has been read is gone. The rest of a line is no line.
 """
 
 import os
 import select
 import stat
+import threading
+from concurrent.futures import CancelledError
+from contextlib import suppress
 from pathlib import Path
 
 _READ_BYTES = 64 << 10
 _MARK_BYTES = 96
+_CLOSE_SECONDS = 1.0  # A read blocks only if another process shares the input.
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -18,44 +22,68 @@ class MarkFailed(Exception):
 
 
 class Input:
-    """The file `mark` names the pipe while a line may be half read. It need not outlast a boot."""
+    """The file `mark` names the pipe while a line may be half read. It need not outlast a boot.
+
+    One thread opens and reads, and another closes.
+    """
 
     def __init__(self, descriptor: int, mark: Path) -> None:
-        self._descriptor, self._mark, self._pipe = descriptor, -1, b""
-        self.begins_inside_a_line = False
-        status = os.fstat(descriptor)
+        self._descriptor, self._path, self._mark, self._pipe = descriptor, mark, -1, b""
+        self._reading = threading.Lock()
+        self._splits_lines = self._is_inside_a_line = self._is_closed = False
+
+    def open(self) -> bool:
+        """Returns whether the input may begin inside a line."""
+        os.read(self._descriptor, 0)  # `select` would wait for ever on one that is open only for writing
+        status = os.fstat(self._descriptor)
+        if stat.S_ISREG(status.st_mode):
+            offset = os.lseek(self._descriptor, 0, os.SEEK_CUR)
+            return offset > 0 and os.pread(self._descriptor, 1, offset - 1) != b"\n"
         if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
             try:
                 self._pipe = f"{status.st_dev} {status.st_ino} {_BOOT_ID.read_text()}".encode()
-                self._mark = os.open(mark, os.O_RDWR | os.O_CREAT, 0o600)
-                self.begins_inside_a_line = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ") == self._pipe
+                self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+                self._splits_lines = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ") == self._pipe
             except OSError as error:
                 raise MarkFailed(error) from error
-        self._splits_lines = self.begins_inside_a_line
+            self._note(self._splits_lines)  # The first write needs room on the disk.
+        return self._splits_lines
 
     def read(self) -> bytes:
-        """Some bytes, or none at the end."""
+        """Some bytes, or none at the end. Raises CancelledError once it is closed."""
+        while True:
+            select.select([self._descriptor], [], [])  # A read that waited would go on while the node exits.
+            with self._reading, suppress(BlockingIOError):
+                if self._is_closed:
+                    raise CancelledError
+                return self._read_and_mark()
+
+    def close(self, most: int) -> None:
+        """Read no more, but for up to `most` bytes of a begun line that have come already."""
+        self._is_closed = True
+        if self._reading.acquire(timeout=_CLOSE_SECONDS):
+            with suppress(OSError, MarkFailed):  # The mark stays.
+                for _ in range(most):
+                    if not (self._is_inside_a_line and select.select([self._descriptor], [], [], 0)[0]):
+                        break
+                    if os.read(self._descriptor, 1) in (b"", b"\n"):
+                        self._is_inside_a_line = False
+                        self._note(False)
+            self._reading.release()
+
+    def _read_and_mark(self) -> bytes:
         if self._splits_lines:  # Mark first, since a kill may come just after the read.
-            select.select([self._descriptor], [], [])
-            self._note(self._pipe)
-        data = self._read_some()
-        if data[-1:] not in (b"", b"\n"):
-            self._splits_lines = True
-            self._note(self._pipe)
-        elif self._splits_lines:
-            self._note(b"")
+            self._note(True)
+        data = os.read(self._descriptor, _READ_BYTES)
+        self._is_inside_a_line = data[-1:] not in (b"", b"\n")
+        self._splits_lines |= self._is_inside_a_line
+        if self._splits_lines:
+            self._note(self._is_inside_a_line)
         return data
 
-    def _read_some(self) -> bytes:
-        while True:
-            try:
-                return os.read(self._descriptor, _READ_BYTES)
-            except BlockingIOError:
-                select.select([self._descriptor], [], [])
-
-    def _note(self, pipe: bytes) -> None:
+    def _note(self, is_inside_a_line: bool) -> None:
         try:
             if self._pipe:
-                os.pwrite(self._mark, pipe.ljust(_MARK_BYTES), 0)
+                os.pwrite(self._mark, (self._pipe if is_inside_a_line else b"").ljust(_MARK_BYTES), 0)
         except OSError as error:
             raise MarkFailed(error) from error

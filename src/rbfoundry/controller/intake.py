@@ -64,7 +64,7 @@ class Intake:
         self._controller, self._answers, self._wait_for_reader = controller, _Answers(reply), wait_for_reader
         self._binary, self._urgent, self._loop = binary, urgent, asyncio.get_running_loop()
         self._line = self._last_urgent_line = 0
-        self._begins_inside_a_line = False
+        self._input, self._begins_inside_a_line = Input(0, controller.folder / "input"), False
         self._ahead: deque[tuple[int, bytes | str, int]] = deque()  # line; payload or refusal; time
         self._ahead_bytes, self._may_submit, self._may_read = 0, asyncio.Event(), asyncio.Event()
         controller.on_confirmed = self._on_confirmed
@@ -74,9 +74,8 @@ class Intake:
         rest = b""
         with suppress(RuntimeError, CancelledError):  # the node has stopped
             try:
-                source = Input(0, self._controller.folder / "input")
-                self._begins_inside_a_line = source.begins_inside_a_line
-                while data := source.read():
+                self._begins_inside_a_line = self._input.open()
+                while data := self._input.read():
                     *lines, rest = (rest + data).split(b"\n")
                     rest = rest[:_MAX_LINE_BYTES]  # still too long to be accepted
                     asyncio.run_coroutine_threadsafe(self.take(lines), self._loop).result()
@@ -102,6 +101,7 @@ class Intake:
 
     def close(self) -> None:
         """Just before the controller closes, so that no line that was broadcast stays unanswered."""
+        self._input.close(_MAX_LINE_BYTES)
         with suppress(ControllerStopped):
             while self._owes_an_answer():
                 self._submit_first()
