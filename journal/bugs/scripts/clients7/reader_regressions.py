@@ -134,6 +134,12 @@ must_ask(
     ["Alder"],
 )
 
+NUMBERED = [["#", "Group", "Name", *HEAD[2:]], *[[k, *row] for k, row in enumerate(plain() + plain()[:1], 1)]]
+must_read("title_over_row_numbers", text([[pick("Controller", "Inventory")], *NUMBERED]))
+FIRST = ["Group", "Size", "First fault model", "Second", "Budget"]
+SECOND = pick("forged messages", "2 hacked")
+must_ask("title_first_of_two", text([FIRST, ["Alder", 7, "3 crashes", SECOND, 300]]), ["Alder"])
+
 DICTIONARY = [["Column", "Description", "Example"], ["Size", "Number of controllers", "7"]]
 DICTIONARY += [["Fault model", "What the group has to withstand", pick("2 liars", "2 crashes")]]
 must_read("refused_read_me", book(Groups=GROUPS, Read_me=DICTIONARY))
