@@ -40,9 +40,13 @@ A [fourth set](scripts/clients5/blind_inventories.py) had no ordinary file misre
 is still a problem, since it may mean "not available". The test of these fixes found two regressions: "even if there were 2 liars" was taken for a former model, and ports of controllers with no number were counted again. Both are fixed.
 
 A [fifth set](scripts/clients6/blind_inventories.py) had no ordinary file misread and three refused, one tricky file misread, and ten refused. A column "Reassigned to" went unnoticed,
-and gives a problem now. The three ordinary files are read: a report with "First Failure Kind" and a total, "Tag" under "Controller", and a group's id beside its name.
-The ten stay refused, each with a message that names the row or the column: a table on its side, a column for each member, kinds as headings, and cells such as "7 (was 9)".
-To read them would take new rules, and new rules have caused misreadings each time. So every blind set has found new ways to misread, and the next one probably would.
+and gives a problem now. Rules that read the three ordinary files ("First Failure Kind", "Tag" under "Controller", a group's id beside its name)
+each [misread other files](scripts/clients7/reader_regressions.py), such as two tables side by side, and were taken out again. `--column` settles those three.
+The ten stay refused too, each with a message that names the row or the column: a table on its side, a column for each member, kinds as headings, and cells such as "7 (was 9)".
+To read them would take new rules, and new rules have caused misreadings each time.
+
+A [sixth set](scripts/clients7/blind_inventories.py) had no ordinary file misread and one refused, and two tricky ones misread and four refused. The two are not fixed: a column
+"Added since survey", and the comment "Should be 12" on a size. So every blind set has found new ways to misread, and the next one probably would.
 
 **Still open.** Three remarks that changed a requirement in unusual words gave no problem. Their phrasings are now known, but no list of phrasings is
 complete. A problem for every remark would refuse most ordinary files, whose remarks are harmless.

@@ -12,8 +12,13 @@ Rank 1. Found by the testing of the clients. Each gave a weaker model, a looser 
 | ["No change: must survive 2 liars"](scripts/clients6/demands_lost.py) and "old modem; budget cut to 40 messages" asked for nothing | "No" reached to the next comma, and "old" over the whole cell | Each ends where a new demand or clause begins |
 | "Liars raised to 2", and the columns "Moved to" and "Replaced by", went unnoticed | They were known only in other forms | Each gives a problem |
 | A controller that was also on a sheet "Decommissioned" was counted, as were those with "Duplicate of" or "should be in North" | The same | The same |
-| Beside "Group name", [a remark that used the group's id](scripts/clients6/group_named_by_its_id.py) was not heard. Reading such files had just added this | Groups were looked up by one label | A group answers to both |
-| Among groups called 1, 2 and 3, the footer "must survive 2 liars" held only for group 2, and "groups 1 to 3" not for group 2 (found while fixing) | A count was taken for a name, and a range for its ends | Counts are taken out first. A range holds for all groups |
+| With "Group name" chosen, [a remark that used the group's id](scripts/clients6/group_named_by_its_id.py) was not heard. | Groups were looked up by one label | A group answers to both |
+| Among groups called 1, 2 and 3, the footer "must survive 2 liars" held only for group 2, and "groups 1 to 3" not for group 2 (found while fixing) | A count was taken for a name, and a range for its ends | A short number names a group only with that word. A range holds for all groups |
+| "G2 must survive 2 liars but keeps its budget" held for every group except G2 | Any "but" or "other" made an exception of every name | Only the names that the exception governs are spared |
+| Remarks outside the table were passed over after the first 100 | A bound on the work | Only those that say something count, and over 1,000 are refused |
+
+The [test of the first fixes](scripts/clients7/reader_regressions.py) found that they had added misreadings and needless refusals. One refusal is left: a sheet of costs, whose
+"Budget" is lower than the messages', needs `--sheet`.
 
 **Cost.** A workbook that was read with `--sheet` can now have a problem, if its notes speak against a group.
 

@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-from rbfoundry.core.errors import InputError
 from tests.fleet.inventories import read, sizes
 
 
@@ -313,32 +312,6 @@ def test_a_mixture_is_not_covered_by_each_kind_alone(tmp_path):
         tmp_path, "Failure kind,Must survive,Budget", "3 crashes or 2 liars,2 liars plus 1 crash,90"
     )
     assert "Must survive" in str(group.problem)
-
-
-def by_two_labels(titles, second_name):
-    rows = [
-        f"{k},{name},RTU-{k}{i},crash:1,30" for k, name in ((1, "North"), (2, second_name)) for i in range(4)
-    ]
-    return "\n".join([f"{titles},Controller,Failure kind,Budget", *rows])
-
-
-def test_a_group_may_have_an_id_and_a_name(tmp_path):
-    assert sizes(read(tmp_path, by_two_labels("GroupId,GroupName", "South"))) == {"North": 4, "South": 4}
-
-
-@pytest.mark.parametrize(
-    ("titles", "name"), [("GroupId,GroupName", "North"), ("Main group,Backup group", "South")]
-)
-def test_two_columns_of_groups_that_may_differ_are_refused(tmp_path, titles, name):
-    with pytest.raises(InputError, match="could each hold the group"):
-        read(tmp_path, by_two_labels(titles, name))
-
-
-@pytest.mark.parametrize(("above", "is_read"), [("Controller", True), ("Signal", False)])
-def test_a_tag_is_a_controllers_only_under_that_title(tmp_path, above, is_read):
-    rows = [f"North,BCU-{i},crash:1,30" for i in range(4)]
-    text = "\n".join([f",{above},Requirement,", "Group,Tag,First failure kind,Budget", *rows])
-    assert (sizes(read(tmp_path, text)) == {"North": 4}) == is_read
 
 
 def test_a_report_with_null_steps_and_a_total_that_repeats_a_kind(tmp_path):

@@ -197,6 +197,7 @@ def test_a_stale_formula_in_a_workbook_that_claims_to_be_calculated(tmp_path):
         *((words, ["South"]) for words in ("byzantine:4 from 2026", "was byzantine:3, now byzantine:4")),
         *((words, []) for words in ("was byzantine:4", "liars raised to 3", "Previously, max 40 messages")),
         *((words, []) for words in ("Does not need to survive 4 liars", "Not needed: 4 liars")),
+        *((words, []) for words in ("Covers power loss up to 4.5 h", "Was 2 crashes, max 60 messages")),
     ],
 )
 def test_a_remark_on_a_group_with_three_liars(tmp_path, remark, groups):

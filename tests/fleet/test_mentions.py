@@ -241,7 +241,7 @@ def test_a_title_that_a_database_has_cut_short(tmp_path):
     }
 
 
-@pytest.mark.parametrize("choice", [{}, {"group": "Group ID"}])
+@pytest.mark.parametrize("choice", [{"group": "Group name"}, {"group": "Group ID"}])
 @pytest.mark.parametrize("name", ["G-01", "North"])
 @pytest.mark.parametrize(
     ("cell", "footer"),
@@ -252,7 +252,6 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
     text = "\n".join(["Controller,Group ID,Group name,Failure kind,Budget,Notes", *rows])
     first, _ = read(tmp_path, f"{text}{cell}\n\n{footer}\n".format(name), columns=choice).groups
     assert first.problem
-    assert read(tmp_path, text.replace("Notes", "Also in group") + name).groups[0].problem
 
 
 @pytest.mark.parametrize(
@@ -262,9 +261,17 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
         ("Groups 1 and 3 must survive 2 liars", ["1", "3"]),
         ("Groups 1 to 3 must survive 1 liar", ["1", "2", "3"]),
         ("At most 2 steps", ["1", "2", "3"]),
+        ("From 1 March every group must survive 2 liars", ["1", "2", "3"]),
+        ("Groups 1 and 3 may be compromised and must survive 2 liars", ["1", "3"]),
+        ("All except groups 1-2 must survive 2 liars", ["3"]),
+        ("Must survive 2 liars, apart from group 3", ["1", "2"]),
+        ("Group 2 must survive 2 liars but keeps its budget", ["2"]),
+        ("Group 1 is fine but group 3 must survive 2 liars", ["1", "3"]),
+        ("Group 1 is fine, and the others must survive 2 liars", ["2", "3"]),
+        ("No group must survive liars", []),
         ("Group 3 must survive 2 liars", ["3"]),
     ],
 )
-def test_a_count_in_a_footer_is_no_groups_number(tmp_path, footer, groups):
+def test_the_numbered_groups_that_a_footer_means(tmp_path, footer, groups):
     rows = "".join(f"{number},7,3 crashes,90\n" for number in (1, 2, 3))
     assert problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\nNote: {footer}\n") == groups

@@ -8,6 +8,7 @@ from tests.fleet.test_demands import problems
 
 HEADER = ["Group", "Size", "Failure kind", "Budget"]
 WEST, EAST = [HEADER, ["North", 7, "3 crashes", 90]], [HEADER, ["Quay", 10, "1 liar", 200]]
+MEMBERS = [["Group", "Controller", *HEADER[2:]], *(["North", f"RTU-{k}", "3 crashes", 90] for k in range(8))]
 LIARS = "North must survive 2 liars"
 
 
@@ -71,10 +72,25 @@ def test_another_sheet_that_asks_for_nothing_is_passed_over(tmp_path, title, val
     ],
 )
 def test_a_controller_that_is_also_on_a_sheet_of_retired_ones(tmp_path, rows, groups):
-    fleet = [
-        ["Group", "Controller", *HEADER[2:]],
-        *(["North", f"RTU-{k}", "3 crashes", 90] for k in range(8)),
-    ]
-    path = book(tmp_path, West=fleet, Decommissioned=rows)
+    path = book(tmp_path, West=MEMBERS, Decommissioned=rows)
     assert problems(tmp_path, path) == groups
     assert problems(tmp_path, path, inactive="count") == []
+
+
+def test_no_number_of_notes_hides_a_later_one(tmp_path):
+    notes = [["North is sized to survive 3 crashes"]] * 999
+    assert problems(tmp_path, book(tmp_path, West=WEST, Notes=[*notes, [LIARS]])) == ["North"]
+    with pytest.raises(InputError, match="over 1,000 remarks"):
+        problems(tmp_path, book(tmp_path, West=WEST, Notes=[*notes, *notes, [LIARS]]))
+    visits = [["RTU-1 was inspected"]] * 2000
+    assert problems(tmp_path, book(tmp_path, West=MEMBERS, Notes=[*visits, ["RTU-3 was retired"]])) == [
+        "North"
+    ]
+
+
+def test_a_size_on_another_sheet_is_compared_with_the_rows_or_added_up(tmp_path):
+    with pytest.raises(InputError, match="several sheets"):
+        problems(tmp_path, book(tmp_path, West=MEMBERS, Sizes=[["Group", "Size"], ["North", 9]]))
+    assert problems(tmp_path, book(tmp_path, West=MEMBERS, Sizes=[["Group", "Size"], ["North", 8]])) == []
+    by_version = [["Group", "Version", "Devices"], ["North", "3.1", 6], ["North", "3.2", 1]]
+    assert problems(tmp_path, book(tmp_path, West=WEST, Firmware=by_version)) == []

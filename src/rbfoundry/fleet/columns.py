@@ -136,7 +136,7 @@ class Layout:
     def require_unambiguous(self) -> None:
         self._require_one_table()
         for role, found in self.candidates.items():
-            if len(found) > 1 and role not in _ADVISORY and not self._agree(role, found):
+            if len(found) > 1 and role not in _ADVISORY and not (role in NUMBERS and self._agree(found)):
                 names = " and ".join(f'"{self.header.cell(index)}" ({letter(index)})' for index in found)
                 raise InputError(
                     f"row {self.header.number}: columns {names} could each hold the {role}; "
@@ -153,17 +153,9 @@ class Layout:
                 f"{' and '.join(map(letter, twins))}; move one below the other"
             )
 
-    def _agree(self, role: str, columns: list[int]) -> bool:
-        """Numbers must be equal, and a group's id and its name must go together one to one."""
+    def _agree(self, columns: list[int]) -> bool:
         rows = self.sheet.rows[self.header.number :]
-        if role == "group":
-            labels = {tuple(map(row.cell, columns)) for row in rows if sum(map(bool, row.cells)) > 1}
-            return len({labelled_thing(self.header.cell(one)) for one in columns}) == 1 and all(
-                len(set(names)) == len(labels) for names in zip(*labels, strict=True)
-            )
-        return role in NUMBERS and all(
-            len(set(map(row.cell, columns))) == 1 for row in rows if self.holds_a_requirement(row)
-        )
+        return all(len(set(map(row.cell, columns))) == 1 for row in rows if self.holds_a_requirement(row))
 
 
 def letter(index: int) -> str:
@@ -247,8 +239,6 @@ def _by_titles(sheet: Sheet, row: Row, overrides: Mapping[str, str], is_strict: 
             best = [index for index, rank in fits.items() if rank == min(fits.values())]
             if role == "address" and is_qualified_ip(row.cells[best[0]]):
                 best += [one for one in fits.keys() - best if " " not in "".join(layout.sample(one))]
-            if role == "group":
-                best.sort(key=lambda index: not plain_name(row.cells[index]).endswith(" name"))
             if role in NUMBERS:  # "Budget (corrected)" beside "Budget" objects wherever it differs.
                 best = [index for index in best if not has_remark(row.cells[index])] or best
             is_tied = role in NUMBERS and len(best) > 1  # "Units" may hold no number at all
@@ -265,12 +255,7 @@ def _named_rows(layout: Layout) -> dict[str, list[int]]:
     """Where groups have several rows and nothing else may count them, numbered names are the controllers'."""
     taken = {index for indexes in layout.candidates.values() for index in indexes}
     titles = {index: plain_name(one) for index, one in enumerate(layout.header.cells) if index not in taken}
-    above = layout.sheet.rows[max(layout.header.number - 2, 0)]
-    named = [
-        index
-        for index, title in titles.items()
-        if title in ("name", "title") or ranks(f"{above.cell(index)} {title}").get("controller") == 0
-    ][:1]
+    named = [index for index, title in titles.items() if title in ("name", "title")][:1]
     if not named or any(
         _MAY_COUNT.search(title) and any(re.fullmatch("[2-9]", cell) for cell in layout.sample(index))
         for index, title in titles.items()

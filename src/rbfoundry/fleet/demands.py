@@ -9,11 +9,11 @@ from itertools import permutations
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import CRASH_WORDS, LIAR_WORDS, UNIT, Kind
-from rbfoundry.fleet.entries import Listing, rows_outside
+from rbfoundry.fleet.entries import Listing, require_few, rows_outside
 from rbfoundry.fleet.sheets import Sheet, fold
 
 _LONGEST = 2000  # letters of a remark that are searched
-_MOST_REMARKS = 100
+_RANGE_ENDS = 8  # named groups among which one is sought
 _HOW_MANY = (
     r"(?<![\w.-])(?:n-)?(\d{1,2}|an?|any|single|double|one|two|three|four|five|six|seven|eight|nine|ten)"
 )
@@ -24,11 +24,13 @@ _SURVIVE = (
     r"|(?:upgraded?|raised?|increased?|changed?)(?: from \d+)? to(?= \w+ (?:crash|compromised|liar|byz))"
 )
 _ORDER = r"must|shall|should|needs?|needed|requir\w+|ha(?:s|ve) to|mandat\w+"
-_A_NEW_DEMAND = rf",| (?:must|shall)\b|(?:[:;] | [-\u2013] )(?:\w+ ){{0,2}}(?:{_ORDER}|{_SURVIVE}) "
+_A_NEW_DEMAND = (
+    rf",|(?<!no group) (?:must|shall)\b|(?:[:;] | [-\u2013] )(?:\w+ ){{0,2}}(?:{_ORDER}|{_SURVIVE}) "
+)
 _NOT = r"\b(?:no|not|never|cannot|without|non)\b(?! (?:more|fewer|less) than| fail )|n't\b"
 _NEGATED = re.compile(rf"(?:{_NOT})(?:(?!{_A_NEW_DEMAND}).)*")
-_OF_THE_PAST = re.compile(r"\b(was|were|old|previous\w*)\b(?! \w+ed| cut)")
-_NEW_CLAUSE = re.compile(r"[;.!?] |(?<!previously), (?:but )?| - ")
+_OF_THE_PAST = re.compile(r"\b(was|were|old(?![^,]*, )|previous\w*)\b(?! \w+ed| cut)")
+_NEW_CLAUSE = re.compile(r"[;.!?] |, (?=now |but )| - ")
 _BETWEEN = (
     rf"(?: (?:{UNIT}s?|simultaneous(?:ly)?|concurrent|single|more|further|additional|extra|of|the|its|being"
     r"|can|may|could|be|going|fully|total|complete|independent|arbitrary(?= \w)|\w+ed))"
@@ -48,7 +50,7 @@ _DISMISSED = re.compile(
     rf"(?:(?:n/a|no|none|not (?:{_ORDER}|applicable|relevant))(?:$|[;.,)])"
     r"|ruled out|rejected|declined|out of scope)"
 )
-_BECOMES = r"(?: (?:raised|increased|upgraded|changed|up))?(?: from \d)?\W+(?:to|now) "
+_BECOMES = r"(?: (?:raised|increased|upgraded|changed)(?: from \d)?)?\W+(?:to|now) "
 _RAISED = re.compile(
     rf"\b(?:(liars?|byzantine)(?: ?[:=] ?|{_BECOMES})|(?:{CRASH_WORDS}){_BECOMES})"
     r"(\d|two|three|four|five)\b(?! ?(?!(?:from|since|as of|after) )[\w%])"
@@ -86,6 +88,15 @@ _CHANGES = {
     ),
 }
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
+_CITED = re.compile(
+    r"\b(?:groups?|sites?|substations?|zones?) ((?:(?:\d+|[a-z])\b(?: ?[,&/\u2013-] ?|,? (?:and|or|to) )?)+)"
+)
+_EXCEPT = re.compile(
+    r"\b(?:except(?: for)?|apart from|other than"
+    r"|(?:all|every)(?: the)?(?: groups?| sites?| substations?)? but)\b"
+    rf"(.*?)(?=$|[;)]|, (?:all|every|each|\w+ (?:{_ORDER}))\b|\b(?:{_ORDER}|{_SURVIVE})\b)"
+)
+_THE_OTHERS = re.compile(r"(.*?)\b(?:others|other (?:groups?|sites?|substations?))\b")
 _EXPLAINS = re.compile(r"\b(e\.g|example|means|(?<!even )if|enter|write)\b")
 
 
@@ -186,10 +197,11 @@ def remarks(listings: list[Listing], others: Iterable[Sheet]) -> list[Remark]:
         for place, sheet, cell, row in outside
         if " " in cell and demanded(cell) and not _is_a_legend(cell, row, has_choices=choices[sheet] > 1)
     ]
+    require_few(found)
     said = [{fold(cell) for row in one.entries for cell in row.filled} for one in listings if found]
     return [
         Remark(place, cell, *_meant(fold(" ".join(filter(None, row))[:_LONGEST]), listings, said))
-        for place, cell, row in found[:_MOST_REMARKS]
+        for place, cell, row in found
     ]
 
 
@@ -207,16 +219,27 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
 
     If it picks out none, it may mean any. `said` holds the cells of each listing.
     """
-    mark, named = _FOOTNOTE_MARK.match(text), _named(text, listings)
-    if named and re.search(r"\b(except|but|other|others|apart|like)\b", text):
-        return frozenset(map(id, listings)) - frozenset(map(id, named if "like" not in text else ())), False
     subject = re.split(rf"\b(?:{_ORDER}|{_SURVIVE})\b", text)[0]
+    everyone, mark = frozenset(map(id, listings)), _FOOTNOTE_MARK.match(text)
+    if named := _named(text, subject, listings):
+        if exception := _EXCEPT.search(text) or _THE_OTHERS.match(subject):
+            spared = () if "like" in text else _named(f"groups {exception[1].strip()}", "", listings)
+            return everyone - frozenset(map(id, spared)), False
+        if _is_a_range(text, named) or re.search(r"\blike\b", text):
+            return everyone, False
     marked = [
         one
         for one, own in zip(listings, said, strict=True)
         if mark and any(mark[0] in _FOOTNOTE_MARK.findall(cell) for cell in own)
     ]
-    described = [
+    is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
+    is_told = named or (is_for_all and re.search(rf"\b(?:as|is|are|be|to|now) {_MODEL_WORD.pattern}", text))
+    meant = named + marked or (listings if is_for_all else _described(subject, listings, said) or listings)
+    return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_told and "crash" not in text))
+
+
+def _described(subject: str, listings: list[Listing], said: list[set[str]]) -> list[Listing]:
+    return [
         one
         for one, own in zip(listings, said, strict=True)
         if any(
@@ -224,32 +247,35 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
             for cell in own
         )
     ]
-    is_for_all = re.search(r"\b(all|each|every) (the )?(groups?|sites?|substations?)\b", subject)
-    is_told = named or (is_for_all and re.search(rf"\b(?:as|is|are|be|to|now) {_MODEL_WORD.pattern}", text))
-    meant = named + marked or (listings if is_for_all else described or listings)
-    return frozenset(map(id, meant)), bool(marked or len(named) == 1 or (is_told and "crash" not in text))
 
 
-def _named(text: str, listings: list[Listing]) -> list[Listing]:
-    """A count names no group: "2 liars" says nothing of group 2. A range of groups may hold any."""
-    uncounted = text
-    for pattern in (*_FIGURES.values(), _RAISED, _VALUE_OF_F, _FAILURE):
-        uncounted = pattern.sub("", uncounted)
-    named = [
+def _named(text: str, subject: str, listings: list[Listing]) -> list[Listing]:
+    """A short number or a letter names a group only with that word: "2 liars" says nothing of group 2."""
+    cited = " ".join(_CITED.findall(text))
+    short, long = cited and f"{cited} {subject}", _FIGURES["budget"].sub("", text)
+    return [
         one
         for one in listings
-        if any(
-            _has_words(uncounted if name.isdigit() else text, name)
-            for name in (_FOOTNOTE_MARK.sub("", name).strip() for name in one.names)
-        )
+        if any(_has_words(short if _is_short(name) else long, name) for name in map(_unmarked, one.names))
     ]
-    ends = {name for one in named for name in one.names} if len(named) == 2 else ()
-    is_a_range = any(
-        re.search(rf"{re.escape(first)}(?: ?[-\u2013] ?| to | through ){re.escape(last)}", uncounted)
+
+
+def _is_short(name: str) -> bool:
+    return len(name) <= (2 if name.isdigit() else 1)
+
+
+def _unmarked(name: str) -> str:
+    return name if name.isalnum() and name.isascii() else _FOOTNOTE_MARK.sub("", name).strip()
+
+
+def _is_a_range(text: str, named: list[Listing]) -> bool:
+    """Such as "G1 to G4", which holds groups that it does not name."""
+    ends = {name for one in named[:_RANGE_ENDS] for name in one.names}
+    return any(
+        re.search(rf"{re.escape(first)}(?: ?[-\u2013] ?| to | through ){re.escape(last)}", text)
         for first, last in permutations(ends, 2)
-        if first[-1:].isdigit()
+        if first[-1:].isdigit() or _is_short(first)
     )
-    return listings if is_a_range else named
 
 
 def _has_words(text: str, words: str) -> bool:

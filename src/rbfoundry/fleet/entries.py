@@ -2,10 +2,11 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.columns import Layout
 from rbfoundry.fleet.sheets import Row, Sheet, fold
 from rbfoundry.fleet.titles import ROLES
@@ -16,6 +17,7 @@ DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as abo
 FAULT_ROLES = ("kind", "count", "liars", "crashes", "uniform")
 GROUP_ROLES = (*FAULT_ROLES, "budget", "steps")
 """What a group asks for, which any one of its rows may give."""
+MOST_REMARKS = 1000
 
 
 class Unsettled(Exception):
@@ -90,6 +92,15 @@ def rows_outside(listings: list[Listing], others: Iterable[Sheet]) -> Iterator[t
         for row in sheet.rows:
             if (sheet.name, row.number) not in rows and any(row.cells):
                 yield f'sheet "{sheet.name}", ' * (sheet.name not in sheets) + f"row {row.number}", sheet, row
+
+
+def require_few(remarks: Sequence[object]) -> None:
+    """Each is compared with every group, and none may be passed over."""
+    if len(remarks) > MOST_REMARKS:
+        raise InputError(
+            f"over {MOST_REMARKS:,} remarks outside the table speak of requirements or members; "
+            "put them in the groups' own rows, or delete them"
+        )
 
 
 def stem(name: str) -> str:

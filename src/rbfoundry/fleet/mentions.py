@@ -9,12 +9,11 @@ from typing import NamedTuple
 
 from rbfoundry.fleet import wording as words
 from rbfoundry.fleet.cells import UNIT
-from rbfoundry.fleet.entries import Entry, Listing, by_name, rows_outside, stem
+from rbfoundry.fleet.entries import MOST_REMARKS, Entry, Listing, by_name, require_few, rows_outside, stem
 from rbfoundry.fleet.sheets import Sheet, fold
 from rbfoundry.fleet.titles import REMARKS, all_words, plain_name
 
 _LONGEST = 300  # letters of a remark that are searched
-_MOST_REMARKS = 100
 _NAME_WORDS = 3
 _FILLER = rf":?(?: (?:the|old|new|faulty|dead|broken|\w+ed|{UNIT}s?|\S*\d\S*(?:,| and| &)))* $"
 _REPLACES = (
@@ -62,6 +61,10 @@ class _Mention(NamedTuple):
     @property
     def is_added(self) -> bool:
         return bool(_BEFORE_A_MEMBER.search(self.before)) and not self.is_of_a_part
+
+    @property
+    def is_joining(self) -> bool:
+        return self.is_added or (bool(_AFTER_A_MEMBER.match(self.after)) and not self.is_of_a_part)
 
 
 @lru_cache(maxsize=4096)
@@ -121,8 +124,17 @@ class Mentions:
             (place, fold(" ".join(filter(None, row.cells))[:_LONGEST]))
             for place, _, row in rows_outside(listings, asides)
         )
-        naming = ((place, text) for place, text in texts if any(map(self._is_like_a_tag, _mentions(text))))
-        self._outside = [(place, text, self._named(text)) for place, text in islice(naming, _MOST_REMARKS)]
+        naming = ((place, text, told) for place, text in texts if (told := self._telling(text)))
+        require_few(found := list(islice(naming, MOST_REMARKS + 1)))
+        self._outside = [(place, text, told, self._named(text)) for place, text, told in found]
+
+    def _telling(self, text: str) -> list[_Mention]:
+        """The controllers of which the text may say that they have come or gone."""
+        return [
+            one
+            for one in filter(self._is_like_a_tag, _mentions(text))
+            if one.is_joining or one.is_gone or self._has_left(set(), one.after.strip(" :,-"))
+        ]
 
     def _is_like_a_tag(self, mention: _Mention) -> bool:
         return stem(mention.name) in self._stems
@@ -139,8 +151,8 @@ class Mentions:
                 for one in _mentions(text):
                     if rows.get(one.name, entry) is not entry and not one.name.isdigit() and one.is_replaced:
                         yield rows[one.name], f'is named by "{text[:40]}" in {entry.place}'
-        for place, text, named in self._outside:
-            for one in _mentions(text):
+        for place, text, told, named in self._outside:
+            for one in told:
                 is_its = (
                     one.name in rows and self._tags[one.name] and (self._tags[one.name] == 1 or group & named)
                 )
@@ -162,17 +174,13 @@ class Mentions:
             for one in _mentions(text)
             if one.is_added
         ]
-        for place, text, named in self._outside:
+        for place, text, told, named in self._outside:
             if (
                 group & named
                 and not words.mentions_gone(text)
                 and group.intersection(words.destinations(text) or named)
             ):
-                added += [
-                    (place, text, one)
-                    for one in _mentions(text)
-                    if one.is_added or (_AFTER_A_MEMBER.match(one.after) and not one.is_of_a_part)
-                ]
+                added += [(place, text, one) for one in told if one.is_joining]
         for place, text, one in () if any(entry["size"] for entry in listing.entries) else added:
             if self._is_like_a_tag(one) and one.name not in self._rows[id(listing)]:
                 listing.doubts.append(

@@ -1,7 +1,7 @@
 """What the sheets that are not read may still say of the groups that are."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -14,7 +14,7 @@ from rbfoundry.fleet.titles import concern, ranks
 _ABOUT_OTHER_TIMES = re.compile(
     r"\b(old|archiv|histor|log|change|previous|retired|decom|removed|spare|stock|planned|example|incident)"
 )
-_OF_NOTES = re.compile(r"\b(notes?|remarks?|comments?|read ?me|assumptions)\b")
+_OF_NOTES = re.compile(r"(general |design )?(notes?|remarks?|comments?|assumptions)")
 _OF_OTHERS_TOO = {"all", "every", "each", "except", "other", "others"}
 _OF_THE_GONE = re.compile(rf"(decommissioned|retired|removed|scrapped)( ({cells.UNIT}s|equipment|\d+))*")
 _LABELS = ("controller", "group")
@@ -33,12 +33,13 @@ def find_asides(sheets: list[Sheet], read: list[Layout], are_chosen: bool) -> li
         sheet
         for sheet in others
         if not _ABOUT_OTHER_TIMES.search(name := fold(sheet.name or ""))
-        and (_OF_NOTES.search(name) or all(sum(map(bool, row.cells)) < 3 for row in sheet.rows))
-        and not (are_chosen and sheet.name in tables and not _OF_NOTES.search(name))
+        and (_OF_NOTES.fullmatch(name) or all(sum(map(bool, row.cells)) < 3 for row in sheet.rows))
+        and not (are_chosen and sheet.name in tables and not _OF_NOTES.fullmatch(name))
     ]
     if not are_chosen:
         return asides
-    ours, theirs = (set().union(*map(_group_names, some)) for some in (read, tables.values()))
+    inventories = [layout for layout in tables.values() if layout.coverage > 2]
+    ours, theirs = (set().union(*map(_group_names, some)) for some in (read, inventories))
 
     def is_ours(row: Row) -> bool:
         words = re.findall(r"\w+", fold(" ".join(row.cells)))
@@ -117,17 +118,22 @@ def adds_to(other: Layout, best: Layout) -> bool:
 def _restates(other: Layout, best: Layout, role: str) -> bool:
     """Whether another sheet gives a group another size, or a lower budget. A higher one asks for nothing."""
     given, known = _figures(other, role), _figures(best, role)
-    return any(
-        min(given[group]) < min(known[group]) if role == "budget" else max(given[group]) not in known[group]
-        for group in given.keys() & known.keys()
-    )
+    if role == "budget":
+        return any(min(given[group]) < min(known[group]) for group in given.keys() & known.keys())
+    is_counted = best.candidates.keys() & {"size", "controller"} == {"controller"}
+    if is_counted and re.search("size|controllers", fold(other.chosen[role])):
+        # Some of the rows may be out of service, so only a larger size speaks against them.
+        rows = Counter(fold(row.cell(best.column("group"))) for row in best.sheet.rows)
+        return rows[""] < len(best.sheet.rows) / 2 and any(0 < rows[one] < max(given[one]) for one in given)
+    sizes = {group: {max(given[group]), sum(given[group])} for group in given.keys() & known.keys()}
+    return any(either.isdisjoint(known[group]) for group, either in sizes.items())
 
 
-def _figures(layout: Layout, role: str) -> dict[str, set[int]]:
-    """By group, but for totals and quantities of 1."""
-    figures = defaultdict(set)
+def _figures(layout: Layout, role: str) -> dict[str, list[int]]:
+    """By group, but for totals, and groups that have only quantities of 1."""
+    figures = defaultdict(list)
     for row in layout.sheet.rows[layout.header.number :]:
         group, cell = fold(row.cell(layout.column("group"))), row.cell(layout.column(role))
-        if group and "total" not in group and cell != "1" and cells.reads(cells.whole_number, cell):
-            figures[group].add(cells.whole_number(cell))
-    return figures
+        if group and "total" not in group and cells.reads(cells.whole_number, cell):
+            figures[group].append(cells.whole_number(cell))
+    return {group: some for group, some in figures.items() if max(some) > 1}

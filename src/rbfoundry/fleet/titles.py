@@ -78,7 +78,7 @@ _NAMES = {
         rf"{_KIND}|(kind|type) of {_FAULT}s?( (to )?({_TOLERATE}))?",
         r"failure|fault|threat|(must |to )?(tolerate|survive|withstand)s?|protects? against|requirement",
         "kind",
-        rf"(fail|flt) (kind|type|model|mode)|first {_KIND}",
+        "(fail|flt) (kind|type|model|mode)",
     ),
     "count": (
         rf"f|(?!threat$){_HOW_MANY}{_FAULT}s?{_SUFFIX}( f)?|(fault )?tolerance|(must |to )?tolerate[sd]?"

@@ -101,7 +101,7 @@ _DENIED = re.compile(rf"\b(?:not|never|n't)(?: (?:yet|to|be|been|a))* (?:{_OF_A_
 _ENDS_GONE = re.compile(rf"\b{_GONE}\W*$")
 _MOVED = re.compile(
     r"\b(?:(?:moved?|moving|transferred|relocated|reassigned|belongs)(?: \S+){0,3}? (?:to|into)"
-    r"|(?:now|should be|belongs) (?:in|at|part of)) (?:the )?(?:group |substation |site )?"
+    r"|now (?:in|at|part of)|(?:should be|belongs) in) (?:the )?(?:group |substation |site )?"
 )
 _GENERIC = rf"{UNIT}s?|equipment|hardware|items|groups?|sites|substations|additions|stock"
 _HEADING = re.compile(
