@@ -15,6 +15,7 @@ The member then gets all those lines, in order.
 
 **Cost.** If the origin is dead or lies, its own lane waits ten seconds after such a skip.
 
-**Tried.** Waiting for the origin's word alone made the later parcels and the stream wait for each other.
+**Tried.** Waiting for the origin's word alone made the later parcels and the stream wait for each other. Going by an earlier stream's last known value ended the wait too soon
+after a skip there, which keeps a value that is further on.
 
 **Test.** [test_second_slots.py](../../tests/controller/test_second_slots.py).

@@ -16,22 +16,25 @@ CHANGES = pytest.mark.parametrize(
 )
 
 
-def is_parcel(section):
-    return isinstance(section, Votes) and StreamName.read(section.stream).lane == CARRY
+def first_parcels(section, count):
+    if not (isinstance(section, Votes) and StreamName.read(section.stream).lane == CARRY):
+        return [section]
+    items = [item for item in section.items if item[0] < count]
+    return [Votes(section.stream, items)] * bool(items)
 
 
-def send_again_first(before, after):
-    """a has slept through a change, and sent its lines again. x skips the first, and no parcel has come."""
+def send_again_first(before, after, landed=0):
+    """a has slept through a change, and sent its lines again. x skips the first, and the parcels are slow."""
     world = World(0, *before, "abcdx", Limits(history_bytes=SMALL)).start()
     world.run(1)
     world.isolate("a")
     send(world, "a", range(60))
     change(world, *after, "abcdx", movers="bcdx")
     world["x"].stop()
-    tamper(world, lambda _, to, section: [section] * (not is_parcel(section)))
+    tamper(world, lambda _, to, section: first_parcels(section, landed))
     world.partition([])
     world["a"].move()
-    world.run(2)
+    world.run(6 if landed else 2)
     come_back(world["x"])
     assert world.until(lambda: misses(world["x"]), 20)
     return world
@@ -39,8 +42,9 @@ def send_again_first(before, after):
 
 @CHANGES
 @pytest.mark.parametrize("meanwhile", ["nothing", "its origin restarts", "it restarts", "it is paused"])
-def test_the_rest_waits_for_the_first_copies_that_its_origin_hands_over(before, after, meanwhile):
-    world = send_again_first(before, after)
+@pytest.mark.parametrize("landed", [0, 10])
+def test_the_rest_waits_for_the_first_copies_that_its_origin_hands_over(before, after, meanwhile, landed):
+    world = send_again_first(before, after, landed)
     world.run(1)
     if meanwhile == "it is paused":
         world["x"].stall(30, paused=True)

@@ -120,8 +120,9 @@ class ByTime:
         if first is None or not first.value.repeat:
             return False
         flow = (each for each in self._streams.by_origin[stream.name.origin] if each.flow == stream.flow)
-        ends = (self._streams.last(each) for each in flow if each.name.epoch < epoch.number)
-        return all(read_value(last.value).tag < first.value.tag for last in ends if last)
+        ends = ((each, self._streams.last(each)) for each in flow if each.name.epoch < epoch.number)
+        reached = (last for each, last in ends if last and last.slot < each.taken)  # a skip keeps a later one
+        return all(read_value(last.value).tag < first.value.tag for last in reached)
 
     def _is_sure_to_come(self, stream: Stream) -> bool:
         """Its next value, or a skip past it. Where n <= 2f, all who had a stable value can be gone."""
