@@ -18,7 +18,7 @@ An origin also got its own new line as `replayed` if a seal made it send that ag
 
 **Fix.** Every value names a life until that member reports holding one that does (`machine/greetings.py`). A deferred value is read for greetings like any other. Each connection begins with
 the last life of every member that the sender has met, and a status has those of the members that another cannot reach. A line of the present life is always new at its origin.
-A newcomer places nothing until more peers have said that than can lie, or for two seconds.
+A newcomer [waits for that](ungreeted-at-a-change.md).
 
 If n > 2f, two members that each reach n - f have a peer in common. Other groups have no liars, and there a status also passes on the last three lives that its sender has heard of,
 for each member that it cannot reach. So a life travels along any chain of links, one link a second. Lives have no order, and one alone could be displaced by an older one that is heard of later.

@@ -224,3 +224,75 @@ def test_hearsay_of_the_largest_group_fits_in_a_status():
         greetings.on_lives(peer, [(name, bytes([number]) * 8) for name in names[3:]])
     world.run(3)
     assert not any("liar" in alarm for node in world.nodes for alarm in node.alarms)
+
+
+def with_a_blind_member(text, fault, names):
+    """d has started without a position, so only a greeting shows it that a line is new."""
+    world = World(0, text, fault, names).start()
+    world["d"].crash()
+    world["d"].start(resume=False)
+    world.run(3)
+    send(world, "a", [0])
+    return world
+
+
+@pytest.mark.parametrize("seconds", [0.5, 20])
+@pytest.mark.parametrize("joiners", ["x", "xy", "xyz"])
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (EAGER, "crash:1")], ids=["liars", "crashes"])
+def test_new_members_greet_the_old_ones_whom_they_meet_last(text, fault, joiners, seconds):
+    world = with_a_blind_member(text, fault, "abcd")
+    world.add_epoch(text, fault, "abcd" + joiners)
+    for name in joiners:
+        world[name].start(first_start=True)
+        world[name].broadcast(name.encode())
+    world.run(seconds)
+    for name in "abcd":
+        world[name].move()
+    world.run(10)
+    assert [kinds(world["d"], name.encode()) for name in joiners] == [[Delivery]] * len(joiners)
+
+
+@pytest.mark.parametrize("reached", ["a", "abc"])
+def test_a_new_member_waits_two_seconds_for_the_life_of_one_that_nobody_has_met(reached):
+    world = World(0, EAGER, "crash:2", "abcd")
+    for name in "abc":
+        world[name].start(first_start=True)
+    change(world, EAGER, "crash:2", "abcdx", movers="", seconds=0)
+    world.partition(("x", name) for name in "abc" if name not in reached)
+    world["x"].broadcast(b"x")
+    world.run(5)
+    for name in "abc":
+        world[name].move()
+    world.run(3)
+    assert kinds(world["b"], b"x") == [Delivery]
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+@pytest.mark.parametrize(("text", "fault"), [(BRACHA, ONE), (EAGER, "crash:1")], ids=["liars", "crashes"])
+def test_an_origin_greets_a_member_that_is_to_be_removed_while_its_epoch_serves(text, fault, is_away):
+    world = with_a_blind_member(text, fault, "abcde")
+    world.add_epoch(text, fault, "abce")
+    for name in "ad":
+        world[name].crash()
+    come_back(world["a"])
+    world.run(3)
+    if not is_away:
+        world["d"].start(resume=False)
+        world.run(3)
+    send(world, "a", [1])
+    if is_away:
+        world["d"].start()
+    world.run(3)
+    assert kinds(world["d"], b"1") == [Delivery]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they must deliver, and know no life to greet")
+def test_new_members_that_are_a_quorum_by_themselves_greet_the_old_ones():
+    world = with_a_blind_member(EAGER, "crash:1", "ad")
+    change(world, EAGER, "crash:2", "adx", movers="", seconds=0)
+    world["x"].broadcast(b"x")
+    world.run(20)
+    for name in "ad":
+        world[name].move()
+    world.run(10)
+    assert kinds(world["d"], b"x") == [Delivery]

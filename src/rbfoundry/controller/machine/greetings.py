@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.peers import Peer
 from rbfoundry.controller.machine.store import Store, read_note, write_note
 from rbfoundry.controller.machine.streams import Stream, Streams
-from rbfoundry.controller.machine.wire import Hello, Lives, read_value
+from rbfoundry.controller.machine.wire import PAGE, Hello, Lives, read_value
 from rbfoundry.core.model import MAX_NODES
 
 _RECENT = 3  # lives of one member that are passed on and greeted by hearsay
@@ -34,23 +34,43 @@ class Greetings:
 
     @property
     def is_uninformed(self) -> bool:
-        """Whether it has come to a running group, and no correct peer may have told it of the others."""
-        return self._is_newcomer and len(self._told) <= self._epochs.newest.config.liars
+        """Whether it has come to a running group, and lacks a correct word on some old member's life."""
+        liars, told = self._epochs.open[0].config.liars, self._told.values()
+        return self._is_newcomer and any(
+            not peer.life and sum(peer.name in said for said in told) <= liars for peer in self._old_peers()
+        )
+
+    @property
+    def is_outside(self) -> bool:
+        """Whether it is a newcomer that has met neither n - f members nor a correct old one."""
+        epoch = self._epochs.open[0]
+        if not self._is_newcomer or 1 + len(self._told) >= epoch.quorum:
+            return False
+        return sum(peer in self._told for peer in self._old_peers()) <= epoch.config.liars
+
+    def _old_peers(self) -> list[Peer]:
+        epoch = self._epochs.open[0]
+        before = self._epochs.rosters.get(epoch.number - 1, epoch.roster)
+        return [peer for peer in epoch.peers if peer.name in before.names]
+
+    def _peers(self) -> list[Peer]:
+        """A member that is to be removed gets lines for as long as its epoch is open."""
+        return list(dict.fromkeys(peer for epoch in self._epochs.open for peer in epoch.peers))
 
     def last_lives(self) -> list[tuple[str, bytes]]:
         """For a peer."""
-        return list(self._met.items())
+        return list(self._met.items())[:PAGE]
 
     def on_hello(self, peer: Peer, hello: Hello) -> None:
         self.on_lives(peer, hello.lives)
-        lives = {each.name: each.life or self._met.get(each.name) for each in self._epochs.newest.peers}
+        lives = {each.name: each.life or self._met.get(each.name) for each in self._peers()}
         if (met := {name: life for name, life in lives.items() if life}) != self._met:
             self._met = met
             write_note(self._store, "lives", met)
         self._owed = {}
 
     def on_lives(self, peer: Peer, lives: Lives) -> None:
-        names, told = self._epochs.newest.config.names, self._told.setdefault(peer, {})
+        names, told = {each.name for each in self._peers()}, self._told.setdefault(peer, {})
         told.update((name, life) for name, life in lives if name in names)
         epoch = self._epochs.newest
         if epoch.quorum <= epoch.roster.f and not epoch.config.liars:
@@ -72,9 +92,10 @@ class Greetings:
 
     def tick(self, streams: list[Stream]) -> None:
         """`streams` are those that it still fills."""
+        self._is_newcomer = self.is_uninformed
         self._greeted, self._owed = {each: self._greeted.get(each, set()) for each in streams}, {}
         for stream, greeted in self._greeted.items():
-            present = (peer for peer in self._epochs.newest.peers if peer.outbox and peer.life)
+            present = (peer for peer in self._peers() if peer.outbox and peer.life)
             held = [(peer.life, *peer.reports.get(stream.id, (0, 0))) for peer in present]
             for life, floor, taken in (*held, (self._life, stream.floor, stream.taken)):
                 slot = min(taken, stream.base) - 1
@@ -83,7 +104,7 @@ class Greetings:
 
     def _lives(self) -> list[bytes]:
         """The surest first."""
-        peers = self._epochs.newest.peers
+        peers = self._peers()
         known = [self._life, *(peer.life or self._met.get(peer.name) for peer in peers)]
         absent = [peer.name for peer in peers if not (peer.outbox and peer.life)]
         told = Counter(said.get(name) for name in absent for said in self._told.values())

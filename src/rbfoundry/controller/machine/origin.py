@@ -205,6 +205,8 @@ class Origin:
         return value_id
 
     def tick(self, now: float) -> None:
+        if self.greetings.is_outside:
+            self._informed_by = now + self._limits.timing.recovery
         self.greetings.tick([lane.stream for lane in self._programs if lane.stream])
         for lane in self._programs if self.ready else ():
             self.stranded.tick(lane.flow, now)
@@ -321,7 +323,8 @@ class Origin:
         if (pending := lane.pending.get(lane.unplaced[0])) is None:
             lane.unplaced.popleft()
             return True
-        if self.greetings.is_uninformed and self._world.monotonic() < self._informed_by:
+        may_wait = self.greetings.is_outside or self._world.monotonic() < self._informed_by
+        if may_wait and self.greetings.is_uninformed:
             return False
         if lane.follow and self.stranded.waits(lane.flow):
             return False
