@@ -258,6 +258,8 @@ class Node(Party):
             self.confirmed.setdefault(value_id, self.world.now)
             if self.sent_in.get(value_id) == self._period:
                 self.sent_once.add(value_id)
+            else:  # also one that was confirmed before, and that a seal has left with too few holders
+                self.sent_once.discard(value_id)
 
     def _synced(self, machine):
         if machine is self.machine:
