@@ -9,7 +9,17 @@ the gap as `missed`. They agree, nothing is forged, and no line of a correct mem
 
 **Cause.** One correct endorsement and the liars' are more than can lie, so the rest must follow: some member may have skipped on their strength.
 
-**What was considered.** Taking an endorsement back after a while splits the set when a member that has skipped on it is away. Showing the teller as `behind`, as for
-[a parcel in reserve](parcel-in-reserve.md), would blame for good a correct holder that loses its disk after it has told one member. Neither was built.
+**Why the others must follow.** Among four, a endorses a gap. Much later, when all have told a and c that they have handed over, d tells them that it has skipped it.
+
+- In one run d lies, and has kept that in reserve.
+- In the other d is correct and b lies. b has told a of the gap, and later d, to which it has never handed over. d has skipped on the word of a, b and itself, and has delivered what follows.
+
+a and c hear the same in both. If they do not skip, the second run splits the set. Only d's health differs, and they cannot see it.
+
+**What was tried.** Ignoring the endorsements of members that have handed over stopped the liar. It split the set in four tests that hold today, such as
+`test_a_gap_that_one_has_skipped_is_skipped_by_all_though_its_other_endorser_restarts`.
+
+**Not built.** a could take its endorsement back once every member has promised not to use it, and show one that does not as `behind`. That needs new messages. Taking it back after a while splits the set when a member
+that has skipped on it is away. Showing the teller as `behind`, as for [a parcel in reserve](parcel-in-reserve.md), would blame for good a correct holder that loses its disk after it has told one member.
 
 **Test.** `test_a_liar_that_has_handed_over_cannot_complete_a_gap_that_it_had_told_one_member_of` in [test_endorsements.py](../../tests/controller/test_endorsements.py), expected to fail.
