@@ -3,8 +3,8 @@
 import pytest
 
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine.wire import Want
-from testbed.controller.world import World
+from rbfoundry.controller.machine.wire import Chunk, Want, encode, read_frame
+from testbed.controller.world import Node, World
 from testbed.known import source
 from tests.controller.test_catching_up import LARGE, SMALL, group, has, misses, numbers, repeat, send, tamper
 
@@ -114,6 +114,110 @@ def test_a_skip_ends_where_its_values_have_witnesses_again(count):
     assert world.until(has(world["c"], count + 99))
     assert len(misses(world["c"])) == 1
     assert numbers(world["c"])[0] <= skipped
+
+
+def lagging_in_files(holders, origins, count, size):
+    """e lacks that many files of each origin, and only the holders still have the first."""
+    world = World(0, source("bracha"), "byzantine:1", "abcde")
+    for name in set("abcd") - set(holders):
+        world[name].limits = Limits(history_bytes=SMALL)
+    assert world.start().settle()
+    world["e"].stop()
+    for name in origins:
+        send(world, name, range(count), size)
+    world.run(5)
+    return world
+
+
+def gets_all(world, count):
+    world["e"].start()
+    world.until(lambda: misses(world["e"]) or len(world["e"].events) == count, 2000, step=1)
+    return not misses(world["e"]) and len(world["e"].events) == count
+
+
+@pytest.mark.parametrize("holders", ["d", "cd"])
+@pytest.mark.parametrize("origins", ["a", "abc"])
+@pytest.mark.parametrize(("count", "size"), [(12, 100_000), (8, 300_000), (4, 1_000_000)])
+def test_it_is_not_given_up_because_the_files_that_it_serves_take_turns(holders, origins, count, size):
+    world = lagging_in_files(holders, origins, count, size)
+    world.uplinks = dict.fromkeys(holders, 80_000)
+    assert gets_all(world, count * len(origins))
+
+
+@pytest.mark.parametrize("holders", ["d", "cd"])
+@pytest.mark.parametrize("fault", ["reset", "pause"])
+def test_nor_because_a_fault_makes_it_send_the_same_bytes_again(holders, fault):
+    world = lagging_in_files(holders, "a", 4, 1_000_000)
+    world.uplinks = dict.fromkeys(holders, 80_000)
+    faults = {"reset": lambda: world.reset("e", "d"), "pause": lambda: world["e"].stall(20, paused=True)}
+    world.at(world.now + 25, faults[fault])
+    assert gets_all(world, 4)
+
+
+@pytest.mark.parametrize("origins", ["a", "abc"])
+def test_nor_by_a_tick_that_comes_between_a_files_last_bytes_and_their_use(origins):
+    world = lagging_in_files("d", origins, 2, 1_000_000)
+    world.uplinks, node = {"d": 80_000}, world["e"]
+
+    def on_frame(peer, frame):
+        Node.on_frame(node, peer, frame)
+        node.machine.tick()
+
+    node.on_frame = on_frame
+    assert gets_all(world, 2 * len(origins))
+
+
+def test_one_that_keeps_breaking_off_its_files_is_given_up():
+    world = lagging_in_files("d", "a", 4, 300_000)
+    world.uplinks = {"d": 80_000}
+    repeat(world, 8, lambda: world.reset("e", "d"))
+    world["e"].start()
+    assert world.until(has(world["e"], 3), 60)
+
+
+def trickle(world, liar):
+    """It serves 2,000 bytes a second."""
+    due = [0.0]
+
+    def alter(sender, receiver, section):
+        if sender != liar or not isinstance(section, Chunk):
+            return [section]
+        for start in range(0, len(section.data), 2000):
+            due[0], part = max(due[0], world.now) + 1, Chunk(section.request, section.data[start:][:2000])
+            world.at(due[0], World.send, world, sender, receiver, encode([part]))
+        return []
+
+    tamper(world, alter)
+
+
+@pytest.mark.parametrize("liar", ["c", "d"])
+def test_it_is_not_charged_while_the_member_asks_a_liar_for_a_file(liar):
+    world = lagging_in_files("cd", "a", 4, 1_000_000)
+    trickle(world, liar)
+    assert gets_all(world, 4)
+
+
+def test_a_liar_that_trickles_a_file_is_given_up_though_another_peer_reports_that_slot():
+    """c refuses the payload, as a correct member does that has another value there."""
+    world = lagging_in_files("cd", "a", 2, 1_000_000)
+    trickle(world, "d")
+    trickling = world.send
+
+    def refuse(sender, receiver, frame):
+        for section in read_frame(frame):
+            is_refused = sender == "c" and isinstance(section, Chunk)
+            trickling(sender, receiver, encode([Chunk(section.request, b"") if is_refused else section]))
+
+    world.send = refuse
+    world["e"].start()
+    assert world.until(has(world["e"], 1), 60)
+
+
+def test_one_that_trickles_its_files_is_given_up_as_soon_as_any():
+    world = lagging_in_files("d", "abc", 4, 1_000_000)
+    trickle(world, "d")
+    world["e"].start()
+    assert world.until(lambda: numbers(world["e"]).count(3) == 3, 15)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a liar that trickles")

@@ -29,6 +29,7 @@ _TRANSFERS = 4  # at a time from one source for one stream, besides one for its 
 _SLOTS_AHEAD = 16  # of the first that lacks a payload
 _SMALLER_QUOTA = 8  # by this factor, for a source that is not the origin, and for what one stream is sure of
 _ORIGIN_STALLS = 8  # how many stalls' time an origin gets, once another member has voted for the payload
+_INTERRUPTIONS = 2  # of one payload, for whose bytes its holders still earn time
 USUAL_BYTES_A_SECOND = 64 << 10
 PACED_BYTES_A_SECOND, _BURST_BYTES = 8 << 20, 4 << 20  # of one flow
 _HALF_LIFE = 10.0  # seconds after which a slow transfer counts half as much against its source
@@ -60,6 +61,7 @@ class _Fetch:
     slot: int
     candidate: Candidate
     tried: set[str] = field(default_factory=set)  # the sources that have failed in this round
+    refusers: set[str] = field(default_factory=set)  # those that have ever ended it short, or wrong
     source: Peer | None = None
     request: int = 0
     data: bytearray = field(default_factory=bytearray)
@@ -70,6 +72,7 @@ class _Fetch:
         0.0  # bytes a second of an origin that has overrun: others must beat it in this round
     )
     overruns: int = 0  # of that time
+    interruptions: int = 0  # that have been counted in `interrupted`
     resumed: bool = False  # `data` began with another source's bytes
     supplier: str = ""  # the last source that it gave up on
     may_resume: bool = True
@@ -83,6 +86,7 @@ class Payloads:
     ) -> None:
         self.arrived: list[tuple[Stream, int, Candidate]] = []  # for the caller to act on
         self.stirred: dict[Stream, None] = {}  # streams in which a transfer may be able to start
+        self.interrupted: Counter[Stream] = Counter()  # bytes of transfers that broke off, for `skipping`
         self._limits, self._store, self._world = limits, store, world
         self._peers, self._streams = peers, streams
         self._wanted: dict[Stream, dict[Candidate, _Fetch]] = {}
@@ -107,6 +111,23 @@ class Payloads:
     def received(self, stream: Stream) -> int:
         """Bytes of the stream's transfers that are under way."""
         return sum(len(fetch.data) for fetch in self._wanted.get(stream, {}).values() if fetch.source)
+
+    def unpaid(self, stream: Stream, source: Peer) -> int:
+        """The same, with that source's overtaken transfers in other streams, and what has only just come."""
+        fetches = (each for each in self._requests.values() if each.source is source and _is_at_stake(each))
+        elsewhere = sum(len(each.data) for each in fetches if each.stream is not stream)
+        just_come = (one for each, slot, one in self.arrived if slot < each.overtaken)
+        return self.received(stream) + elsewhere + sum(each.value.size for each in just_come)
+
+    def willing(self, stream: Stream) -> int:
+        """How many connected peers hold the next slot, and have not refused the payload that it lacks."""
+        fetches = (each for each in self._wanted.get(stream, {}).values() if each.slot == stream.taken)
+        counts = (
+            sum(_holds(peer, each) and peer.name not in each.refusers for peer in self._peers.connected())
+            for each in fetches
+            if each.candidate.witnesses
+        )
+        return max(counts, default=0)
 
     def is_coming(self, stream: Stream, candidate: Candidate) -> bool:
         """Sources that were all too slow once are asked again, and more witnesses would only crowd them."""
@@ -154,6 +175,7 @@ class Payloads:
         fetch.data += chunk.data
         self._served[peer] += len(chunk.data)
         if not chunk.data:
+            fetch.refusers.add(peer.name)
             self._stop(fetch)
         elif len(fetch.data) == value.size and hashlib.sha256(fetch.data).digest() == value.body:
             self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data), peer.name)
@@ -162,6 +184,8 @@ class Payloads:
             self._stop(fetch)  # it may only have been asked for the wrong size, by an origin that lies
             if fetch.resumed:
                 fetch.may_resume, fetch.tried = False, fetch.tried - {peer.name}
+            else:
+                fetch.refusers.add(peer.name)
 
     def on_want(self, peer: Peer, want: Want) -> None:
         stream, outbox = self._streams.by_id.get(want.stream), peer.outbox
@@ -189,7 +213,7 @@ class Payloads:
 
     def on_disconnect(self, peer: Peer) -> None:
         for fetch in [fetch for fetch in self._requests.values() if fetch.source is peer]:
-            self._stop(fetch)
+            self._interrupt(fetch)
 
     def tick(self, now: float) -> None:
         earned, self._ticked_at, self._is_pacing = (
@@ -205,6 +229,8 @@ class Payloads:
             # Its transfers take turns on one link, so it has stalled only if all of them have.
             earned_seconds = self._served[source] / max(_SLOWEST_BYTES_A_SECOND, fetch.origin_rate)
             fetch.deadline = min(fetch.deadline + earned_seconds, now + self._limits.timing.stall)
+            if now > fetch.given_until and self._has_last_holder(fetch):
+                fetch.given_until = math.inf  # whether that one is too slow is for `skipping` to say
             if now > min(fetch.deadline, fetch.given_until):
                 fetch.overruns += now > fetch.given_until
                 if now > fetch.given_until and _is_first_choice(source, fetch) and not fetch.resumed:
@@ -212,7 +238,7 @@ class Payloads:
                 source.say(Want(0, fetch.stream.id, fetch.slot, value.body, value.size))  # ends its job
                 # The next source goes on from here, unless a mix of sources has gone wrong before.
                 data = fetch.data if fetch.may_resume else bytearray()
-                self._stop(fetch)
+                self._interrupt(fetch)
                 fetch.data, fetch.supplier = data, source.name
                 if fetch.hurried == fetch.request:  # it may only be further away
                     fetch.tried.remove(source.name)
@@ -227,6 +253,16 @@ class Payloads:
         self._served.clear()
         self._bound_what_waits()
         self.stirred |= dict.fromkeys(self._wanted)
+
+    def _has_last_holder(self, fetch: _Fetch) -> bool:
+        others = (peer for peer in self._peers.connected() if peer is not fetch.source)
+        return _is_at_stake(fetch) and not any(_holds(peer, fetch) for peer in others)
+
+    def _interrupt(self, fetch: _Fetch) -> None:
+        if fetch.data and fetch.interruptions < _INTERRUPTIONS and _is_at_stake(fetch):
+            fetch.interruptions += 1
+            self.interrupted[fetch.stream] += len(fetch.data)
+        self._stop(fetch)
 
     def _bound_what_waits(self) -> None:
         """What has come of a payload is kept until a source has room, up to a limit for each supplier."""
@@ -354,6 +390,12 @@ def _is_needed(fetch: _Fetch) -> bool:
     if candidate.witnesses or any(vote[1] is candidate for vote in instance.recalled):
         return True
     return instance.decided is None and instance.has_step(candidate)
+
+
+def _is_at_stake(fetch: _Fetch) -> bool:
+    """Whether the slot is skipped if its holders run out of time."""
+    stream = fetch.stream
+    return stream.delivered == stream.taken <= fetch.slot < stream.overtaken
 
 
 def _holds(peer: Peer, fetch: _Fetch) -> bool:

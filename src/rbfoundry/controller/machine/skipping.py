@@ -106,6 +106,10 @@ class Skipping:
     def tick(self, now: float) -> None:
         timing = self._timing
         seconds, self._ticked_at = min(now - self._ticked_at, timing.ask_again), now
+        while self._payloads.interrupted:
+            stream, size = self._payloads.interrupted.popitem()
+            for peer in self._holders(stream):
+                self._earn(peer, self._seconds_for(stream, size))
         waiting = [stream for stream in self._gaps if self.is_waiting(stream)]
         for gap in (gap for stream, gap in self._gaps.items() if not self.is_waiting(stream)):
             gap.charged_until = math.inf
@@ -123,6 +127,8 @@ class Skipping:
             if heard > gap.charged_until:  # once for a whole round trip, though pings overlap
                 seconds, gap.charged_until = min(now - gap.charged_until, timing.ask_again), now
                 gap.waited += seconds
+                if self._payloads.willing(stream) > self._liars(stream) > 0:
+                    continue  # one of them is correct, and serves the payload in its turn
                 for peer in self._holders(stream):
                     if self._may_fail(peer, stream) and self._has_time(peer, stream):
                         charged[peer] = max(charged.get(peer, 0.0), seconds)
@@ -193,7 +199,9 @@ class Skipping:
         spent = self._spent.get(_account(peer), 0.0) - self._timing.overdue
         if spent < 0 or not self._may_fail(peer, stream):
             return True
-        return peer.outbox is not None and spent < self._seconds_for(stream, self._payloads.received(stream))
+        return peer.outbox is not None and spent < self._seconds_for(
+            stream, self._payloads.unpaid(stream, peer)
+        )
 
     def _has_correct_holder(self, stream: Stream) -> bool:
         holders = sum(is_there for _, is_there in map(_account, self._holders(stream)))
