@@ -1,7 +1,13 @@
 """Long texts are shortened on spare workers, and no request waits for that."""
 
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
 from rbfoundry.catalog.records import LiveJob, PolishJob
 from rbfoundry.net import timing
+from rbfoundry.search.tidy import annealing, oracle
 from tests.coordinator.test_closing import EVERYTHING, FAIR, asked
 from tests.coordinator.test_stretches import seconds_until_closed
 from tests.coordinator.world import TICK
@@ -9,6 +15,14 @@ from tests.coordinator.world import TICK
 LONG = FAIR + "".join(
     f"at core on INIT from origin and X{i} from origin: send ECHO to others\n" for i in range(9)
 )
+
+
+@pytest.fixture(autouse=True)
+def counted_time(monkeypatch):
+    """Each look at the clock takes a millisecond, so no pause of this process cuts a polish short."""
+    clock = SimpleNamespace(monotonic=itertools.count(step=0.001).__next__)
+    for module in (annealing, oracle):
+        monkeypatch.setattr(module, "time", clock)
 
 
 def winner(world, request_id):

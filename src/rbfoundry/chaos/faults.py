@@ -10,7 +10,7 @@ from pathlib import Path
 from random import Random
 
 from rbfoundry.chaos import samples
-from rbfoundry.chaos.history import Recorder
+from rbfoundry.chaos.history import HealthCall, Recorder, follow
 from rbfoundry.chaos.processes import NotRecovering
 from rbfoundry.chaos.rig import COORDINATORS, REPLICAS, Rig
 from rbfoundry.chaos.steps import Steps, named_faults
@@ -262,6 +262,7 @@ LEDGER_FAULTS: dict[str, Callable[[_Faults, list[str]], Awaitable[None]]] = name
 class LedgerStriker(_Faults):
     async def strike(self, names: Sequence[str]) -> None:
         """Strike each named fault once, in a seeded order."""
+        await self._watched()
         for name in self._random.sample(names, len(names)):
             await LEDGER_FAULTS[name](self, await self._leader_first())
             await self.recovered()
@@ -269,3 +270,15 @@ class LedgerStriker(_Faults):
     async def destroy_two(self) -> None:
         await self._stop("destroyed: empty disk", (await self._leader_first())[:2])
         await self._written()
+
+    async def _watched(self) -> None:
+        """Wait until the clients have seen the leader and each life, since the judge counts their changes."""
+        seen: set[int] = set()
+        led = False
+        async with self._owed("the clients had not heard from every replica"):
+            async for call in follow(self._calls, HealthCall):
+                if health := call.got:
+                    seen |= {replica.number for replica in health.replicas if replica.running}
+                    led |= health.leader is not None
+                if led and len(seen) == len(REPLICAS):
+                    return
