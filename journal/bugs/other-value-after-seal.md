@@ -1,6 +1,6 @@
 # A removed origin gives a sleeper another value for a slot, and nobody notices
 
-Status: fixed
+Status: fixed, but health does not show the last seconds of the wait for the second value
 
 Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in the redesign of epochs and catch-up.
 
@@ -13,6 +13,8 @@ that slot. The sleeper alone delivers it, and never gets the confirmed one. All 
 open. Where its peers have another value, all deliver both.
 
 **Delay.** Carrying needs n - f members. Until they are there, the counts are equal, and a member that lacks one of the two values shows itself as `up`. The judge fails changing seed 10001920 on ade7096 for that,
-though all have both values once the handover ends.
+though all have both values once the handover ends. In that run the member warns for as long as too few are there. It is `up` with no warning from their return until the parcel lands, which is the three
+seconds that a member waits before it carries. Until then it has heard nothing of a second value, so it could only show every change as unfinished until each peer has handed over, which a liar never does.
 
 **Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+The last test in [test_true_health.py](../../tests/controller/test_true_health.py) is that seed, and is expected to fail.

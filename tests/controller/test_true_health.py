@@ -1,7 +1,11 @@
 """Health shows what a member lacks, also where nobody can tell that it is stable."""
 
+import pytest
+
 from rbfoundry.controller.machine.health import WITHHELD
+from testbed.controller.changes import ChangingRun
 from testbed.controller.cunning import CunningRun
+from testbed.controller.judge import Violation
 from testbed.controller.scenario import simulate
 from tests.controller.epochs_rig import BRACHA, ONE, RING, begin, change, warnings
 from tests.controller.test_scenarios import payloads
@@ -67,3 +71,9 @@ def test_a_member_is_behind_while_one_peer_alone_is_slow_to_serve_a_line_of_a_se
     world.partition([])
     world.run(15)
     assert (payloads(world["d"]), world["d"].machine.health().members["d"]) == ([], "behind")
+
+
+@pytest.mark.xfail(strict=False, raises=Violation, reason="the counts are equal until a parcel lands")
+def test_a_member_that_lacks_the_second_value_of_a_slot_is_not_up_once_enough_members_are_back():
+    """g lacks one that b and j have. The judge must happen to look in the moment before b carries it."""
+    simulate(10001920, frozenset([4, 5, *range(7, 22)]), ChangingRun)
