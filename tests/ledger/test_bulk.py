@@ -11,7 +11,7 @@ from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from testbed.ledger.rig import ALL, obey_cuts, read, write
-from tests.ledger.test_processes import PATIENCE, rig, start_settled, trial, until
+from tests.ledger.test_processes import PATIENCE, leader_of, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
@@ -54,7 +54,7 @@ async def test_bulk_applies_once_while_replicas_are_killed_paused_and_cut_off(ri
 @trial
 async def test_a_leader_that_is_cut_off_stops_naming_itself_before_it_gives_up(rig, client):
     await start_settled(rig, client, *ALL, prepare=partial(obey_cuts, rig.data))
-    leader = (await client.health()).leader
+    leader = await leader_of(client)
     (rig.data / f"cut-{leader}").touch()
     channel = client.channels[leader - 1]
     while (await channel.call(wire.Locate(), wire.Redirect, PATIENCE)).leader is not None:

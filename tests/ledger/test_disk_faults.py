@@ -12,6 +12,7 @@ import pytest
 
 from rbfoundry.chaos.conditions import set_conditions, watch
 from rbfoundry.chaos.disks import Disk
+from rbfoundry.ledger import election
 from rbfoundry.ledger.storage import table
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.rig import ALL, read, write
@@ -20,6 +21,7 @@ from tests.ledger.test_processes import (
     command,
     fill,
     keep_little_log,
+    leader_of,
     rig,
     start_settled,
     trial,
@@ -83,16 +85,29 @@ def never_compact() -> None:
     table._options = lambda: options
 
 
+def lead_until_set_aside(folder: Path, prepare) -> None:
+    """Replica 1 wins the cold start, and no other stands before its disk is set aside, however slow it is."""
+    prepare()
+    should_stand = election.should_stand
+
+    def unless_early(own, reports, *, defer: bool) -> bool:
+        may_stand = own.header.sender == 0 or any(folder.glob("set-aside-*"))
+        return may_stand and should_stand(own, reports, defer=defer)
+
+    election.should_stand = unless_early
+
+
 @pytest.mark.parametrize("first", ["rebuild", "backup"])
 @pytest.mark.parametrize("part", ["manifest", "footer"])
 def test_a_leader_whose_disk_has_rotted_heals_itself_and_warns(rig, part, first):
     @trial
     async def run(rig, client):
-        await start_settled(rig, client, *ALL, prepare=never_compact if part == "footer" else keep_little_log)
+        prepare = never_compact if part == "footer" else keep_little_log
+        await start_settled(rig, client, *ALL, prepare=partial(lead_until_set_aside, rig.folders[0], prepare))
         saved = {}
         while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
             saved |= await fill(client, f"{len(saved)}", 20, size=5000)
-        leader = (await client.health()).leader
+        leader = await leader_of(client)
         state = rig.folders[leader - 1] / "state-0"
         if part == "footer":
             flip(oldest := min(state.glob("*.sst")), oldest.stat().st_size - 3)
@@ -164,7 +179,11 @@ async def test_as_disks_fill_verdicts_stop_first_and_queries_never(rig, client):
     await start_settled(rig, client, *ALL, prepare=partial(free_as_written, file))
     saved, waiting = await fill(client, "saved", 5), []
     kinds = [(10, True), (50_000, False), (10, False)]
-    steps = [(900 * MIB, "verdicts wait"), (40 * MIB, "large files wait"), (10 * MIB, "writes wait")]
+    steps = [
+        (900 * MIB, "verdicts wait"),
+        (40 * MIB, "large files wait"),
+        (10 * MIB, "writes wait: the disk is full"),
+    ]
     for step, (free, said) in enumerate(steps):
         set_free(file, free)
         await until(client, lambda health, said=said: said in health.explanation)
@@ -174,7 +193,7 @@ async def test_as_disks_fill_verdicts_stop_first_and_queries_never(rig, client):
             assert await write(client, {b"passes %d %d" % (step, size): bytes(size)}, bulk=bulk) == 1
         assert await read(client, [b"waits %d" % step], wait=0.5) == {b"waits %d" % step: None}
         assert await read(client, saved) == saved
-    assert (await client.health()).leader is not None
+    assert await leader_of(client)
     assert not any(call.done() for call in waiting)
     set_free(file, 1 << 39)
     assert await asyncio.gather(*waiting) == [1, 1, 1]
@@ -217,7 +236,7 @@ async def test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte(r
     assert await client.settle(PATIENCE)
     await asyncio.sleep(1)  # Each measures its disk.
     (rig.data / "full").touch()
-    rig.kill((await until(client, lambda health: health.leader)).leader)
+    rig.kill(await leader_of(client))
     assert await read(client, saved) == saved
 
 

@@ -15,7 +15,16 @@ from rbfoundry.replica import life as replica_life
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_attesting import attest, running
 from tests.ledger.test_peeking import never_flush
-from tests.ledger.test_processes import PATIENCE, fill, keep_little_log, rig, start_settled, trial, until
+from tests.ledger.test_processes import (
+    PATIENCE,
+    fill,
+    keep_little_log,
+    leader_of,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 from tests.ledger.test_slow_followers import obey_stalls
 
 __all__ = ["rig"]
@@ -28,8 +37,9 @@ def stalls_and(prepare, data: Path) -> None:
 
 async def start(rig, client, prepare) -> tuple[int, list[int]]:
     """Returns the leader and the followers."""
+    (rig.data / "steady").touch()
     await start_settled(rig, client, *ALL, prepare=partial(stalls_and, prepare, rig.data))
-    leader = (await client.health()).leader
+    leader = await leader_of(client)
     return leader, [number for number in ALL if number != leader]
 
 
@@ -55,6 +65,7 @@ async def test_to_heirs_that_need_its_snapshot_first(rig, client):
     (rig.data / f"stall-{stalled}").touch()
     saved |= await fill(client, "late", size=1000)
     await lag_is_noticed(client, stalled)
+    (rig.data / "steady").unlink()
     rig.kill(leader, other)
     for number in heirs:
         (rig.data / f"cut-{number}").unlink()
@@ -69,6 +80,7 @@ async def test_after_an_attestation(rig, client):
     (rig.data / f"stall-{stalled}").touch()
     saved = await fill(client, "saved", size=1000)
     await lag_is_noticed(client, stalled)
+    (rig.data / "steady").unlink()
     rig.kill(leader, other)
     rig.start(*heirs, prepare=partial(obey_stalls, rig.data))
     await running(client, 3)
@@ -86,6 +98,7 @@ def test_if_it_wins_the_cold_start(rig, after):
         assert await client.settle(PATIENCE)
         rig.kill(*followers[:2], signal_number=signal.SIGTERM)  # These flush, and so get another basis.
         rig.kill(*rig.processes)
+        (rig.data / "steady").unlink()
         if after == "a restore":
             restore(rig.folders[leader - 1], rig.data / "new", b"")
             rig.wipe(*ALL)

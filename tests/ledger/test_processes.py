@@ -68,6 +68,11 @@ async def until(client: LedgerClient, condition) -> Health:
     return health
 
 
+async def leader_of(client: LedgerClient) -> int:
+    """A replica that is slow for a moment can set off an election at any time."""
+    return (await until(client, lambda health: health.leader)).leader
+
+
 async def start_settled(rig: Rig, client: LedgerClient, *numbers: int, **options) -> None:
     rig.start(*numbers, **options)
     assert await client.settle(PATIENCE)
@@ -334,7 +339,7 @@ def apply_only_as_a_settled_leader() -> None:
 async def test_a_backup_taken_as_the_leader_changes_holds_all_that_was_saved(rig, client):
     await start_settled(rig, client, *ALL, prepare=apply_only_as_a_settled_leader)
     saved = await fill(client, "saved")
-    old = (await client.health()).leader
+    old = await leader_of(client)
     rig.kill(old)
     await until(client, lambda health: health.leader not in (None, old))
     result = await command("backup", rig.data / "backup", *rig.options)

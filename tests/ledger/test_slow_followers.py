@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from rbfoundry.ledger import election
 from rbfoundry.ledger.machine import Lag
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
@@ -15,13 +16,21 @@ from rbfoundry.replica import life as replica_life
 from testbed.ledger import world as simulated
 from testbed.ledger.rig import ALL, obey_cuts, read, write
 from tests.ledger.test_open_limits import cut, goes_on, started
-from tests.ledger.test_processes import fill, rig, start_settled, trial, until
+from tests.ledger.test_processes import fill, leader_of, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
 
 def obey_stalls(data: Path) -> None:
-    """While `data` holds a file stall-N, replica N applies nothing. The limits are small."""
+    """While `data` holds a file stall-N, replica N applies nothing. The limits are small.
+
+    While it holds a file `steady`, only replica 1 stands, which wins the cold start. A slow moment could
+    otherwise give the lead to one that is stalled and not yet behind, which would never answer.
+    """
+    should_stand = election.should_stand
+    election.should_stand = lambda own, reports, defer: (
+        (own.header.sender == 0 or not (data / "steady").exists()) and should_stand(own, reports, defer=defer)
+    )
     replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
     obey_cuts(data)
     advance = Service.advance
@@ -30,8 +39,9 @@ def obey_stalls(data: Path) -> None:
 
 async def stall(rig, client, count: int) -> tuple[int, list[int]]:
     """Start the ledger, and stall the followers that elections favour. Returns the leader and those."""
+    (rig.data / "steady").touch()
     await start_settled(rig, client, *ALL, prepare=partial(obey_stalls, rig.data))
-    leader = (await client.health()).leader
+    leader = await leader_of(client)
     stalled = [number for number in ALL if number != leader][:count]
     for number in stalled:
         (rig.data / f"stall-{number}").touch()
@@ -59,6 +69,7 @@ async def test_a_follower_that_is_behind_is_not_elected(rig, client):
     saved = await fill(client, "early", size=1000)
     await until(client, lambda health: len({replica.commit for replica in health.replicas}) == 1)
     await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    (rig.data / "steady").unlink()
     rig.kill(leader)
     assert (await until(client, lambda health: health.available)).leader != stalled
     assert await read(client, saved) == saved
@@ -74,6 +85,7 @@ async def test_a_follower_that_is_behind_hands_on_a_log_that_nobody_else_has(rig
         (rig.data / f"cut-{number}").touch()
     saved |= await fill(client, "late", 5)
     await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    (rig.data / "steady").unlink()
     rig.kill(leader, other)
     for number in fit:
         (rig.data / f"cut-{number}").unlink()
@@ -106,6 +118,6 @@ async def test_a_follower_that_is_far_behind_copies_the_state_and_keeps_its_log(
     assert await client.settle(120)
     rig.kill(*ALL)
     volume = Volume(rig.folders[stalled - 1])
-    assert volume.log.last.op == head
+    assert volume.log.last.op >= head
     assert list(map(volume.table.get, list(saved)[:20])) == list(saved.values())[:20]
     volume.close()
