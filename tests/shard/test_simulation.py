@@ -192,6 +192,24 @@ def test_the_state_limit_is_exact():
     assert_like_one_process(World(TREE, 4, max_states=states))
 
 
+@SPACES
+@pytest.mark.parametrize("short", [0, 1])
+def test_a_range_that_moves_from_a_slow_shard_counts_once_toward_the_state_limit(job, short):
+    states = alone(job).states
+    world = World(job, 4, max_states=states - short)
+
+    def move() -> None:
+        slow, other, *_ = (plan := world.director.plan).members
+        world.pause(slow.address, TIMING.silence / 5)
+        world.move(dict.fromkeys(plan.ranges_of(slow.life), other.life))
+
+    world.when(lambda: world.director.progress().states > 0.9 * states, move)
+    if short:
+        assert world.run().reason is Reason.STATE_LIMIT
+    else:
+        assert_like_one_process(world)
+
+
 def test_a_slow_peer_holds_expansion_back():
     held_until = 0.4
     world = World(GRAPH, 3, slice_states=1, max_backlog=200)

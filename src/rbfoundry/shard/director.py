@@ -382,7 +382,9 @@ class Director:
             self.ending = Stopped(Reason.MEMORY_LIMIT, f"the shard of {where} is full: {report.problem}")
         watch.report = report
         if self.ending is None and self._max_states is not None:
-            stored = sum(other.report.stored for other in self._watches.values() if other.report)
+            # A report under another plan may count a range that has moved since.
+            reports = (other.report for other in self._watches.values() if other.report)
+            stored = sum(other.stored for other in reports if other.epoch == report.epoch)
             if stored > self._max_states:
                 self.stop(Reason.STATE_LIMIT, f"stopped at the limit of {self._max_states:,} states")
         if self.ending is None:
