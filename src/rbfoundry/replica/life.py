@@ -366,6 +366,7 @@ class Life:
         self.machine.room = Room.left(disk.free, self._bulk_reserve)
 
     def _checkpoint(self) -> None:
+        self.lender.end_idle_loans()
         if self.machine.quorum_room is Room.NONE:
             return  # A flush that failed would end this life, which can still serve queries.
         needed = applied = self._service.state.applied.op

@@ -59,11 +59,13 @@ class Lender:
         except OSError as error:
             raise Refused(f"cannot read the snapshot: {error}") from error
 
-    def oldest_needed(self, default: int) -> int:
-        """End idle loans. Returns the op after which the remaining borrowers will need the log."""
+    def end_idle_loans(self) -> None:
         now = time.monotonic()
         for name in [name for name, lent in self._lent.items() if now - lent.used_at > IDLE_LOAN_SECONDS]:
             self._end(name)
+
+    def oldest_needed(self, default: int) -> int:
+        """The op after which the borrowers will need the log."""
         return min([default, *(lent.loan.position.op for lent in self._lent.values())])
 
     def close(self) -> None:

@@ -36,8 +36,10 @@ _DAMAGE = re.compile(
 _PASSING = (errno.EACCES, errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EDQUOT)
 _NO_DAMAGE = re.compile("|".join(map(os.strerror, (*_PASSING, errno.EROFS, errno.EIO, errno.ESTALE))))
 """RocksDB calls some failures to read a file corruption, and names the real cause after that."""
-_OPENED_AT_SECOND_TRY = "Direct I/O is not supported"
-"""What it says if CURRENT fails to open once, whatever the cause, and then opens."""
+_CAUSE_UNSAID = re.compile(
+    r"^NotFound: *$|wal_dir not found|Direct I/O is not supported|Found options incompatible with filesystem"
+)
+"""What it says if it may not list the folder, or if CURRENT fails to open. Reopening finds any loss."""
 
 _MANIFEST_BLOCK_BYTES = 32 << 10
 _MANIFEST_HEADER = struct.Struct("<4xHB")  # after a checksum: body bytes, type
@@ -74,7 +76,7 @@ def _translated(error: Exception) -> Exception:
         return error
     text = str(error)
     # Only what is known to be damage counts as such: a disk that is merely full must keep its data.
-    if _DAMAGE.search(text) and not _NO_DAMAGE.search(text) and _OPENED_AT_SECOND_TRY not in text:
+    if _DAMAGE.search(text) and not _NO_DAMAGE.search(text) and not _CAUSE_UNSAID.search(text):
         return DiskUnusable(f"its state is damaged: {text}")
     return OSError(errno.EIO, text)
 
