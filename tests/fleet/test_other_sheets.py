@@ -82,7 +82,7 @@ def test_no_number_of_notes_hides_a_later_one(tmp_path):
     assert problems(tmp_path, book(tmp_path, West=WEST, Notes=[*notes, [LIARS]])) == ["North"]
     with pytest.raises(InputError, match="over 1,000 remarks"):
         problems(tmp_path, book(tmp_path, West=WEST, Notes=[*notes, *notes, [LIARS]]))
-    visits = [["RTU-1 was inspected"]] * 2000
+    visits = [["RTU-1 was inspected"], ["RTU-1", "Commissioned 2021"]] * 1001
     assert problems(tmp_path, book(tmp_path, West=MEMBERS, Notes=[*visits, ["RTU-3 was retired"]])) == [
         "North"
     ]

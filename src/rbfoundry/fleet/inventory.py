@@ -13,7 +13,7 @@ from rbfoundry.api import Question
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.fleet import cells, demands, members, unread
+from rbfoundry.fleet import cells, footers, members, unread
 from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.cells import Both
 from rbfoundry.fleet.columns import Layout, find_layout
@@ -87,7 +87,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     layouts = _choose_layouts(path, sheets, options, notes)
     asides = find_asides(sheets, layouts, are_chosen=bool(options.sheets))
     listings = sort_rows(layouts, notes)
-    remarks = demands.remarks(listings, asides)
+    remarks = footers.remarks(listings, asides)
     asides += lists_of_the_gone(sheets, layouts)
     listings = set_aside(listings, asides, options.inactive, options.folded_meanings, notes)
     if not listings:
@@ -145,7 +145,7 @@ def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes
 
 
 class _GroupReader:
-    def __init__(self, options: ReadOptions, remarks: list[demands.Remark], notes: list[str]) -> None:
+    def __init__(self, options: ReadOptions, remarks: list[footers.Remark], notes: list[str]) -> None:
         self._remarks = remarks
         self._faults = FaultReader(options.both, options.folded_meanings)
         self._rosters, self._notes = options.rosters, notes

@@ -5,11 +5,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import HEADER_SEARCH_ROWS, Layout, find_layout
 from rbfoundry.fleet.entries import stem
 from rbfoundry.fleet.sheets import Row, Sheet, fold
-from rbfoundry.fleet.titles import concern, ranks
+from rbfoundry.fleet.titles import concern, is_limit, ranks
 
 _ABOUT_OTHER_TIMES = re.compile(
     r"\b(old|archiv|histor|log|change|previous|retired|decom|removed|spare|stock|planned|example|incident)"
@@ -120,6 +121,8 @@ def _restates(other: Layout, best: Layout, role: str) -> bool:
     given, known = _figures(other, role), _figures(best, role)
     if role == "budget":
         return any(min(given[group]) < min(known[group]) for group in given.keys() & known.keys())
+    if is_limit(other.chosen[role]) or any(max(sizes) > MAX_NODES for sizes in given.values()):
+        return False  # It is a capacity, or the size of something else.
     is_counted = best.candidates.keys() & {"size", "controller"} == {"controller"}
     if is_counted and re.search("size|controllers", fold(other.chosen[role])):
         # Some of the rows may be out of service, so only a larger size speaks against them.

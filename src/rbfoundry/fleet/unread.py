@@ -7,8 +7,9 @@ from dataclasses import dataclass, replace
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import Layout, letter
-from rbfoundry.fleet.demands import Remark, demanded
+from rbfoundry.fleet.demands import demanded
 from rbfoundry.fleet.entries import NO_NAME, Entry, Listing
+from rbfoundry.fleet.footers import Remark
 from rbfoundry.fleet.sheets import fold
 from rbfoundry.fleet.titles import counts_others, is_limit, is_past, is_telling, own_count, plain_name
 
@@ -60,7 +61,7 @@ def name_columns(listings: list[Listing]) -> list[str]:
 
 def unmet(remarks: list[Remark], listing: Listing, reading: Reading) -> Iterator[tuple[str, str]]:
     """As `objections`, for the titles, footers and cells' comments that speak of this group."""
-    said = [(one.place, one.text, one.is_pointed) for one in remarks if id(listing) in one.groups]
+    said = [(one.place, one.text, id(listing) in one.pointed) for one in remarks if id(listing) in one.groups]
     for entry in listing.entries:
         said += [(f"a comment in {entry.place}", text, True) for text in entry.comments.values()]
     for place, text, is_pointed in said:
