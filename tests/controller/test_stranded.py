@@ -491,3 +491,41 @@ def test_nor_does_one_whose_arrival_ends_the_pause_that_its_peers_tell_it_of():
     world.run(30)
     assert numbers(world["b"]) == [0, 1, 2]
     assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]
+
+
+def test_nor_does_one_that_refills_its_disk_while_an_arrival_ends_the_pause():
+    world = World(0, RING, "crash:2", "abcde", signs=False).start()
+    node, world.signs = world["a"], True
+    send(world, "a", range(3))
+    world["e"].stop()
+    change(world, RING, "crash:2", "abcde")
+    node.crash()
+    node.put_disk_back()
+    node.start()
+    assert world.until(lambda: node.machine.peers["b"].status, step=0.001)
+    world.isolate("a")
+    come_back(world["e"])
+    world.run(1)
+    world["e"].stop()
+    world.partition([])
+    world.run(30)
+    assert numbers(node)[-3:] == [0, 1, 2]
+    assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]
+
+
+def test_nor_one_of_a_pair_that_restarts_alone_halfway_through_its_refill():
+    world = World(0, RING, "crash:1", "ab", Limits(slots=32), signs=False).start()
+    node, world.signs = world["a"], True
+    send(world, "a", range(300))
+    change(world, RING, "crash:1", "ab")
+    node.crash()
+    node.put_disk_back()
+    world.delay = lambda *_: 0.1
+    node.start()
+    assert world.until(lambda: any(each.saved > 100 for each in node.machine.streams))
+    assert node.machine.recovering
+    for each in world.nodes:
+        each.crash()
+    node.start()
+    world.run(30)
+    assert [each.name.epoch for each in node.machine.streams if each.taken] == [1]

@@ -208,6 +208,8 @@ class Origin:
         if self.greetings.is_outside:
             self._informed_by = now + self._limits.timing.recovery
         self.greetings.tick([lane.stream for lane in self._programs if lane.stream])
+        if not self.ready:
+            self.stranded.note_shared(self.flows)
         for lane in self._programs if self.ready else ():
             self.stranded.tick(lane.flow, now)
             if self.stranded.has_more(lane.flow) and all(each > lane.last_repeat for each in lane.pending):

@@ -7,6 +7,7 @@ them, and else sends them again as it would unconfirmed ones. That needs no old 
 
 import heapq
 from collections.abc import Iterator
+from functools import partial
 
 from msgspec import Struct
 
@@ -44,8 +45,12 @@ class Stranded:
         if (closed_before := self._epochs.newest.vouched(self._epochs.closed_before)) > self._closed_before:
             self._closed_before = closed_before
             write_note(self._store, "closed elsewhere", closed_before)
-            for flow in flows:  # what the peer is known to have goes into the same commit
-                self._unshared(flow)
+            self.note_shared(flows)  # in the same commit
+
+    def note_shared(self, flows: list[bytes]) -> None:
+        """What the peers are known to have, so that a later life does not send it again."""
+        for flow in flows:
+            self._unshared(flow)
 
     def owed(self, stream: Stream, count: int) -> int:
         """How many of the stream's first `count` slots every member can get."""
@@ -149,7 +154,8 @@ class Stranded:
             known = self._shared.get(stream, 0)
             is_unsure = known < _confirmed(stream) and self._is_at_risk(stream)
             if (refused or is_unsure) and not self._streams.ends_in_a_skip(stream):
-                shared = _confirmed(stream) - refused if refused else max(known, self._with_peers(stream))
+                held = epoch.vouched(partial(Peer.taken, stream=stream.id))
+                shared = _confirmed(stream) - refused if refused else max(known, held)
                 self._shared[stream], is_news = shared, is_news or shared != known
                 if shared < _confirmed(stream):
                     streams.append(stream)
@@ -168,15 +174,6 @@ class Stranded:
         if not epoch.liars:
             return number < self._closed_before
         return not self._epochs.keeps_holders(number or 1, epoch.number)
-
-    def _with_peers(self, stream: Stream) -> int:
-        """Without liars only a peer that has closed the epoch counts: another may have fetched them since."""
-        epoch, number = self._epochs.open[0], stream.name.epoch
-
-        def holds(peer: Peer) -> int:
-            return peer.taken(stream.id) if epoch.liars or self._epochs.is_closed_at(peer, number) else 0
-
-        return epoch.vouched(holds)
 
     def is_signed(self, stream: Stream) -> bool:
         return self._epochs.is_signed(stream.name.epoch)
