@@ -17,7 +17,7 @@ Rank 1. Found by the testing of the clients. Each gave a weaker model, a looser 
 | "G2 must survive 2 liars but keeps its budget" held for every group except G2 | Any "but" or "other" made an exception of every name | Only the names that the exception governs are spared |
 | Remarks outside the table were passed over after the first 100 | A bound on the work | Only those that say something count, and over 1,000 are refused |
 
-The [test of the first fixes](scripts/clients7/reader_regressions.py) found that they had added misreadings and needless refusals, and [so did the next](scripts/clients7/footer_subjects.py).
+The [test of the first fixes](scripts/clients7/reader_regressions.py) found that they had added misreadings and needless refusals, and so did the [next](scripts/clients7/footer_subjects.py) [two](scripts/clients7/footer_names.py).
 More patterns for whom a footer means only moved the gaps. So one that has a word such as "all" or "others" now holds for every group but its plain exceptions. One refusal is left: a sheet of costs, whose
 "Budget" is lower than the messages', needs `--sheet`.
 

@@ -85,6 +85,7 @@ def test_the_engineer_settles_a_row_that_is_named_as_replaced(tmp_path):
         ("Note: RTU-090 replaces RTU-009", ["South"]),
         ("Note: RTU-003 moved from South to North", []),
         ("Note: RTU-007 added to North", []),
+        ("Note: RTU-009 installed at North in May", ["North"]),
         ("Note: RTU-003 moved to panel 4", []),
         ("Note: North also reports to RTU-009", []),
         ("Note: RTU-090 removed from North", []),
@@ -273,6 +274,9 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
         ("Group 1 must survive 2 liars (also 3)", ["1", "3"]),
         ("For all groups 2 liars must be tolerated", ["1", "2", "3"]),
         ("Group 3 is Byzantine, but not group 1", ["3"]),
+        *((words, ["3"]) for words in ("Group 3 Byzantine from May", "Treat 3 as Byzantine")),
+        ("Any group but group 1 must survive 2 liars", ["1", "2", "3"]),
+        ("Groups 1 through 3 must survive 1 liar", ["1", "2", "3"]),
         ("Group no. 3 is Byzantine", ["3"]),
         ("Group 3 is Byzantine, and all others only crash", ["3"]),
         ("All controllers of group 3 must survive 2 liars", ["3"]),
@@ -283,3 +287,10 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
 def test_the_numbered_groups_that_a_footer_means(tmp_path, footer, groups):
     rows = "".join(f"{number},7,3 crashes,90\n" for number in (1, 2, 3))
     assert problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\nNote: {footer}\n") == groups
+
+
+def test_the_digits_of_a_name_are_no_count(tmp_path):
+    rows = "".join(f"SUB-0{number},7,3 crashes,90\n" for number in (1, 2))
+    assert problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\nNote: SUB-02 liars: 2\n") == [
+        "SUB-02"
+    ]

@@ -16,7 +16,8 @@ _RANGE_ENDS = 8  # named groups among which a range is sought
 _GROUPS = r"(?:groups?|grps?|sites?|substations?|zones?)"
 _SHORT = r"(?:\d\d?|[a-z])\b"
 _CITED = re.compile(
-    rf"\b{_GROUPS} (?:(?:nos?|nr|number)\.? |#)?((?:{_SHORT}(?: ?[,&/\u2013-] ?|,? (?:and|or|to) )?)+)"
+    rf"\b{_GROUPS} (?:(?:nos?|nr|number)\.? |#)?"
+    rf"((?:{_SHORT}(?: ?[,&/\u2013-] ?|,? (?:and|or|to|through) )?)+)"
     rf"|(?:^|: )({_SHORT}) (?:is|{ORDER})\b"
 )
 _COUNT = re.compile(r"\b\d+ (?:liars?|byzantine|crash(?:es)?|steps|messages|msgs)\b")
@@ -26,8 +27,8 @@ _EXCEPT = re.compile(
 )
 _WIDER = re.compile(
     rf"\b(?:(?:all|each|every)\b(?! (?:of )?(?:the |its )?(?:{UNIT}|broadcast|alarm|time))"
-    rf"|every(?:thing|one|where)|others|other {_GROUPS}|the rest|remaining|elsewhere"
-    r"|like|exempt\w*|exclu\w+|except\w*)\b"
+    rf"|every(?:thing|one|where)|others?|any {_GROUPS}|the rest|remaining|elsewhere"
+    r"|but .*(?:not|n't)|like|exempt\w*|exclu\w+|except\w*)\b"
 )
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
 _EXPLAINS = re.compile(r"\b(e\.g|example|means|(?<!even )if|enter|write)\b")
@@ -82,8 +83,10 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
     If it picks out none, it may mean any. `said` holds the cells of each listing.
     """
     uncounted, mark = _COUNT.sub("", text), _FOOTNOTE_MARK.match(text)
-    named = _named(listings, uncounted, _cited(text))
-    if named and (exception := _EXCEPT.search(uncounted)):
+    for_long_names = re.sub(r"\b\d+ (?:messages|msgs)\b", "", text)
+    named = _named(listings, for_long_names, _cited(text))
+    may_be_named = _named(listings, for_long_names, f"{_cited(text)} {uncounted}")
+    if named and (exception := _EXCEPT.search(text)):
         spared = _named(listings, exception[1], _cited(f"groups {exception[1].strip()}"))
         return _ids(listings) - _ids(spared), _ids(named) - _ids(spared)
     marked = [
@@ -100,11 +103,12 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
     ):
         return _ids(listings), _ids(listings)
     if not (named or marked):
-        return _ids(listings if is_for_all else _described(subject, listings, said) or listings), frozenset()
+        meant = listings if is_for_all else _described(subject, listings, said) or listings
+        return _ids(meant + may_be_named), _ids(may_be_named)
     pointed = marked + (named if marked or len(named) == 1 or "crash" not in text else [])
     if named and (_WIDER.search(text) or _is_a_range(text, named)):
         return _ids(listings), _ids(pointed)
-    return _ids(marked + (_named(listings, uncounted, uncounted) if named else [])), _ids(pointed)
+    return _ids(marked + (may_be_named if named else [])), _ids(pointed)
 
 
 def _ids(listings: list[Listing]) -> frozenset[int]:

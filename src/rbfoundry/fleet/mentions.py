@@ -33,7 +33,6 @@ _AFTER_A_MEMBER = re.compile(
     r"(?: \w+){0,2}? (?:added|join(?:s|ed)?|belongs|member|part of|moved|transferred|installed|commissioned"
     r"|also in|missing|not (?:yet )?(?:listed|shown|in the (?:table|list)))\b"
 )
-_PUT_TO_WORK = re.compile(r" (?:installed|commissioned)\b")
 
 
 class _Mention(NamedTuple):
@@ -134,9 +133,12 @@ class Mentions:
         return [
             one
             for one in filter(self._is_like_a_tag, _mentions(text))
-            if (one.is_joining and not (self._tags[one.name] == 1 and _PUT_TO_WORK.match(one.after)))
+            if (one.is_joining and any(one.name not in rows for rows in self._rows_of_the_named(text)))
             or (self._tags[one.name] and (one.is_gone or self._has_left(set(), one.after.strip(" :,-"))))
         ]
+
+    def _rows_of_the_named(self, text: str) -> Iterator[dict[str, Entry]]:
+        return (self._rows[id(self._groups[name])] for name in self._named(text))
 
     def _is_like_a_tag(self, mention: _Mention) -> bool:
         return stem(mention.name) in self._stems
