@@ -7,6 +7,8 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), in schemin
 **How it shows.** Before it hands over, a liar tells one member of a gap, which [endorses it](gap-told-to-one.md). At any later time it adds its own endorsement, and all report
 the gap as `missed`. They agree, nothing is forged, and no line of a correct member that stays is affected.
 
+The two steps can be two liars'. In cunning seed 10504028, on 4c3ef94 and d119753, the origin tells one member of the gap and is removed. A member that has joined since completes it 27 seconds later.
+
 **Cause.** One correct endorsement and the liars' are more than can lie, so the rest must follow: some member may have skipped on their strength.
 
 **Why the others must follow.** Among four, a endorses a gap. Much later, when all have told a and c that they have handed over, d tells them that it has skipped it.

@@ -24,6 +24,9 @@ made a correct origin's lines `missed` or put them out of order. If they never d
 
 An origin that has turned liar and stays silent looks like the one that is switched off. The simulator fails on that, in changing seed 210263 on 0f7fc0f.
 
+The first model need not be one of crashes. In scheming seed 10502050, on 4c3ef94 and d119753, the group goes from `byzantine:1` to `byzantine:2`. Of the three members that confirmed the lines, one is removed,
+the origin dies, and the third has pruned 14 of 30. Once the origin is removed, all others report those 14 as `missed` and get the rest.
+
 No proof that b could show would help. All that b has from a is the same in both runs, since a cannot know how long b's history is, and whatever b signs a liar can sign.
 Pruning only what others have would end the first run, but under `crash:3` a and b must go on alone for any time, with a bounded history. The newer history
 [no longer makes such a gap](sleeper-prunes-its-lines.md) at a holder that returns.
