@@ -12,7 +12,7 @@ Rank 2. Found by trying the neighbours of [a failed open](failed-open-sets-disk-
 **Fix.** Those two, and its message for any other failure to open `CURRENT`, count as passing errors. The replica opens its folder again, which finds a real loss: with any one or two
 of the state's files missing, empty or replaced by a folder, all 198 trials opened or were found damaged.
 
-**Not changed.** In one process with injected errors, a single refused `access` of `CURRENT`, between calls that succeed, made RocksDB start a new database. That disk is then found damaged and
-filled again. No change of modes has shown this on real processes, as the rights would have to go and return within one opening.
+With injected errors, one refused `access` of `CURRENT` also made RocksDB start a new database over the old one. It may now create one only where no `CURRENT` could be found beforehand.
 
-**Test.** `test_a_folder_that_cannot_be_listed_just_now_is_no_damage` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+**Tests.** `test_a_folder_that_cannot_be_listed_just_now_is_no_damage` and `test_a_table_that_the_database_fails_to_find_is_not_made_anew` in
+[test_rejoining.py](../../tests/ledger/test_rejoining.py)

@@ -8,6 +8,7 @@ killed a little later, with the log ahead of the table.
 
 import asyncio
 import random
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -20,8 +21,10 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import AnyJob, Leader, ReproveJob, Stamp, decode, encode
+from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net import ledger_wire
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
@@ -159,6 +162,21 @@ def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(sour
     with Rig(data, Catalog()) as rig:
         uvloop.run(main(rig))
     assert not list(data.rglob("set-aside-*"))
+
+
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
+def test_an_upgraded_folder_that_has_lost_its_state_does_not_replay_the_old_log(version, tmp_path):
+    with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    folder = tmp_path / "replicas" / "replica-1"
+    volume = Volume(folder)
+    volume.note_commit(volume.log.last.op)
+    volume.close()
+    assert volume.log.base.op == 0
+    shutil.rmtree(volume.table.folder)
+    for _ in range(2):
+        with pytest.raises(DiskUnusable, match="state is missing"):
+            Volume(folder).close()
 
 
 def test_an_old_backup_serves_its_protocols_once_they_are_proved_again(tmp_path):

@@ -84,6 +84,13 @@ def _logged(body: bytes) -> tuple[Command, int]:
     return _decode_command(body), 2
 
 
+def is_of_earlier_format(entry: Entry) -> bool:
+    try:
+        return _logged(entry.body)[1] < FORMAT_VERSION
+    except msgspec.DecodeError:
+        return False
+
+
 def applied_position(table: Reader) -> Position:
     """The last entry that a table reflects."""
     stored = table.get(_POSITION_KEY)

@@ -38,6 +38,7 @@ _NO_DAMAGE = re.compile("|".join(map(os.strerror, (*_PASSING, errno.EROFS, errno
 """RocksDB calls some failures to read a file corruption, and names the real cause after that."""
 _CAUSE_UNSAID = re.compile(
     r"^NotFound: *$|wal_dir not found|Direct I/O is not supported|Found options incompatible with filesystem"
+    r"|create_if_missing is false"
 )
 """What it says if it may not list the folder, or if CURRENT fails to open. Reopening finds any loss."""
 
@@ -57,7 +58,6 @@ def _options() -> rocksdict.Options:
     blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
     blocks.set_block_size(16 << 10)
     options = _OPTIONS
-    options.create_if_missing(True)
     options.set_block_based_table_factory(blocks)
     options.set_compression_type(rocksdict.DBCompressionType.lz4())
     options.set_bottommost_compression_type(rocksdict.DBCompressionType.zstd())
@@ -89,10 +89,10 @@ def _translating() -> Iterator[None]:
         raise _translated(error) from None
 
 
-def _refuse_endless_manifest(folder: Path) -> None:
+def _refuse_endless_manifest(folder: Path, current: bytes) -> None:
     """RocksDB 9.8 loops for ever at a record of a recyclable type, which only damage puts in a manifest."""
     with contextlib.suppress(FileNotFoundError):  # RocksDB judges a missing file, or a garbled name.
-        if named := re.fullmatch(rb"(MANIFEST-\d{1,20})\n", (folder / "CURRENT").read_bytes()):
+        if named := re.fullmatch(rb"(MANIFEST-\d{1,20})\n", current):
             with (folder / (name := named[1].decode())).open("rb") as manifest:
                 while block := manifest.read(_MANIFEST_BLOCK_BYTES):
                     if any(kind in _RECYCLABLE_TYPES for kind in _record_types(block)):
@@ -120,10 +120,13 @@ class RocksTable:
         self._writing = rocksdict.WriteOptions()
         self._writing.disable_wal = True  # type: ignore[method-assign,assignment]
         self._scans: weakref.WeakSet[Generator[tuple[bytes, bytes], None, None]] = weakref.WeakSet()
+        current = None
         with contextlib.suppress(FileNotFoundError):
             os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
-        _refuse_endless_manifest(folder)
+            current = (folder / "CURRENT").read_bytes()
+        _refuse_endless_manifest(folder, current or b"")
         options = _options()
+        options.create_if_missing(current is None)
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
             access = rocksdict.AccessType.read_only() if read_only else rocksdict.AccessType.read_write()

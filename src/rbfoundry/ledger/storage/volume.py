@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import DiskUnusable, Meta, Position
-from rbfoundry.ledger.state import applied_position, note_upgrade
+from rbfoundry.ledger.state import applied_position, basis, is_of_earlier_format, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
@@ -69,6 +69,9 @@ class Volume:
             self.table.flush(wait=True)
             layout.write_floor(folder, self.floor)
             self._relabel(replace(label, format=FORMAT_VERSION))
+        elif not applied.op and not basis(self.table) and self._began_in_earlier_format():
+            # An upgrade flushes a basis. Applying that log again could give another state than it gave then.
+            raise DiskUnusable("its state is missing, and an earlier release wrote its log")
         self.copied = layout.is_copy(folder, label)
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
@@ -80,6 +83,11 @@ class Volume:
             folder, rf"\.({layout.META_FILE}|{layout.FLOOR_FILE}|{layout.SEAL_FILE})\.\w+\.tmp"
         ):
             draft.unlink()
+
+    def _began_in_earlier_format(self) -> bool:
+        saved = (self.log.read(op, op, 0)[0] for op in range(1, self.floor + 1))
+        first_command = next((entry for entry in saved if entry.body), None)
+        return first_command is not None and is_of_earlier_format(first_command)
 
     @property
     def meta(self) -> Meta:
