@@ -13,7 +13,7 @@ the piece is broadcast by itself at the end of the input.
 At the end of input, it reads the same as from `printf hello`, which has always been one broadcast. Only framing would tell them apart, and that is another interface.
 A pipe takes a write of up to 4,096 bytes whole, and `Controller.submit` takes any payload whole.
 
-A node that [is killed in the instant](half-a-line-after-a-stop.md) after it first read half a line leaves such a piece too.
+A node that [is killed in the instant](half-a-line-after-a-stop.md) after it first read half a line leaves such a piece too, and so does one that loses its data folder and keeps its pipe.
 
 The reverse is of rank 3. After a kill in the middle of a line, or a stop before its end has come, a FIFO that is opened anew, or made anew under the same inode number, looks like the old one. Its first line is
 answered `refused`, though it is whole (`scripts/clients6/new_fifo_taken_for_the_old.py`). A FIFO's times change with each write, and nothing says that its buffer was dropped.

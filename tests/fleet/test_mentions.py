@@ -267,7 +267,7 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
         ("All except groups 1-2 must survive 2 liars", ["3"]),
         ("Must survive 2 liars, apart from group 3", ["1", "2"]),
         ("Group 2 must survive 2 liars but keeps its budget", ["2"]),
-        ("Group 1 is fine but group 3 must survive 2 liars", ["1", "3"]),
+        ("Group 1 is fine but group 3 must survive 2 liars", ["1", "2", "3"]),
         ("Group 1 is fine, and the others must survive 2 liars", ["1", "2", "3"]),
         ("All groups must survive 2 liars, but not group 1", ["2", "3"]),
         ("All groups must survive 2 liars, especially group 1", ["1", "2", "3"]),
@@ -277,6 +277,11 @@ def test_a_remark_may_call_a_group_by_its_id_or_its_name(tmp_path, cell, footer,
         *((words, ["3"]) for words in ("Group 3 Byzantine from May", "Treat 3 as Byzantine")),
         ("Any group but group 1 must survive 2 liars", ["1", "2", "3"]),
         ("Groups 1 through 3 must survive 1 liar", ["1", "2", "3"]),
+        ("All groups except group 1 are Byzantine", ["2", "3"]),
+        ("Group 1 stays as it is, but the inland groups must survive 2 liars", ["1", "2", "3"]),
+        ("Apart from group 1, group 2 also must survive 2 liars", ["1", "2", "3"]),
+        ("All must survive 2 liars except group 1. Group 2 is first", ["2", "3"]),
+        ("Group 1 must survive 2 liars, excluding the spare at group 1", ["1", "2", "3"]),
         ("Group no. 3 is Byzantine", ["3"]),
         ("Group 3 is Byzantine, and all others only crash", ["3"]),
         ("All controllers of group 3 must survive 2 liars", ["3"]),
@@ -294,3 +299,5 @@ def test_the_digits_of_a_name_are_no_count(tmp_path):
     assert problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\nNote: SUB-02 liars: 2\n") == [
         "SUB-02"
     ]
+    footer = "Note: SUB-01-02 must survive 2 liars"
+    assert len(problems(tmp_path, f"Group,Size,Failure kind,Budget\n{rows}\n{footer}\n")) == 2

@@ -4,7 +4,6 @@ import re
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import permutations
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import UNIT
@@ -23,13 +22,14 @@ _CITED = re.compile(
 _COUNT = re.compile(r"\b\d+ (?:liars?|byzantine|crash(?:es)?|steps|messages|msgs)\b")
 _EXCEPT = re.compile(
     rf"\b(?:except(?: for)?|excluding|apart from|other than|but not|all(?: the)?(?: {_GROUPS})? but)\b"
-    rf"(.*?)(?=$|[;)]|, (?:all|every|each|\w+ (?:{ORDER}))\b|\b(?:{ORDER}|{SURVIVE}|which|where)\b)"
+    rf"(.*?)(?=$|[;)]|\. |, (?:all|every|each|\w+ (?:{ORDER}))\b|\b(?:{ORDER}|{SURVIVE}|which|where)\b)"
 )
 _WIDER = re.compile(
     rf"\b(?:(?:all|each|every)\b(?! (?:of )?(?:the |its )?(?:{UNIT}|broadcast|alarm|time))"
     rf"|every(?:thing|one|where)|others?|any {_GROUPS}|the rest|remaining|elsewhere"
-    r"|but .*(?:not|n't)|like|exempt\w*|exclu\w+|except\w*)\b"
+    rf"|but .*(?:not|n't|{_GROUPS}|{ORDER})|like|apart from|exempt\w*|exclu\w+|except\w*)\b"
 )
+_IS_BYZANTINE = re.compile(rf"\b(?:as|is|are|be|to|now) {MODEL_WORD.pattern}")
 _FOOTNOTE_MARK = re.compile(r"[*\u2020\u2021]+|[\xb2\xb3\xb9\u2070-\u2079]+|[(\[]\w[)\]]")
 _EXPLAINS = re.compile(r"\b(e\.g|example|means|(?<!even )if|enter|write)\b")
 
@@ -86,21 +86,17 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
     for_long_names = re.sub(r"\b\d+ (?:messages|msgs)\b", "", text)
     named = _named(listings, for_long_names, _cited(text))
     may_be_named = _named(listings, for_long_names, f"{_cited(text)} {uncounted}")
-    if named and (exception := _EXCEPT.search(text)):
-        spared = _named(listings, exception[1], _cited(f"groups {exception[1].strip()}"))
-        return _ids(listings) - _ids(spared), _ids(named) - _ids(spared)
+    subject = re.split(rf"\b(?:{ORDER}|{SURVIVE})\b", text)[0]
+    is_for_all = re.search(rf"\b(all|each|every) (the )?{_GROUPS}\b", subject)
+    is_told_of_all = is_for_all and _IS_BYZANTINE.search(text) and "crash" not in text
+    if named and (spared := _spared(text, listings)):
+        return _ids(listings) - spared, _ids(listings if is_told_of_all else named) - spared
     marked = [
         one
         for one, own in zip(listings, said, strict=True)
         if mark and any(mark[0] in _FOOTNOTE_MARK.findall(cell) for cell in own)
     ]
-    subject = re.split(rf"\b(?:{ORDER}|{SURVIVE})\b", text)[0]
-    is_for_all = re.search(rf"\b(all|each|every) (the )?{_GROUPS}\b", subject)
-    if (
-        is_for_all
-        and re.search(rf"\b(?:as|is|are|be|to|now) {MODEL_WORD.pattern}", text)
-        and "crash" not in text
-    ):
+    if is_told_of_all:
         return _ids(listings), _ids(listings)
     if not (named or marked):
         meant = listings if is_for_all else _described(subject, listings, said) or listings
@@ -109,6 +105,17 @@ def _meant(text: str, listings: list[Listing], said: list[set[str]]) -> tuple[fr
     if named and (_WIDER.search(text) or _is_a_range(text, named)):
         return _ids(listings), _ids(pointed)
     return _ids(marked + (may_be_named if named else [])), _ids(pointed)
+
+
+def _spared(text: str, listings: list[Listing]) -> frozenset[int]:
+    """The groups that are named in an exception alone. One that opens the text may run into its subject."""
+    if not (exception := _EXCEPT.search(text)):
+        return frozenset()
+    before = text[: exception.start()]
+    if not re.search(r"\b(?:all|every|each)\b", text) and not demanded(before):
+        return frozenset()
+    named = _named(listings, exception[1], _cited(f"groups {exception[1].strip()}"))
+    return _ids(named) - _ids(_named(listings, before, _cited(before)))
 
 
 def _ids(listings: list[Listing]) -> frozenset[int]:
@@ -149,11 +156,12 @@ def _unmarked(name: str) -> str:
 
 
 def _is_a_range(text: str, named: list[Listing]) -> bool:
-    """Such as "G1 to G4", which holds groups that it does not name."""
+    """Such as "G1 to G4" or "G1-4", which holds groups that it does not name."""
     ends = {name for one in named[:_RANGE_ENDS] for name in one.names}
+    lasts = "|".join(map(re.escape, ends))
     return any(
-        re.search(rf"{re.escape(first)}(?: ?[-\u2013] ?| to | through ){re.escape(last)}", text)
-        for first, last in permutations(ends, 2)
+        re.search(rf"{re.escape(first)}(?:(?: ?[-\u2013] ?| to | through )(?:{lasts})|[-\u2013]\d)", text)
+        for first in ends
         if first[-1:].isdigit() or _is_short(first)
     )
 
