@@ -8,16 +8,17 @@ Rank 3. Found by the testing of the core, on real processes. It needs a member t
 
 - Two members join at once, and meet each other first ([script](scripts/core7/two_joiners_greet_nobody.py)). One does the same if it starts over two seconds before the others get their files.
 - An origin restarts with files that remove a member, while the old epoch still serves ([script](scripts/core7/leaver_is_not_greeted.py)).
+- A new member first meets the replacement of a dead one, which has an old name and an empty disk ([script](scripts/core9/joiner_meets_a_replacement.py)). The first fix left this.
 
 **Cause.** The lines [greeted](greeting-is-skipped.md) nobody, or not that member. Any peer's hello counted as telling a newcomer of the others, and it gave up two seconds after its start.
 And only the newest epoch's members were greeted.
 
 **Fix.** A newcomer places nothing until it has met each old member, or more peers have named its life than can lie. Its two seconds begin once it has met n - f members, or more
-old ones than can lie. The members of every open epoch are greeted (`machine/greetings.py`).
+old ones than can lie, each of which has named the life of one that it has not met. The members of every open epoch are greeted (`machine/greetings.py`).
 
 **Cost.** A new member that no old one has reached does not deliver its own lines either.
 
 **What stays.** New members that are n - f by themselves must deliver, since the old ones may all be dead. They know no life to greet, so an old member gets those lines as `replayed`:
 it cannot tell them from lines that a lost life of its own has had.
 
-**Test.** The last four in [test_greetings.py](../../tests/controller/test_greetings.py). The one for what stays is expected to fail.
+**Test.** The last six in [test_greetings.py](../../tests/controller/test_greetings.py). The one for what stays is expected to fail.

@@ -252,6 +252,40 @@ def test_new_members_greet_the_old_ones_whom_they_meet_last(text, fault, joiners
     assert [kinds(world["d"], name.encode()) for name in joiners] == [[Delivery]] * len(joiners)
 
 
+@pytest.mark.parametrize("replaced", ["e", "ef"])
+def test_a_new_member_greets_the_old_ones_though_it_meets_their_replacements_first(replaced):
+    world = with_a_blind_member(EAGER, "crash:2", "abcdefg")
+    world.add_epoch(EAGER, "crash:2", "abcdefgx")
+    for name in replaced:
+        world[name].crash()
+        world[name].put_disk_back()
+        come_back(world[name])
+    world["x"].start(first_start=True)
+    world["x"].broadcast(b"x")
+    world.run(20)
+    for name in sorted(set("abcdefg") - set(replaced)):
+        world[name].move()
+    world.run(10)
+    assert kinds(world["d"], b"x") == [Delivery]
+
+
+@pytest.mark.parametrize("seconds", [0, 20])
+def test_a_new_member_that_reaches_only_a_replacement_sends_once_that_has_met_the_rest(seconds):
+    world = with_a_blind_member(EAGER, "crash:2", "abcde")
+    world.add_epoch(EAGER, "crash:2", "abcdex")
+    world.partition(("x", name) for name in "abcd")
+    world["e"].crash()
+    world["e"].put_disk_back()
+    come_back(world["e"])
+    world["x"].start(first_start=True)
+    world["x"].broadcast(b"x")
+    world.run(seconds)
+    for name in "abcd":
+        world[name].move()
+    world.run(20)
+    assert kinds(world["d"], b"x") == [Delivery]
+
+
 @pytest.mark.parametrize("reached", ["a", "abc"])
 def test_a_new_member_waits_two_seconds_for_the_life_of_one_that_nobody_has_met(reached):
     world = World(0, EAGER, "crash:2", "abcd")

@@ -42,11 +42,16 @@ class Greetings:
 
     @property
     def is_outside(self) -> bool:
-        """Whether it is a newcomer that has met neither n - f members nor a correct old one."""
+        """Whether it is a newcomer that has met neither n - f members nor a correct old one.
+
+        One that has lost its disk or been replaced counts as old only once it knows some of the rest.
+        """
         epoch = self._epochs.open[0]
         if not self._is_newcomer or 1 + len(self._told) >= epoch.quorum:
             return False
-        return sum(peer in self._told for peer in self._old_peers()) <= epoch.config.liars
+        old = self._old_peers()
+        unmet = {peer.name for peer in old if not peer.life}
+        return sum(not unmet.isdisjoint(self._told.get(peer, ())) for peer in old) <= epoch.config.liars
 
     def _old_peers(self) -> list[Peer]:
         epoch = self._epochs.open[0]
