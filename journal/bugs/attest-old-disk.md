@@ -1,6 +1,6 @@
 # An `attest` that names an old disk loses saved records
 
-Status: fixed, except for an image of a whole disk
+Status: fixed, except for an image of a whole disk, and some copies of only the files that differ
 
 Rank 1. Found by the review of the project's own records, on release 0.4.0.
 
@@ -33,6 +33,10 @@ Every byte on the disks and in the memories of 3, 4 and 5 is the same in both ru
 In A it then loses the record. Any further note would have to be written for each entry, to something that survives the reboot, is not in the image and is in reach
 afterwards. That is a fourth replica in the quorum, and the ledger could then not save with two stopped. Run A has three bad disks, one more than the ledger promises to survive.
 
+A copy that replaces only the files that differ passes too, if `floor` is not among them. A replica writes that file once it hears that an entry is saved, so it must have
+died just after the first writes since the copy. On real processes, a kill straight after one write lost it in 6 of 6 runs. With a second between the two, `attest` refused.
+The [second reading](../testing/review-of-changed-tests.md) of a changed test found this. Changing `floor` before each acknowledgement might close it, and was not tried.
+
 If 1 or 2 comes back after all, its disk is set aside and not deleted. `restore` takes that folder, with the record in it.
 
 **Cost.** A current folder that was moved by copying, or that got a `chmod` which changed nothing while its replica was down, cannot be one of the three until its replica has
@@ -42,4 +46,4 @@ recovered once. Starting all five, with empty replacements, still works. `meta` 
 `test_a_copy_of_a_folder_is_refused_though_nobody_in_reach_knows_better`, `test_logs_that_lack_what_a_replica_was_told_is_saved_are_refused` and
 `test_an_entry_in_another_log_shows_that_its_leaders_disk_is_old`. `test_only_a_copy_is_taken_for_one` is in test_storage.py.
 `test_attesting_an_old_image_of_a_disk_loses_nothing` in
-[test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail.
+[test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail, and so is the case `but for floor` of the test of a copy.

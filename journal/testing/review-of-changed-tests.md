@@ -135,3 +135,23 @@ The [new search for keys](../bugs/key-depends-on-spelling.md) was compared with 
 
 Read last, by a third reader: the controller's judge lets a skip count as progress for 50 ms, until its events are synced, which hides no stall. The ledger's simulator resumes an emptied
 replica's life as the product does, with the same checks.
+
+## From 8cfbab4 to 77f4c0c
+
+A sixth reader, who wrote none of these changes, read what was changed in existing tests, in `testbed` and in `chaos`. No existing script of a bug changed.
+
+| What changed | Verdict |
+|---|---|
+| The test of a copied folder waits for `floor` | **Weaker.** The race that it removed is a real loss: a copy that leaves `floor` in place [passes `attest`](../bugs/attest-old-disk.md). That case is back, as an expected failure |
+| A follower that is far behind may have a longer log | **Slightly weaker**, since any entry could follow the head. Now only an election's may. It passed 20 of 20 runs beside load |
+| [Reads on disks that take no byte](../bugs/full-disk-test-waits-for-a-leader.md) | As strict. It failed as expected in 20 of 20 runs beside load, and its read succeeds if the disks are not filled |
+| Only replica 1 stands, in the tests of stalls and of a rotten disk | Upheld. The rule ends before each election that is tested. With a plant that calls every replica fit, all six cases of electing and handing over fail. Nothing tests a leader that stops applying before it is behind |
+| Tests wait for a leader before they name it | Upheld. The one that asserted a leader has just had its reads answered |
+| The controller's judge counts a line that is confirmed again as sent twice | Laxer, and rightly: it has two slots. In 241 seeds that freed 3 of 5,757 lines, each in a later epoch. `missed_overcounts` is still caught. The judge takes the product's word that the repeat was needed, but a plant that repeats lines needlessly fails six cases of `test_stranded.py` |
+| The counted clock of `test_polish.py` | As strict. The old and new forms both fail if no edit is accepted, and both pass without annealing |
+| `chaos` waits until its clients have seen each replica | As strict. Faults, seeds and judge are the same, and a wait that runs out fails the run. Its test fails without it |
+| `test_old_disks.py` silences the method where it now is | The same, and it now fails if the method moves again |
+| The test of a line that waits across a removal | Upheld. It fails without its fix |
+| `replication.pml` and the ledger's simulator resume a life that is catching up; the exit on a full disk; marks of expected failures that were taken off; shared set-ups | Stricter, or the same |
+
+Each new test asserts something. The new ones on real processes, of input, loans, manifests and new addresses, passed five runs beside load.
