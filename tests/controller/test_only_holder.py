@@ -175,6 +175,41 @@ def test_one_that_keeps_breaking_off_its_files_is_given_up():
     assert world.until(has(world["e"], 3), 60)
 
 
+def gets_all_despite_resets(holders, origins, seconds):
+    world = lagging_in_files(holders, origins, 6, 1_000_000)
+    world.uplinks = dict.fromkeys(holders, 130_000)
+    repeat(world, seconds, lambda: [world.reset("e", name) for name in "abcd"])
+    return gets_all(world, 6 * len(origins))
+
+
+@pytest.mark.parametrize(
+    ("holders", "origins", "seconds"), [("d", "a", 20), ("cd", "a", 7), ("abcd", "a", 7), ("abcd", "ab", 7)]
+)
+def test_files_arrive_over_links_that_never_last_for_a_whole_one(holders, origins, seconds):
+    assert gets_all_despite_resets(holders, origins, seconds)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a liar that starts over for ever"
+)
+@pytest.mark.parametrize(("origins", "seconds"), [("a", 7), ("ab", 20)])
+def test_the_only_holder_is_waited_for_though_most_of_its_bytes_are_lost_to_resets(origins, seconds):
+    assert gets_all_despite_resets("d", origins, seconds)
+
+
+def test_wrong_bytes_from_a_link_that_was_reset_spoil_no_file():
+    world = lagging_in_files("cd", "a", 4, 1_000_000)
+    world.uplinks = dict.fromkeys("cd", 130_000)
+
+    def spoil(sender, receiver, section):
+        is_spoilt = sender == "c" and isinstance(section, Chunk)
+        return [Chunk(section.request, bytes(~byte & 255 for byte in section.data)) if is_spoilt else section]
+
+    tamper(world, spoil)
+    repeat(world, 2, lambda: world.reset("e", "c"))
+    assert gets_all(world, 4)
+
+
 def trickle(world, liar):
     """It serves 2,000 bytes a second."""
     due = [0.0]

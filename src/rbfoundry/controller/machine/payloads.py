@@ -213,7 +213,7 @@ class Payloads:
 
     def on_disconnect(self, peer: Peer) -> None:
         for fetch in [fetch for fetch in self._requests.values() if fetch.source is peer]:
-            self._interrupt(fetch)
+            self._interrupt(fetch, peer)
 
     def tick(self, now: float) -> None:
         earned, self._ticked_at, self._is_pacing = (
@@ -236,10 +236,7 @@ class Payloads:
                 if now > fetch.given_until and _is_first_choice(source, fetch) and not fetch.resumed:
                     fetch.origin_rate = len(fetch.data) / (now - fetch.began_at)
                 source.say(Want(0, fetch.stream.id, fetch.slot, value.body, value.size))  # ends its job
-                # The next source goes on from here, unless a mix of sources has gone wrong before.
-                data = fetch.data if fetch.may_resume else bytearray()
-                self._interrupt(fetch)
-                fetch.data, fetch.supplier = data, source.name
+                self._interrupt(fetch, source)
                 if fetch.hurried == fetch.request:  # it may only be further away
                     fetch.tried.remove(source.name)
             elif not _is_first_choice(source, fetch):
@@ -258,11 +255,14 @@ class Payloads:
         others = (peer for peer in self._peers.connected() if peer is not fetch.source)
         return _is_at_stake(fetch) and not any(_holds(peer, fetch) for peer in others)
 
-    def _interrupt(self, fetch: _Fetch) -> None:
+    def _interrupt(self, fetch: _Fetch, source: Peer) -> None:
+        """The next source goes on from here, unless a mix of sources has gone wrong before."""
         if fetch.data and fetch.interruptions < _INTERRUPTIONS and _is_at_stake(fetch):
             fetch.interruptions += 1
             self.interrupted[fetch.stream] += len(fetch.data)
+        data = fetch.data if fetch.may_resume else bytearray()
         self._stop(fetch)
+        fetch.data, fetch.supplier = data, source.name
 
     def _bound_what_waits(self) -> None:
         """What has come of a payload is kept until a source has room, up to a limit for each supplier."""
