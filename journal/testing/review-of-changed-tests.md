@@ -136,7 +136,7 @@ The [new search for keys](../bugs/key-depends-on-spelling.md) was compared with 
 Read last, by a third reader: the controller's judge lets a skip count as progress for 50 ms, until its events are synced, which hides no stall. The ledger's simulator resumes an emptied
 replica's life as the product does, with the same checks.
 
-## From 8cfbab4 to 77f4c0c
+## From 8cfbab4 to 6c398d3
 
 A sixth reader, who wrote none of these changes, read what was changed in existing tests, in `testbed` and in `chaos`. No existing script of a bug changed.
 
@@ -152,6 +152,8 @@ A sixth reader, who wrote none of these changes, read what was changed in existi
 | `chaos` waits until its clients have seen each replica | As strict. Faults, seeds and judge are the same, and a wait that runs out fails the run. Its test fails without it |
 | `test_old_disks.py` silences the method where it now is | The same, and it now fails if the method moves again |
 | The test of a line that waits across a removal | Upheld. It fails without its fix |
+| A footer "Group 1 is fine but group 3 must survive 2 liars" now flags group 2 too | Upheld. The list is still exact, and the change can only hold back an answer |
+| Earlier: the port of `next_winner_never_run` | Upheld. It has the same condition, for four sizes and not seven, and waits 60 s and not 40. It also demands that a winner was replaced. It shows the bug on 0.4.0, and behaves there with `--control`, and now |
 | `replication.pml` and the ledger's simulator resume a life that is catching up; the exit on a full disk; marks of expected failures that were taken off; shared set-ups | Stricter, or the same |
 
 Each new test asserts something. The new ones on real processes, of input, loans, manifests and new addresses, passed five runs beside load.

@@ -119,7 +119,7 @@ async def test_a_follower_that_is_far_behind_copies_the_state_and_keeps_its_log(
     rig.kill(*ALL)
     volume = Volume(rig.folders[stalled - 1])
     assert volume.log.last.op >= head
-    for op in range(head + 1, volume.log.last.op + 1):  # only an election may have added one
-        assert volume.log.read(op, op, 1)[0].body == b""
+    for op in range(max(head, volume.log.base.op) + 1, volume.log.last.op + 1):
+        assert volume.log.read(op, op, 1)[0].body == b""  # only an election may have added one
     assert list(map(volume.table.get, list(saved)[:20])) == list(saved.values())[:20]
     volume.close()
