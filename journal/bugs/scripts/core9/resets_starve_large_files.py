@@ -2,6 +2,7 @@
 
 e returns on links of 130,000 bytes a second, and lacks six files of 1 MB. c and d hold them.
 `--crash` runs without liars and with default histories. `--control` resets nothing.
+`--pruned` runs without liars, resets every three seconds, and leaves d the only holder.
 """
 
 import asyncio
@@ -14,7 +15,9 @@ sys.path.insert(0, str(Path(__file__).parent.parent / "epochs"))
 from epoch_rig import FLOOD, rig
 
 RATE, COUNT, SIZE, CARRIED, WRITERS = 130_000, 6, 1_000_000, [], []
-CRASH = "--crash" in sys.argv
+PRUNED = "--pruned" in sys.argv
+CRASH, PERIOD = PRUNED or "--crash" in sys.argv, 3 if PRUNED else 20
+SHORT = "abc" if PRUNED else "" if CRASH else "ab"
 
 
 async def narrow(target):
@@ -39,9 +42,9 @@ async def narrow(target):
 
 async def main():
     epoch = rig.Epoch("eabcd", *(("crash:2", FLOOD) if CRASH else ("byzantine:1", rig.bracha(5, 1))))
-    nodes = e, a, b, _, d = [rig.Node(name, epoch) for name in "eabcd"]
+    nodes = e, a, _, _, d = [rig.Node(name, epoch) for name in "eabcd"]
     for node in nodes:
-        await node.start("--first-start", "--history", 1 if node in (a, b) and not CRASH else 1024)
+        await node.start("--first-start", "--history", 1 if node.name in SHORT else 1024)
     await rig.all_up(nodes)
     await e.stop()
     a.say(*(f"{number} ".ljust(SIZE, ".") for number in range(COUNT)), "later")
@@ -53,8 +56,8 @@ async def main():
     (e.dir / "group.json").write_text(json.dumps(group))
     await e.start()
     await rig.must(lambda: sum(CARRIED) > 10_000, 20, "no traffic")
-    for _ in range(6):
-        await rig.until(lambda: e.has("later"), 20)
+    for _ in range(120 // PERIOD):
+        await rig.until(lambda: e.has("later"), PERIOD)
         while WRITERS and not rig.CONTROL:
             WRITERS.pop().transport.abort()
     got = f"e has {len(e.got('a'))} of {COUNT + 1}; missed {e.missed()}; {sum(CARRIED):,} bytes were carried"
