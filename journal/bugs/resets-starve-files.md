@@ -9,12 +9,13 @@ It got none of them, nor the small line behind them. Among liars it had skipped 
 
 **Cause.** Five transfers take turns on a link, so none had ended when it was reset, and a reset dropped what had come.
 
-**Fix.** A transfer goes on from where a reset broke it off, as it does after a stall (`machine/payloads.py`). If the result is wrong, the payload is fetched whole.
+**Fix.** A transfer goes on from where a reset broke it off, as it does after a stall (`machine/payloads.py`). A peer that refuses the rest costs none of the earlier bytes: the first fix lacked that, and still starved
+where a peer that had pruned the line was asked first (`--pruned`). If the result is wrong, the payload is fetched whole.
 
 **What stays.** A member keeps at most 1 MiB of broken-off transfers from each peer, so that a liar cannot fill its memory. The first transfer always fits, and the others may start over.
 Among liars, a holder earns time for the bytes of only two such breaks of a payload, since it could otherwise send junk for ever. So an only holder can still run out of time, and its lines are then reported as `missed`.
-In simulated time, at the rate above, that takes a reset every 7 seconds with one origin's files, or every 40 with two origins'.
+In simulated time, at the rate above, a reset every 20 seconds does that to two origins' files, while one origin's arrive with a reset every 7.
 
 **Not built.** A larger allowance would only move that limit. Running fewer transfers at once on a link that breaks would waste less, but changes how all payloads are scheduled.
 
-**Test.** `test_files_arrive_over_links_that_never_last_for_a_whole_one` and the two after it, in [test_only_holder.py](../../tests/controller/test_only_holder.py). The one for what stays is expected to fail.
+**Test.** `test_files_arrive_over_links_that_never_last_for_a_whole_one` and the three after it, in [test_only_holder.py](../../tests/controller/test_only_holder.py). The one for what stays is expected to fail.

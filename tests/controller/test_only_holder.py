@@ -183,18 +183,28 @@ def gets_all_despite_resets(holders, origins, seconds):
 
 
 @pytest.mark.parametrize(
-    ("holders", "origins", "seconds"), [("d", "a", 20), ("cd", "a", 7), ("abcd", "a", 7), ("abcd", "ab", 7)]
+    ("holders", "origins", "seconds"),
+    [("d", "a", 20), ("d", "a", 7), ("cd", "a", 7), ("abcd", "a", 7), ("abcd", "ab", 7)],
 )
 def test_files_arrive_over_links_that_never_last_for_a_whole_one(holders, origins, seconds):
     assert gets_all_despite_resets(holders, origins, seconds)
 
 
+def test_a_peer_that_has_pruned_a_file_costs_none_of_the_bytes_that_have_come():
+    world = group("eager", "crash:2", "abcde", **dict.fromkeys("abc", SMALL))
+    world["e"].stop()
+    send(world, "a", range(4), 1_000_000)
+    world.run(5)
+    world.uplinks = {"d": 130_000}
+    repeat(world, 3, lambda: world.reset("e", "d"))
+    assert gets_all(world, 4)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it looks like a liar that starts over for ever"
 )
-@pytest.mark.parametrize(("origins", "seconds"), [("a", 7), ("ab", 20)])
-def test_the_only_holder_is_waited_for_though_most_of_its_bytes_are_lost_to_resets(origins, seconds):
-    assert gets_all_despite_resets("d", origins, seconds)
+def test_the_only_holder_is_waited_for_though_most_of_its_bytes_are_lost_to_resets():
+    assert gets_all_despite_resets("d", "ab", 20)
 
 
 def test_wrong_bytes_from_a_link_that_was_reset_spoil_no_file():

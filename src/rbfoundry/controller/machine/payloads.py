@@ -73,7 +73,7 @@ class _Fetch:
     )
     overruns: int = 0  # of that time
     interruptions: int = 0  # that have been counted in `interrupted`
-    resumed: bool = False  # `data` began with another source's bytes
+    resumed: int = 0  # how many bytes of `data` came before this transfer
     supplier: str = ""  # the last source that it gave up on
     may_resume: bool = True
     paced: bool = False  # it counts toward its flow's rate
@@ -176,7 +176,9 @@ class Payloads:
         self._served[peer] += len(chunk.data)
         if not chunk.data:
             fetch.refusers.add(peer.name)
+            earlier = fetch.data[: fetch.resumed]
             self._stop(fetch)
+            fetch.data = earlier
         elif len(fetch.data) == value.size and hashlib.sha256(fetch.data).digest() == value.body:
             self.hold(fetch.stream, fetch.slot, fetch.candidate, bytes(fetch.data), peer.name)
             self.arrived.append((fetch.stream, fetch.slot, fetch.candidate))
@@ -348,7 +350,7 @@ class Payloads:
         stream, candidate, stall = fetch.stream, fetch.candidate, self._limits.timing.stall
         self._last_request += 1
         fetch.source, fetch.request, fetch.deadline = source, self._last_request, now + stall
-        fetch.began_at, fetch.given_until, fetch.resumed = now, math.inf, bool(fetch.data)
+        fetch.began_at, fetch.given_until, fetch.resumed = now, math.inf, len(fetch.data)
         self._requests[fetch.request], fetch.paced = fetch, _is_paced(source, fetch)
         if fetch.paced:
             self._used[stream.flow] += candidate.value.size
