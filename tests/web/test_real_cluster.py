@@ -19,7 +19,6 @@ from playwright.sync_api import expect
 from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.core.model import Model
-from rbfoundry.launch import local
 from rbfoundry.proof.prove import prove
 from rbfoundry.web import routes
 from testbed.known import source
@@ -251,8 +250,8 @@ def test_the_manuals_examples_run(cluster, tmp_path, manual):
 
 
 def test_requests_outlive_a_coordinator_that_is_killed_under_load(cluster):
-    supervisor = psutil.Process(local.find(cluster.folder / "data").pid)
-    [coordinator] = [p for p in supervisor.children(recursive=True) if p.name() == "rbfoundry coordinator-1"]
+    coordinator = psutil.Process(int((cluster.folder / "data/run/coordinator-1.pid").read_text()))
+    assert coordinator.name() == "rbfoundry coordinator-1"
     questions = {f"load-{i}": api.Question(4 + i % 5, ("crash:2",), 60, first=True) for i in range(200)}
 
     def ask(request_id):
