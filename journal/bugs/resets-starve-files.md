@@ -13,6 +13,7 @@ It got none of them, nor the small line behind them. Among liars it had skipped 
 where a peer that had pruned the line was asked first (`--pruned`). If the result is wrong, the payload is fetched whole.
 
 **What stays.** A member keeps at most 1 MiB of broken-off transfers from each peer, so that a liar cannot fill its memory. The first transfer always fits, and the others may start over.
+So [five lines at once](scripts/core10/resets_waste_transfers.py) took 34 s and 14 MB, where one at a time took 12 s and 5 MB. Before the fix, none came in 120 s.
 Among liars, a holder earns time for the bytes of only two such breaks of a payload, since it could otherwise send junk for ever. So an only holder can still run out of time, and its lines are then reported as `missed`.
 In simulated time, at the rate above, a reset every 20 seconds does that to two origins' files, while one origin's arrive with a reset every 7.
 

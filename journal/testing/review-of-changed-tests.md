@@ -157,3 +157,5 @@ A sixth reader, who wrote none of these changes, read what was changed in existi
 | `replication.pml` and the ledger's simulator resume a life that is catching up; the exit on a full disk; marks of expected failures that were taken off; shared set-ups | Stricter, or the same |
 
 Each new test asserts something. The new ones on real processes, of input, loans, manifests and new addresses, passed five runs beside load.
+
+A seventh reader upheld that reader's two edits, and the test that [finds a coordinator by its pid file](../bugs/test-names-a-process-that-has-ended.md).
