@@ -413,16 +413,20 @@ class Life:
         if self._free_bytes >= needed:
             self._short_of_room = None
             return
-        self._short_of_room = (
+        advice = (
             f"it needs {(needed >> 20) + 1} MiB of free disk to copy the leader's state. "
             "Free some space, for example by moving a set-aside folder to another disk"
         )
         while self._free_bytes < needed and self.machine.snapshot_source is not None and not self._ended:
             if self._free_bytes + self._volume.bytes_held() >= needed + COPY_BYTES:
                 if self.machine.is_outdone_by(loan.identity, loan.position):
+                    self._short_of_room = None  # It needs no operator.
                     raise NeedsOwnRoom
                 if time.monotonic() > stale_at:
+                    self._short_of_room = advice
                     raise Refused("the disk has no room for it, and its own state is still needed")
+            else:
+                self._short_of_room = advice
             await asyncio.sleep(HOLD_SECONDS)
         self._short_of_room = None
         raise Refused("the disk had no room for it")
