@@ -2,16 +2,17 @@
 
 import re
 import unicodedata
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from ipaddress import ip_address, ip_interface
 
 from rbfoundry.controller.group import MAX_NAME, Member, split_address
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.cells import Unreadable, reads, whole_number
-from rbfoundry.fleet.columns import letter
-from rbfoundry.fleet.entries import NO_NAME, Entry, Unsettled
-from rbfoundry.fleet.sheets import fold
+from rbfoundry.fleet.cells import Unreadable, Unsettled, reads, whole_number
+from rbfoundry.fleet.grid import fold, letter
+from rbfoundry.fleet.labels import NO_NAME
+from rbfoundry.fleet.reading import Entry
 
 DEFAULT_PORT = 7600
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
@@ -33,27 +34,35 @@ def file_name(name: str) -> str:
     return f"{words[: MAX_NAME - 9]}-{sha256(fold(name).encode()).hexdigest()[:8]}".lstrip("-")
 
 
-def read_roster(entries: list[Entry], n: int) -> tuple[Member, ...]:
-    """Raises Unsettled unless each of the `n` controllers has a row and an address of its own."""
+def read_roster(entries: list[Entry], n: int, shared_port: Callable[[], int | None]) -> tuple[Member, ...]:
+    """Raises Unsettled unless each of the `n` controllers has a row and an address of its own.
+
+    `shared_port` gives the one port that the group's rows name.
+    """
     members, rows = dict[str, Member](), dict[str, Entry]()
-    if not entries[0].has_column("controller"):
+    listed = [entry for entry in entries if entry.fate == "controller"]
+    if not listed:
         raise Unsettled("a rollout needs a row for each controller, with its name and its address")
     for role, plural in (("address", "addresses"), ("port", "ports")):
-        for layout in dict.fromkeys(entry.layout for entry in entries):
-            columns = layout.candidates.get(role, [])
-            if len(columns) > 1 or (role == "address" and not columns and layout is entries[0].layout):
+        for table in dict.fromkeys(entry.table for entry in listed):
+            columns = table.roles.get(role, [])
+            if len(columns) > 1 or (role == "address" and not columns):
                 choices = " or ".join(letter(column) for column in columns) or "NAME"
                 raise Unsettled(
                     f"say which column has the controllers' {plural}, with --column {role}={choices}"
                 )
-    for entry in entries:
-        if entry["controller"] and not entry.is_heading:
-            member = _member(entry)
-            if members.setdefault(member.name, member) != member:
-                raise Unsettled(f'{entry.place} gives "{entry["controller"]}" a second address')
-            rows[member.address] = entry
+    # A port on the group's first row, or on a row of the group's own, is for all.
+    is_shared = listed[0]["port"] or not any(entry["port"] for entry in listed)
+    for entry in listed:
+        lacks = not entry["port"] and not re.search(r"^[^:]*:\d+$|\]:", entry["address"])
+        member = _member(entry, str(shared_port() or "") if lacks and is_shared else entry["port"])
+        if members.setdefault(member.name, member) != member:
+            raise Unsettled(f'{entry.place()} gives "{entry["controller"]}" a second address')
+        rows[member.address] = entry
     if len(members) != n:
-        raise Unsettled(f"{entries[0].place}: each of the {n} controllers needs a row with a name of its own")
+        raise Unsettled(
+            f"{entries[0].place()}: each of the {n} controllers needs a row with a name of its own"
+        )
     _require_reachable({split_address(address)[0]: entry for address, entry in rows.items()})
     return tuple(members.values())
 
@@ -68,13 +77,13 @@ def _require_reachable(hosts: dict[str, Entry]) -> None:
             numeric.add(host)
     for host, entry in hosts.items():
         if is_local[host] and not all(is_local.values()):
-            raise Unsettled(f'{entry.place}: the other controllers cannot reach this one at "{host}"')
-        title = entry.layout.chosen["address"].lower()
+            raise Unsettled(f'{entry.place()}: the other controllers cannot reach this one at "{host}"')
+        title = entry.table.title(entry.table.roles["address"][0]).lower()
         wants_ip = re.search(r"\bip(v[46])?(\b|_|addr)", title) and not re.search("host|name|dns", title)
         is_word = not is_local[host] and host not in numeric and re.fullmatch(r"[\w-]+", host)
         if is_word and (numeric or wants_ip or _NO_HOST.fullmatch(host)):
             raise Unsettled(
-                f'{entry.place}: "{entry["address"][:60]}" reads like a remark, and not like an address. '
+                f'{entry.place()}: "{entry["address"][:60]}" reads like a remark, and not like an address. '
                 "If it is a host's name, give it with its domain"
             )
 
@@ -93,28 +102,28 @@ def _usable_ip(text: str) -> str:
     return f"[{address}]" if address.version == 6 else str(address)
 
 
-def _member(entry: Entry) -> Member:
+def _member(entry: Entry, given: str) -> Member:
     text = fold(entry["address"])
     if NO_NAME.fullmatch(text):
-        raise Unsettled(f"{entry.place} has no address")
+        raise Unsettled(f"{entry.place()} has no address")
     match = re.fullmatch(r"(\[.*\]|[^:]*):(\d+)", text)
-    if entry["port"] and not (reads(whole_number, entry["port"]) and whole_number(entry["port"])):
+    if given and not (reads(whole_number, given) and whole_number(given)):
         raise Unsettled(
-            f'{entry.place}: "{entry["port"][:60]}" is no TCP port; pass --column port=none to ignore it'
+            f'{entry.place()}: "{given[:60]}" is no TCP port; pass --column port=none to ignore it'
         )
     host = (match[1] if match else text).strip("[]")
     try:
-        ports = {whole_number(port) for port in (match and match[2], entry["port"]) if port}
+        ports = {whole_number(port) for port in (match and match[2], given) if port}
         if not _HOST_NAME.fullmatch(host) or _UNFINISHED.fullmatch(host) or _OTHER_ADDRESS.fullmatch(host):
             host = _usable_ip(host)
         (port,) = ports or {DEFAULT_PORT}
-        if 0 < port < _FIRST_OPEN_PORT and not match and "port" not in entry.layout.overrides:
+        if 0 < port < _FIRST_OPEN_PORT and not match and "port" not in entry.table.chosen:
             raise Unsettled(
-                f"{entry.place}: the port {port} may be a switch's or another service's, and only root can "
+                f"{entry.place()}: the port {port} may be a switch's or another service's, and only root can "
                 f"listen on it; pass --column port=none, or --column port=NAME if it is meant"
             )
         if port:
             return Member(file_name(entry["controller"]), f"{host}:{port}")
     except (ValueError, Unreadable, InputError):
         pass
-    raise Unsettled(f'{entry.place}: "{entry["address"][:60]}" is not one host or IP address and port')
+    raise Unsettled(f'{entry.place()}: "{entry["address"][:60]}" is not one host or IP address and port')

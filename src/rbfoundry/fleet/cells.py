@@ -1,4 +1,4 @@
-"""Reads single cells: whole numbers, and failure kinds as engineers write them.
+"""Reads single cells: whole numbers, dates, and failure kinds as engineers write them.
 
 Every word of a failure kind must be known, so "not byzantine" or "crash and restart" is refused, not misread.
 """
@@ -6,18 +6,22 @@ Every word of a failure kind must be known, so "not byzantine" or "crash and res
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 from functools import lru_cache
 from typing import Literal
 
-from rbfoundry.fleet.sheets import fold
-from rbfoundry.fleet.workbook import UNCALCULATED
+from rbfoundry.fleet.grid import UNCALCULATED, fold
 
 Both = Literal["separately", "together"]
 
 
 class Unreadable(ValueError):
     """A cell that does not settle its value. The message continues a sentence that starts with the cell."""
+
+
+class Unsettled(Exception):
+    """A group's rows do not settle one of its values, and only a change to the file can."""
 
 
 UNIT = r"(?:controller|node|device|ied|rtu|plc|relay|unit|member|asset)"
@@ -34,6 +38,13 @@ _AROUND_NUMBER = re.compile(
     rf"(?:\.? ?(?:/|per) ?{BROADCAST})?$"
 )
 _GROUPED = re.compile(r"[1-9]\d{0,2}(?:([,' \u2019])\d{3})(?:\1\d{3})*(?:\.0+)?|[1-9](?:\.\d{3})+(?:,0+)?")
+_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+_MONTH = rf"(?:{'|'.join(_MONTHS)})(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?"
+DATE = (
+    r"(?:\b\d{4}[-/.]\d\d?[-/.]\d\d?|\b\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?"
+    rf"|\b(?:\d\d?(?:st|nd|rd|th)?[ -]?)?{_MONTH}[ -]?(?:\d\d?,? )?\d\d(?:\d\d)?"
+    r"|\b(?:19|20)\d\d(?:-?[01]\d(?:[0-3]\d)?)?\b)(?:[ t]\d\d?:\d\d[\d:.+z-]*(?: ?[ap]m)?)?"
+)
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 
 
@@ -58,9 +69,15 @@ def _require_result(text: str) -> None:
         raise Unreadable("is a formula that was not calculated; recalculate the workbook and save it again")
 
 
+def message_count(cell: str) -> int:
+    if re.search(rf"\d ?({UNIT}|pcs|ea|off|nos|fault|failure|step|round)", fold(cell)):
+        raise Unreadable("is not a number of messages")
+    return whole_number(cell)
+
+
 def fault_count(cell: str) -> int:
     """A number of failures, which planners also write as a contingency: "N-2"."""
-    if fold(cell) in ("none", "no", "nil"):
+    if fold(cell) in ("none", "no", "nil", "-", "\u2013", "\u2014"):
         return 0
     return whole_number(re.sub(r"^n ?[-\u2013\u2212] ?(?=\d)", "", fold(cell)))
 
@@ -76,6 +93,26 @@ def reads(read: Callable[[str], object], cell: str) -> bool:
     except Unreadable:
         return False
     return True
+
+
+@lru_cache(maxsize=16384)
+def when(cell: str, today: date) -> Literal["past", "ahead"] | None:
+    """None for what is no date, or is past or ahead according to the order of day and month."""
+    if not re.fullmatch(DATE, text := fold(cell)):
+        return None
+    text = re.sub(r"[ t]\d\d?:.*", "", text)
+    numbers = [int(one) for one in re.findall(r"\d{1,4}", text)]
+    if text.isdigit():
+        numbers = [int(part) for part in (text[:4], text[4:6], text[6:]) if part]
+    year, *rest = numbers if numbers[0] > 99 else (numbers[-1], *numbers[:-1])
+    year += 0 if year > 99 else 2000 if year < 70 else 1900
+    month = [index for index, name in enumerate(_MONTHS, 1) if name in text]
+    orders = [month + rest] if month or numbers[0] > 99 else [rest, rest[::-1]]
+    days = [(year, *order) for order in orders if order[:1] <= [12]]
+    are_past = {day <= (today.year, today.month, today.day) for day in days}
+    if len(are_past) != 1 or days[0] in ((today.year,), (today.year, today.month)):
+        return None
+    return "past" if are_past.pop() else "ahead"
 
 
 def yes_or_no(cell: str) -> bool:
@@ -100,17 +137,17 @@ class Kind:
         return all(count is not None for _, count in self.counts)
 
 
-CRASH_WORDS = (
+_CRASH_WORDS = (
     r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
     r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)"
 )
-LIAR_WORDS = (
+_LIAR_WORDS = (
     r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
     r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?"
 )
 _WORDS = {
-    "crash": CRASH_WORDS,
-    "byzantine": f"{LIAR_WORDS}|conflicting",
+    "crash": _CRASH_WORDS,
+    "byzantine": f"{_LIAR_WORDS}|conflicting",
     "uniform": "uniform",
     "separately": "or|either|separately",
     "together": r"\+|plus|mixed|together|simultaneous(?:ly)?|at once|at the same time",
@@ -197,10 +234,7 @@ def fault_models(kind: Kind, default: Both | None) -> tuple[str, ...]:
         raise Unreadable("asks for no failures at all")
     both = kind.both or default
     if len(parts) > 1 and both is None:
-        raise Unreadable(
-            'does not say whether both kinds strike at once; write "or" or "plus", '
-            "or pass --both separately or --both together"
-        )
+        raise Unreadable("does not say whether both kinds strike at once")
     models = parts if both == "separately" else [",".join(parts)]
     if kind.uniform:
         models[-1] += ",uniform"  # the one with the crashes, if there are any

@@ -1,12 +1,15 @@
-"""What a workbook's formats show to a person: the words around a number, and the names of colours."""
+"""What a workbook's styles show to a person: the words around a number, and a cell's look."""
 
 import re
 from colorsys import rgb_to_hsv
 from datetime import datetime, timedelta
 from functools import lru_cache
 from typing import NamedTuple
+from xml.etree.ElementTree import Element
 
-BUILT_IN = {
+from rbfoundry.fleet.grid import Look
+
+_BUILT_IN = {
     **dict.fromkeys((5, 6, 7, 8, 42, 44), "$0"),
     **dict.fromkeys((9, 10), "0%"),
     **dict.fromkeys((*range(14, 23), *range(27, 37), 45, 46, 47, *range(50, 59)), "yyyy"),
@@ -16,8 +19,14 @@ BUILT_IN = {
 _TOKEN = re.compile(r'"[^"]*"|[\\_*].|\[[^\]]*\]|general|e[+-]|.', re.IGNORECASE)
 _DIGITS = re.compile(r"[0#?@]|general|e[+-]", re.IGNORECASE)
 _DATE_PART = re.compile(r"[ymdhs]|\[[hms]+\]", re.IGNORECASE)
-_DAY_ZERO, _LAST_DAY = datetime(1899, 12, 30), 2_958_465
+_LAST_DAY = 2_957_000
 _HUES = ((20, "red"), (42, "orange"), (70, "yellow"), (170, "green"), (260, "blue"), (320, "purple"))
+_THEME_ORDER = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
+_INDEXED = {"0": "000000", "1": "FFFFFF", "8": "000000", "9": "FFFFFF", "10": "FF0000", "13": "FFFF00"} | {
+    "22": "C0C0C0",
+    "23": "808080",
+    "55": "969696",
+}
 
 
 class NumberFormat(NamedTuple):
@@ -25,12 +34,14 @@ class NumberFormat(NamedTuple):
     digits: int = 0
     after: str = ""
     is_date: bool = False
+    is_for_text: bool = False
 
-    def show(self, value: float) -> str:
+    def show(self, value: float, day_zero: datetime) -> str:
         if self.is_date:
-            if not 0 <= value < _LAST_DAY:
-                return "########"
-            return str(_DAY_ZERO + timedelta(seconds=round(value * 86_400))).removesuffix(" 00:00:00")
+            seconds = round(min(value, _LAST_DAY) * 86_400)
+            return (
+                str(day_zero + timedelta(seconds=seconds)).removesuffix(" 00:00:00") if value >= 0 else "###"
+            )
         if "%" in self.after:
             value = round(value * 100, 9)
         return f"{self.before}{number_text(value).zfill(self.digits)}{self.after}"
@@ -51,12 +62,12 @@ def number_format(code: str) -> NumberFormat | None:
     places = [index for index, token in enumerate(tokens) if _DIGITS.fullmatch(token)]
     if any(map(_DATE_PART.fullmatch, tokens[: places[0]] if places else tokens)):
         return NumberFormat(is_date=True)
-    if not places:
-        return None
+    if not places:  # It shows words in place of the number.
+        return NumberFormat(after=f" shown as {words}") if (words := _words(tokens)) else None
     before, after = (_words(part) for part in (tokens[: places[0]], tokens[places[-1] + 1 :]))
     digits = tokens[places[0] : places[-1] + 1]
     padding = len(digits) if set(digits) == {"0"} and len(digits) > 1 else 0
-    return NumberFormat(before, padding, after) if before or padding or after else None
+    return NumberFormat(before, padding, after, False, "@" in digits) if before or padding or after else None
 
 
 def _words(tokens: list[str]) -> str:
@@ -69,18 +80,69 @@ def _words(tokens: list[str]) -> str:
     return text if text.strip(" .,()+-\xa0") else ""
 
 
-class Colour(NamedTuple):
-    name: str  # such as "grey" or "red"
-    lightness: float
+class Styles:
+    """A workbook's styles, by the numbers that cells and conditional formatting give them."""
 
+    def __init__(self, root: Element, theme: Element) -> None:
+        self._theme = {"0": "FFFFFF", "1": "000000"} | {
+            str(index): one.get("lastClr") or one.get("val", "")
+            for index, name in enumerate(_THEME_ORDER)
+            for one in theme.iterfind(f".//{{*}}clrScheme/{{*}}{name}/*")
+        }
+        fonts, fills, borders = (
+            dict(enumerate(root.iterfind(f"{{*}}{name}s/{{*}}{name}"))) for name in ("font", "fill", "border")
+        )
+        codes = _BUILT_IN | {
+            int(one.attrib["numFmtId"]): one.get("formatCode", "")
+            for one in root.iterfind("{*}numFmts/{*}numFmt")
+        }
+        self.of_rules = {str(index): one for index, one in enumerate(root.iterfind("{*}dxfs/{*}dxf"))}
+        self.of_cells: dict[str, tuple[Look | None, NumberFormat | None]] = {}
+        for number, style in enumerate(root.iterfind("{*}cellXfs/{*}xf")):
+            font, fill, border, code = (
+                int(style.get(f"{n}Id", 0)) for n in ("font", "fill", "border", "numFmt")
+            )
+            look, edges = self.look(fonts.get(font), fills.get(fill)), borders.get(border)
+            if edges is not None and edges.find("{*}diagonal[@style]") is not None:
+                look = look._replace(line="crossed out")
+            elif codes.get(code, "").startswith(";"):
+                look = look._replace(line="invisible")
+            if any(look) or number_format(codes.get(code, "")):
+                self.of_cells[str(number)] = look if any(look) else None, number_format(codes.get(code, ""))
 
-def colour(code: str, tint: float) -> Colour | None:
-    """For RRGGBB, lightened or darkened by `tint`. None for black and white."""
-    if not re.fullmatch("[0-9a-fA-F]{6,8}", code):
-        return None
-    tint = min(max(tint, -1), 1)
-    parts = [part + tint * (255 - part if tint > 0 else part) for part in bytes.fromhex(code[-6:])]
-    if max(parts) - min(parts) <= 16:
-        return Colour("grey", max(parts)) if 85 <= max(parts) <= 245 else None
-    hue = 360 * rgb_to_hsv(*parts)[0]
-    return Colour(next((name for end, name in _HUES if hue < end), "red"), max(parts))
+    def look(self, font: Element | None, fill: Element | None = None) -> Look:
+        font = Element("font") if font is None else font
+        has = {one.tag.rpartition("}")[2] for one in font if one.get("val") not in ("0", "false", "none")}
+        ink = self._colour(font.find("{*}color"), "000000")
+        names = (name for tag, name in (("b", "bold"), ("i", "italic"), ("u", "underlined")) if tag in has)
+        pattern = None if fill is None else fill.find("*")
+        kind = "none" if pattern is None else pattern.get("patternType", "shaded" if len(pattern) else "none")
+        paper = (
+            "" if pattern is None or kind == "none" else self._colour(pattern.find("{*}fgColor"), "FFFFFF")
+        )
+        paper = paper if kind in ("none", "solid") else f"{kind} {paper}".strip()
+        return Look(
+            "struck out" * ("strike" in has),
+            " ".join(names),
+            ink and f"{ink} text",
+            paper and f"{paper} fill",
+        )
+
+    def _colour(self, element: Element | None, plain: str) -> str:
+        """Such as "yellow FFFF00". The name is for the person who is asked, and the code tells shades apart."""
+        if element is None or element.get("auto") or int(element.get("indexed", 0)) >= 64:
+            return ""
+        code = element.get("rgb") or self._theme.get(element.get("theme", "")) or ""
+        code = code or _INDEXED.get(element.get("indexed", ""), "")
+        if not re.fullmatch("[0-9a-fA-F]{6,8}", code):
+            return " ".join(word for pair in element.items() for word in pair)
+        tint = min(max(float(element.get("tint", 0)), -1), 1)
+        parts = [round(part + tint * (255 - part if tint > 0 else part)) for part in bytes.fromhex(code[-6:])]
+        code, hue = bytes(parts).hex().upper(), 360 * rgb_to_hsv(*parts)[0]
+        if max(parts) - min(parts) > 16:
+            return f"{next((name for end, name in _HUES if hue < end), 'red')} {code}"
+        return (
+            ""
+            if code == plain
+            else f"{'black' if parts[0] < 85 else 'white' if parts[0] > 245 else 'grey'} {code}"
+        )

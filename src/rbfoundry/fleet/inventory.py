@@ -1,50 +1,43 @@
 """Reads an inventory into groups, each with a size, fault models and a budget.
 
-A value that the file does not settle is None, with a problem that names the row. Nothing is guessed.
+Every row, cell and note of the file is parsed, known to be harmless, or asked about, and `Claims` checks
+that none is passed over. A value that the file does not settle is None. Nothing is guessed.
 """
 
-import re
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
 
-from rbfoundry.api import Question
+from rbfoundry import api
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.fleet import cells, footers, members, unread
+from rbfoundry.explain.words import counted
+from rbfoundry.fleet import cells, rows
 from rbfoundry.fleet.addresses import read_roster
-from rbfoundry.fleet.cells import Both
-from rbfoundry.fleet.columns import Layout, find_layout
-from rbfoundry.fleet.doubts import cast_doubts
-from rbfoundry.fleet.entries import GROUP_ROLES, Entry, Listing, Unsettled
-from rbfoundry.fleet.inactive import Inactive, set_aside
-from rbfoundry.fleet.listings import sort_rows
-from rbfoundry.fleet.other_sheets import adds_to, continues, find_asides, lists_of_the_gone
-from rbfoundry.fleet.places import doubt_reused_names
-from rbfoundry.fleet.requirements import FaultReader, agreed, required
-from rbfoundry.fleet.sheets import Sheet, fold, read_sheets, tidy
+from rbfoundry.fleet.claims import Claims
+from rbfoundry.fleet.columns import check_columns
+from rbfoundry.fleet.grid import Sheet, fold, quoted
+from rbfoundry.fleet.groups import check_groups, check_name, homes
+from rbfoundry.fleet.headers import Headers
+from rbfoundry.fleet.labels import is_label
+from rbfoundry.fleet.looks import check_looks
+from rbfoundry.fleet.members import count_members, missing, size_of
+from rbfoundry.fleet.outside import Outside
+from rbfoundry.fleet.questions import Interview, Question
+from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
+from rbfoundry.fleet.requirements import Asked, Values
+from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.titles import ROLES
-from rbfoundry.fleet.unlisted import doubt_unlisted, require_whole
+
+__all__ = ["Group", "Inventory", "ReadOptions", "read_inventory"]
 
 T = TypeVar("T")
+Line = dict[str, str | int | None]
 
-
-@dataclass(frozen=True)
-class ReadOptions:
-    """What the engineer settles where the file does not: columns by role, sheets, and house words."""
-
-    columns: Mapping[str, str] = field(default_factory=dict)
-    sheets: tuple[str, ...] = ()
-    meanings: Mapping[str, str] = field(default_factory=dict)
-    both: Both | None = None
-    inactive: Inactive | None = None
-    rosters: bool = False  # for a rollout: every controller must then have an address
-
-    @property
-    def folded_meanings(self) -> dict[str, str]:
-        return {fold(tidy(words)): meaning for words, meaning in self.meanings.items()}
+_QUESTIONS_NAMED = 3
 
 
 @dataclass(frozen=True)
@@ -59,13 +52,14 @@ class Group:
     problem: str | None
     max_steps: int | None = None
     roster: tuple[Member, ...] = ()
+    provisional: bool = False  # All its values were read, and its only problem is an open question.
 
     @property
     def fault(self) -> str | None:
         return " or ".join(self.faults) or None
 
     def to_json(self) -> dict[str, object]:
-        names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place")
+        names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place", "provisional")
         return {name: getattr(self, name) for name in names}
 
 
@@ -75,6 +69,12 @@ class Inventory:
     columns: dict[str, str]
     sheets: list[str]
     notes: list[str]
+    questions: list[Question] = field(default_factory=list)
+    balance: dict[str, int] = field(default_factory=dict)  # the number of rows of each fate
+    understood: Callable[[], Iterator[Line]] = lambda: iter(())  # a line for each row of the file
+
+    def touched_by(self, question: Question) -> list[str]:
+        return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
 
 
 def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
@@ -82,171 +82,197 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     options = options or ReadOptions()
     if unknown := set(options.columns) - set(ROLES):
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
-    notes: list[str] = []
-    sheets = read_sheets(path)
-    layouts = _choose_layouts(path, sheets, options, notes)
-    asides = find_asides(sheets, layouts, are_chosen=bool(options.sheets))
-    listings = sort_rows(layouts, notes)
-    remarks = footers.remarks(listings, asides)
-    asides += lists_of_the_gone(sheets, layouts)
-    listings = set_aside(listings, asides, options.inactive, options.folded_meanings, notes)
-    if not listings:
-        raise InputError(f"{path} has no groups under its header in row {layouts[0].header.number}")
-    notes[:0] = unread.name_columns(listings)
-    reader = _GroupReader(options, remarks, notes)
-    cast_doubts(listings)
-    doubt_unlisted(listings)
-    doubt_reused_names(listings, reader.fewest, notes)
-    groups = [reader.read(listing) for listing in listings]
-    notes += members.shared_controllers(listings)
-    used = [*dict.fromkeys(entry.layout for listing in listings for entry in listing.entries), *layouts]
-    columns = {role: one.chosen[role] for role in ROLES for one in used if role in one.chosen}
-    return Inventory(groups, columns, [layout.sheet.name for layout in layouts if layout.sheet.name], notes)
+    interview = Interview(options.answers)
+    headers = Headers(options.columns, interview)
+    sheets = read_sheets(path, headers.score)
+    reading = Reading(options, interview, Claims(sheets))
+    tables = _read_tables(path, sheets, headers, reading)
+    entries: dict[str, list[Entry]] = defaultdict(list)
+    for entry in (entry for table in tables for entry in table.entries):
+        entries[entry.group].append(entry)
+    for table in tables:
+        check_columns(table, set(entries), reading)
+        check_looks(table, reading)
+    _count(tables, entries, reading)
+    read = {key: _group(its, reading) for key, its in entries.items() if any(one.fate != OUT for one in its)}
+    if not read and not interview.open:
+        raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}")
+    for entry in (entry for table in tables for entry in table.entries):
+        reading.claims.row(entry.table.sheet, entry.row, entry.fate, with_cells=False)
+    questions = list(interview.open.values())
+    groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
+    return Inventory(
+        list(groups.values()),
+        {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
+        [name for name in dict.fromkeys(table.sheet.name for table in tables) if name],
+        _notes(tables, interview),
+        questions,
+        reading.claims.balance(),
+        lambda: _lines(sheets, tables, groups, reading.claims),
+    )
 
 
-def _choose_layouts(path: Path, sheets: list[Sheet], options: ReadOptions, notes: list[str]) -> list[Layout]:
-    wanted = {fold(name) for name in options.sheets}
-    if missing := wanted - {fold(sheet.name) for sheet in sheets if sheet.name}:
-        names = ", ".join(f'"{sheet.name}"' for sheet in sheets if sheet.name) or "none, being a CSV file"
-        raise InputError(f'{path} has no sheet "{min(missing)}"; it has {names}')
-    sheets = [sheet for sheet in sheets if (fold(sheet.name or "") in wanted if wanted else not sheet.hidden)]
-    # Of sheets that are joined, any one may have a column that the engineer names.
-    layouts = [layout for sheet in sheets if (layout := find_layout(sheet, options.columns, len(wanted) < 2))]
-    met = {role for layout in layouts for role in layout.overrides}
-    if not layouts or len(layouts) < len(wanted) or options.columns.keys() - met:
-        asked = "".join(f', and "{name}" for the {role}' for role, name in options.columns.items())
+def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Reading) -> list[Table]:
+    """Finds the tables and their rows, and deals with everything around them."""
+    wanted = {fold(name) for name in reading.options.sheets}
+    if absent := wanted - {fold(sheet.name) for sheet in sheets if sheet.name}:
+        names = ", ".join(quoted(sheet.name) for sheet in sheets if sheet.name) or "none, being a CSV file"
+        raise InputError(f'{path} has no sheet "{min(absent)}"; it has {names}')
+    found = {sheet: rows.split(sheet, headers) for sheet in sheets}
+    offered = [sheet for sheet in sheets if found[sheet][0] and (not wanted or fold(sheet.name) in wanted)]
+    if damage := next((one.damage for one in offered or sheets if one.damage), None):
+        raise InputError(f"{path}: {damage}")
+    met = {role for sheet in offered for table, _ in found[sheet][0] for role in table.chosen}
+    if len(offered) < max(len(wanted), 1) or reading.options.columns.keys() - met:
+        asked = "".join(f', and "{name}" for the {role}' for role, name in reading.options.columns.items())
         raise InputError(
-            f"{path}: found no header row with a group column{asked}. "
-            "Expected names such as Group, Controller, "
-            "Size, Failure kind, Count and Budget; point to others with --column group=NAME"
+            f"{path}: found no header row with a group column{asked}. Expected names such as Group, "
+            "Controller, Size, Failure kind, Count and Budget; point to others with --column group=NAME"
         )
-    if not wanted:
-        layouts.sort(key=lambda layout: (layout.coverage, len(layout.candidates)), reverse=True)
-        best, rivals = layouts[0], [layout for layout in layouts[1:] if layout.sheet.name]
-        if rivals and (best.coverage < 4 or any(adds_to(rival, best) for rival in rivals)):
-            choices = " ".join(f'--sheet "{layout.sheet.name}"' for layout in layouts)
-            raise InputError(f"{path}: several sheets list groups; pass one or more of {choices}")
-        notes += [f'sheet "{layout.sheet.name}" is not read; add it with --sheet' for layout in rivals]
-        headed = {layout.sheet.name for layout in layouts}
-        for sheet in (sheet for sheet in sheets if sheet.name not in headed and sheet.rows):
-            if row := next((row for row in sheet.rows if continues(best, sheet, row)), None):
-                raise InputError(
-                    f'{path}: row {row.number} of sheet "{sheet.name}" looks like more of the inventory; '
-                    f'give that sheet a header, or pass --sheet "{best.sheet.name}" to leave it out'
-                )
-            notes.append(f'sheet "{sheet.name}" is not read, as it has no header with a group column')
-        layouts = [best]
-    for layout in layouts:
-        if layout.sheet.damage:
-            raise InputError(f"{path}: {layout.sheet.damage}")
-        layout.require_unambiguous()
-        require_whole(layout)
-    return layouts
+    tables: list[Table] = []
+    loose: list[rows.Loose] = []
+    doubts: dict[Sheet, str] = {}
+    listed: set[str] = set()
+    for sheet in sorted(offered, key=lambda one: (one.is_hidden, not is_label(one.name, (), ()))):
+        parts, header_rows, above = found[sheet]
+        by_rows = ((table.roles["group"][0], below) for table, below in parts if "controller" in table.roles)
+        its = {fold(row.cell(column)) for column, below in by_rows for row in below[:-1]} - {""}
+        answer = (reading.interview.known("sheet", sheet.name) or "").lower()
+        doubt = _doubt(sheet, its & listed) if tables or sheet.is_hidden else None
+        if not wanted and answer != "read" and (doubt or answer):
+            doubts[sheet] = doubt or "The sheet has a table."
+            continue
+        listed |= its
+        loose += [rows.Loose(sheet, row) for row in above]
+        for row in header_rows:
+            reading.claims.row(sheet, row, "header")
+        for table, below in parts:
+            if all(table.header.cells.count(table.title(columns[0])) > 1 for columns in table.roles.values()):
+                where = sheet.place(table.header.number)
+                raise InputError(f"{path}, {where}: tables stand side by side; move one below the other")
+            loose += rows.fill(table, below, reading)
+            tables.append(table)
+    if not tables:
+        raise InputError(f"{path}: every sheet with a table is hidden or ignored; name one with --sheet")
+    outside = Outside(tables, reading)
+    outside.rows(loose)
+    for sheet in sheets:
+        if sheet in offered and sheet not in doubts:
+            outside.notes(sheet)
+        else:
+            outside.sheet(sheet, bool(wanted and found[sheet][0]), doubts.get(sheet))
+    return tables
 
 
-class _GroupReader:
-    def __init__(self, options: ReadOptions, remarks: list[footers.Remark], notes: list[str]) -> None:
-        self._remarks = remarks
-        self._faults = FaultReader(options.both, options.folded_meanings)
-        self._rosters, self._notes = options.rosters, notes
+def _doubt(sheet: Sheet, listed_twice: set[str]) -> str | None:
+    """Why a further sheet's table is not joined to the others without a question."""
+    if sheet.is_hidden:
+        return "The sheet has a table, but is hidden."
+    if listed_twice:
+        return f"The sheet lists controllers of {quoted(min(listed_twice))}, as another sheet does."
+    return (
+        None
+        if is_label(sheet.name.title(), (), ())
+        else "The sheet has a table, and a name that is not understood."
+    )
 
-    def fewest(self, listing: Listing) -> int:
-        """The smallest group that could survive the listing's faults."""
+
+def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Reading) -> None:
+    for its in entries.values():
+        check_name(its[0], reading)
+        heading = its[0]
+        if heading.fate == OUT and not heading["controller"] and len(its) > 1 and its[1]["controller"]:
+            for entry in its:  # What is said of a group's own row is said of its controllers.
+                entry.fate = OUT
+    members = {
+        key: some for key, its in entries.items() if (some := [e for e in its if e.fate == "controller"])
+    }
+    stems = homes(members)
+    for some in members.values():
+        count_members(some, stems, reading)
+    check_groups(tables, members, reading)
+
+
+def _group(entries: list[Entry], reading: Reading) -> tuple[Group, bool]:
+    """The group with its problems, and whether all of its values were read."""
+    values, problems, unread = Values(entries, reading), [], []
+
+    def settled(find: Callable[[], T]) -> T | None:
         try:
-            faults = self._faults.faults(listing.entries, None)
-        except Unsettled:
-            return 2
-        weights = {"byzantine": 3, "crash": 1}
-        return 1 + max(
-            sum(weights[kind] * int(count) for kind, count in re.findall(r"(\w+):(\d+)", fault))
-            for fault in faults
-        )
+            return find()
+        except (cells.Unsettled, Asked) as problem:
+            problems.extend(filter(None, [str(problem)]))
+            unread.append(find)
+            return None
 
-    def read(self, listing: Listing) -> Group:
-        problems = listing.shifted[:1]
-        entries = listing.entries
-        roles = ("controller", "size", *GROUP_ROLES)
-        if told := [entry for entry in entries if any(entry[role] for role in roles)]:
-            entries = entries[
-                entries.index(told[0]) :
-            ]  # Messages name the first row that is more than a heading.
+    def required_budget() -> int:
+        if (budget := values.agreed("budget", cells.message_count)) is None:
+            raise missing(entries, "budget")
+        return budget
 
-        def settled(find: Callable[[], T], *blank_in: str) -> T | None:
-            try:
-                if listing.shifted:
-                    return None
-                for role in blank_in:
-                    if role in listing.unclear and not any(entry[role] for entry in entries):
-                        raise Unsettled(listing.unclear[role])
-                return find()
-            except Unsettled as problem:
-                problems.append(str(problem))
-                return None
-
-        n = settled(lambda: self._size(listing, entries))
-        faults = settled(lambda: self._faults.faults(entries, n), "liars", "crashes", "uniform") or ()
-        budget = settled(lambda: required(entries, "budget", agreed(entries, "budget", cells.whole_number)))
-        steps = settled(lambda: agreed(entries, "steps", cells.step_limit), "steps")
-        reading = unread.Reading(n, faults, budget, steps, len(listing.members) > 1)
-        found = [
-            *unread.objections(listing.entries, reading),
-            *unread.unmet(self._remarks, listing, reading),
-        ]
-        if objections := dict(reversed(found)):
-            problems += objections.values()
-            n, budget, steps = (
-                None if role in objections else getattr(reading, role) for role in ("size", "budget", "steps")
-            )
-            faults = () if "faults" in objections else faults
-        if n is not None:
-            try:
-                if not 2 <= n <= MAX_NODES:
-                    raise InputError(f"a group has 2 to {MAX_NODES} controllers, and this one has {n:,}")
-                if faults:
-                    Question(n, faults, 0).require_askable()
-            except InputError as error:
-                problems.append(f"{entries[0].place}: {error}")
-        roster: tuple[Member, ...] | None = ()
-        if self._rosters and n and not problems:
-            size = n
-            roster = settled(lambda: read_roster(_with_ports(listing) or entries, size))
-        problem = "; ".join(problems) or None
-        return Group(listing.name, entries[0].place, n, faults, budget, problem, steps, roster or ())
-
-    def _size(self, listing: Listing, entries: list[Entry]) -> int:
-        if listing.doubts:
-            raise Unsettled(listing.doubts[0])
-        rows = listing.members
-        # On the rows of several controllers, a quantity of 1 is each one's own.
-        is_each = len(rows) > 1 and all(entry["size"] in ("", "1") for entry in entries)
-        stated = None if is_each else agreed(entries, "size", members.size_cell)
-        if stated and any(
-            re.search("^(qty|quantity)", fold(one.layout.chosen.get("size", ""))) for one in entries
-        ):
-            members.require_one_statement(entries, stated, is_each_rows_own=True)
-        if stated is None and all(self._faults.count_is_size(entry) for entry in entries):
-            stated = agreed(entries, "count", cells.whole_number)
-        listed = members.count_listed(rows, stated, self._notes)
-        if listed is None:
-            size = required(entries, "size", stated)
-            members.require_one_statement(entries, size)
-            return size
-        if stated is not None and stated != listed:
-            raise Unsettled(f"{entries[0].place}: the size is given as {stated}, but {listed} are listed")
-        return listed
+    live = [entry for entry in entries if entry.fate != OUT]
+    n = settled(lambda: size_of(live, values.agreed("size", cells.whole_number)))
+    faults, budget = settled(values.faults) or (), settled(required_budget)
+    steps = settled(lambda: values.agreed("steps", cells.step_limit))
+    try:
+        if n is not None and not 2 <= n <= MAX_NODES:
+            raise InputError(f"a group has 2 to {MAX_NODES} controllers, and this one has {n:,}")
+        if n and faults:
+            api.Question(n, faults, 0).require_askable()
+    except InputError as error:
+        problems.append(f"{entries[0].place()}: {error}")
+    roster = None
+    if reading.options.rosters and n and not problems:
+        size = n
+        roster = settled(lambda: read_roster(live, size, lambda: values.agreed("port", cells.whole_number)))
+    name = Counter(entry.name for entry in entries).most_common(1)[0][0]
+    group = Group(
+        name, entries[0].place(), n, faults, budget, "; ".join(problems) or None, steps, roster or ()
+    )
+    return group, not (problems or unread)
 
 
-def _with_ports(listing: Listing) -> list[Entry]:
-    """The controllers' rows. A port on the group's first row, or on a row of the group's own, is for all."""
-    rows = listing.members
-    lacking = [
-        entry for entry in rows if not entry["port"] and not re.search(r"^[^:]*:\d+$|\]:", entry["address"])
+def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question]) -> Group:
+    group, is_whole = read
+    own = [one for one in questions if key in one.groups] + [one for one in questions if one.touches_all]
+    said = [f"{one.groups.get(key, one.place)}: {one.text}" for one in own[:_QUESTIONS_NAMED]]
+    if more := len(own[_QUESTIONS_NAMED:]):
+        said.append(f"There {'is' if more == 1 else 'are'} {counted(more, 'more question')}.")
+    problem = "; ".join(filter(None, (group.problem, " ".join(said).rstrip(".")))) or None
+    return replace(group, problem=problem, provisional=is_whole and bool(own))
+
+
+def _notes(tables: list[Table], interview: Interview) -> list[str]:
+    unread = {
+        table.header.cell(column): None
+        for table in tables
+        for column in table.sorts
+        if table.header.cell(column)
+    }
+    notes = [f"columns that give no value: {', '.join(map(quoted, unread))}"] * bool(unread)
+    return notes + [
+        f"the mapping file says {name} = {quoted(answer)}" for name, answer in interview.used.items()
     ]
-    own = {id(entry) for entry in rows[1:]}
-    if lacking and any(entry["port"] for entry in listing.entries if id(entry) not in own):
-        port = agreed(listing.entries, "port", cells.whole_number)
-        for entry in lacking:
-            entry["port"] = str(port)
-    elif lacking and "port" in listing.unclear:
-        raise Unsettled(listing.unclear["port"])
-    return rows
+
+
+def _lines(
+    sheets: list[Sheet], tables: list[Table], groups: dict[str, Group], claims: Claims
+) -> Iterator[Line]:
+    entries = {(table.sheet, entry.row.number): entry for table in tables for entry in table.entries}
+    for sheet, row in ((sheet, row) for sheet in sheets for row in sheet.rows):
+        entry = entries.get((sheet, row.number))
+        group = groups.get(entry.group) if entry else None
+        yield {
+            "Sheet": sheet.name,
+            "Row": row.number,
+            "Read as": claims.fates[sheet, row.number],
+            "Group": group.name if group else entry and entry.name,
+            "Controller": entry and entry["controller"],
+            "Counts as": entry.controllers if entry and entry["controller"] else None,
+            "Size": group and group.n,
+            "Fault model": group and group.fault,
+            "Budget": group and group.budget,
+            "Most steps": group and group.max_steps,
+            "Problem": group and group.problem,
+            "Cells": row.text,
+        }

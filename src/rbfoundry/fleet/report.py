@@ -16,6 +16,7 @@ from rbfoundry.api import MAX_BUDGET, Found, Question
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.textbook import Textbook, textbook
+from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.inventory import Inventory
 from rbfoundry.fleet.rollout import Change
 from rbfoundry.fleet.solve import Result
@@ -87,7 +88,7 @@ def write_report(
     deployments = _deployments(results)
     for name, deployment in deployments.items():
         write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
-    write_file(folder / "answers.csv", _csv(rows))
+    write_file(folder / "answers.csv", as_csv(rows))
     write_file(folder / "answers.xlsx", _xlsx(rows))
     html = (
         environment("rbfoundry.fleet")
@@ -97,6 +98,7 @@ def write_report(
             written=time.time(),
             stylesheet=stylesheet(),
             inventory=inventory,
+            balance=in_words(inventory.balance),
             results=results,
             rows=rows,
             changes=changes,
@@ -129,7 +131,7 @@ def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
     return dict(sorted(found.items(), key=lambda item: (item[1].question.n, item[1].question.faults)))
 
 
-def _csv(rows: list[dict[str, Cell]]) -> bytes:
+def as_csv(rows: list[dict[str, Cell]]) -> bytes:
     text = io.StringIO()
     writer = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
     writer.writerow(rows[0])

@@ -55,19 +55,25 @@ class Result:
 
     @property
     def is_confirmed(self) -> bool:
-        return self.winner is not None and answers.live_result(self.winner) == "confirmed"
+        return (
+            self.outcome != "provisional"
+            and self.winner is not None
+            and answers.live_result(self.winner) == "confirmed"
+        )
 
     @property
     def outcome(self) -> str:
         if self.answer is None:
             return "unreadable"
+        if self.group.problem:
+            return "provisional"
         if self.refusal and not self.winner:
             return "cancelled"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
 
     @cached_property
     def why_not(self) -> str | None:
-        if self.request is None or self.answer is None:
+        if self.request is None or self.answer is None or self.group.problem:
             return self.group.problem
         if self.outcome == "cancelled":
             return f"Its request was cancelled when the cluster said: {self.refusal}."
@@ -93,7 +99,7 @@ def solve(
     seconds = DEFAULT_SECONDS if seconds is None else seconds
     shapes: dict[api.Question, list[Group]] = {}
     for group in groups:
-        if group.problem or group.n is None:
+        if (group.problem and not group.provisional) or group.n is None:
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, _budget(group), steps, seconds=seconds, seed=seed)

@@ -1,261 +1,254 @@
-"""Finds what the reader of a workbook's values cannot see: marks, formats and formulas with no result."""
+"""Reads an .xlsx workbook whole. Whatever is no cell and is not known to say nothing becomes a `Note`."""
 
 import io
 import re
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+import zlib
+from collections.abc import Iterator
+from datetime import datetime
+from functools import lru_cache
+from pathlib import Path
 from posixpath import basename, dirname, join, normpath
-from typing import NamedTuple
-from xml.etree.ElementTree import Element, fromstring, iterparse
-from zipfile import ZipFile
+from xml.etree.ElementTree import Element, ParseError, fromstring
+from xml.parsers import expat
+from zipfile import BadZipFile, ZipFile
 
-from rbfoundry.fleet.formats import BUILT_IN, Colour, NumberFormat, colour, number_format
+from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, CellError
 
-UNCALCULATED = "#UNCALCULATED!"
-"""Stands for a formula whose result was not saved with it."""
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.formats import Styles, number_text
+from rbfoundry.fleet.grid import MAX_COLUMNS, MAX_ROWS, UNCALCULATED, Look, Note, Row, Sheet, tidy
 
-_RAISED = str.maketrans("0123456789", "\u2070\xb9\xb2\xb3\u2074\u2075\u2076\u2077\u2078\u2079")
-# Parsing a large sheet doubles the time to read it, and few have any of these. A zero byte means UTF-16.
-_MAY_MATTER = re.compile(rb"""hidden|strike|superscript|cfRule|[<:]f[\s>/]|\sht\s*=\s*["'][^1-9]|\x00""")
-_SOLID_COLOUR = "{*}patternFill[@patternType='solid']/{*}fgColor"
-_PALETTE = (
-    "000000 FFFFFF FF0000 00FF00 0000FF FFFF00 FF00FF 00FFFF "
-    * 2
-    + "800000 008000 000080 808000 800080 008080 C0C0C0 808080 9999FF 993366 FFFFCC CCFFFF 660066 FF8080 "
-    "0066CC CCCCFF 000080 FF00FF FFFF00 00FFFF 800080 800000 008080 0000FF 00CCFF CCFFFF CCFFCC FFFF99 "
-    "99CCFF FF99CC CC99FF FFCC99 3366FF 33CCCC 99CC00 FFCC00 FF9900 FF6600 666699 969696 003366 339966 "
-    "003300 333300 993300 993366 333399 333333"
-).split()
-_THEME_ORDER = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
-_USUAL_THEME = {"0": "FFFFFF", "1": "000000", "2": "E7E6E6"}
-_REFERENCE = re.compile(r"(?<![\w!])(\$?)([A-Z]{1,3})\$?(\d+)\b(?!\()")
-_CONSTANT = re.compile(r'"([^"]*)"|(?:(?<![<>])=|<>)\s*(\d+|TRUE|FALSE)\b')
+MAX_UNPACKED_BYTES = 128 << 20
 
-
-class Mark(NamedTuple):
-    is_struck: bool = False
-    ink: Colour | None = None
-    paper: Colour | None = None
-    is_amended: bool = False  # some words are struck out, and others stand
+_DAMAGE = (BadZipFile, zlib.error, EOFError, RuntimeError, ValueError, LookupError, OverflowError)
+_TRUE = ("1", "true")
+# Settings, indexes, and copies or views of cells. A picture or a chart is noted where it is drawn.
+_SILENT_PARTS = re.compile(
+    r"\[content_types\]\.xml|.*\.rels|.*/|(docprops|docmetadata|customxml|\[trash\])/.*|.*/(calcchain|metadata"
+    r"|connections|styleswitheffects)\.xml|.*/(theme|printersettings|tables|querytables|pivottables|pivotcache"
+    r"|slicers|slicercaches|persons|namedsheetviews|featurepropertybag|media|charts|chartsheets)/.*"
+)
+_SILENT_ELEMENTS = re.compile(
+    r"sheet(Pr|Views|FormatPr|Data|CalcPr|Protection)|dimension|cols|protectedRanges|autoFilter|sortState"
+    r"|customSheetViews|mergeCells|phoneticPr|conditionalFormatting|dataValidations|hyperlinks|printOptions"
+    r"|page(Margins|Setup)|headerFooter|(row|col)Breaks|ignoredErrors|drawing|legacyDrawing(HF)?|tableParts|extLst"
+)
+_CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
+_PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
-HIDDEN = -1
-Marks = dict[int, dict[int, Mark]]
-"""By row number and column. A row that is hidden has a mark in the column HIDDEN."""
+def read_workbook(path: Path, data: bytes) -> list[Sheet]:
+    try:
+        archive = ZipFile(io.BytesIO(data))
+        if sum(member.file_size for member in archive.infolist()) > MAX_UNPACKED_BYTES:
+            raise InputError(f"{path} unpacks to more than the limit of {MAX_UNPACKED_BYTES >> 20} MiB")
+        return _Workbook(archive).sheets()
+    except InputError:
+        raise
+    except (*_DAMAGE, ParseError, expat.ExpatError, CalamineError) as error:
+        raise InputError(f"{path} cannot be read as an .xlsx workbook: {error}") from error
 
 
-class Rule(NamedTuple):
-    """Conditional formatting that strikes out, greys or reddens the cells of an area."""
-
-    rows: range
-    columns: range
-    formula: str
-    is_red: bool
-
-    def may_hold(self, cells: Sequence[str], column: int) -> bool:
-        """Comparisons with constants are followed. Any other test may hold if a cell that it reads is set."""
-        references = _REFERENCE.findall(re.sub(r'"[^"]*"', "", self.formula))
-        read = [_column(name) + (0 if fixed else column - self.columns[0]) for fixed, name, _ in references]
-        values = [cells[index].casefold() if index < len(cells) else "" for index in read]
-        constants = {(text or other).casefold() for text, other in _CONSTANT.findall(self.formula)}
-        if constants != {""} or re.search(r"[<>]|AND\(", self.formula.replace("<>", "")):
-            constants.discard("")
-        if not constants:
-            return not self.is_red and any(value not in ("", "0", "false") for value in values)
-        is_search = re.search(r"SEARCH|FIND|LEFT|RIGHT", self.formula)
-        found = any(one in value if is_search else one == value for one in constants for value in values)
-        return found != bool(re.search(r'<>(?!"")|<>""$|NOT\((?!ISERROR)|^ISERROR', self.formula))
-
-
-@dataclass
-class Looks:
-    """One sheet's. Cells are named by row number and column."""
-
-    marks: Marks = field(default_factory=dict)
-    formats: dict[tuple[int, int], NumberFormat] = field(default_factory=dict)
-    texts: dict[tuple[int, int], str] = field(default_factory=dict)  # in place of the saved values
-    rules: list[Rule] = field(default_factory=list)
-    comments: dict[tuple[int, int], str] = field(default_factory=dict)
-
-
-class Workbook:
-    """Raises KeyError, ValueError or ParseError if the archive is not an .xlsx workbook."""
-
+class _Workbook:
     def __init__(self, archive: ZipFile) -> None:
         self._archive = archive
-        self._names = {_part_name(name): name for name in archive.namelist()}
-        main = next((path for _, kind, path in self._relations("") if kind == "officeDocument"), None)
-        main = main or "xl/workbook.xml"
-        self._root = fromstring(self._read(main))
-        self._paths = {key: path for key, _, path in self._relations(main)}
-        self._parts = {kind: path for _, kind, path in self._relations(main)}
-        self._theme = self._read_theme()
-        self._read_styles(self._optional("styles"))
-        self._struck_texts: dict[str | None, Mark] = {}
-        self._raised_texts: dict[str | None, str] = {}
-        if (strings := self._parts.get("sharedStrings")) and _MAY_MATTER.search(self._read(strings)):
-            for index, text in enumerate(self._elements(strings, "si")):
-                if mark := _strike(text):
-                    self._struck_texts[str(index)] = mark
-                if raised := _with_raised_runs(text):
-                    self._raised_texts[str(index)] = raised
-        calculation = self._root.find("{*}calcPr")
-        settings = {} if calculation is None else calculation.attrib
+        self._names = {_part_name(name): name for name in archive.namelist() if not name.endswith("/")}
+        self._unread = set(self._names)
+        main = next(self._related("", "officeDocument"), "xl/workbook.xml")
+        self._root, self._main = self._xml(main), main
+        self._style_part = next(self._related(main, "styles"), "")
+        self._styles = Styles(self._xml(self._style_part), self._xml(next(self._related(main, "theme"), "")))
+        self._rich: dict[str, Element] = {}  # texts whose words have styles of their own
+        for part in self._related(main, "sharedStrings"):
+            if re.search(rb"[<:]rPr|\x00", self._read(part)):
+                texts = (one for one in self._xml(part) if one.find("{*}r") is not None)
+                self._rich = {_text(one): one for one in texts if any(self._rich_look(one))}
+        settings = {key: value for one in self._root.iterfind("*") for key, value in one.items()}
+        self._day_zero = datetime(1904, 1, 1) if settings.get("date1904") in _TRUE else datetime(1899, 12, 30)
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
-        self._zero_is_no_result = settings.get("fullCalcOnLoad") in ("1", "true")
-        self._is_stale = settings.get("calcCompleted") in ("0", "false") or (
-            settings.get("calcMode") == "manual" and settings.get("calcOnSave") in ("0", "false")
+        self._zero_is_no_result = settings.get("fullCalcOnLoad") in _TRUE
+        self._is_stale = settings.get("calcCompleted", "1") not in _TRUE or (
+            settings.get("calcMode") == "manual" and settings.get("calcOnSave", "1") not in _TRUE
         )
 
-    def without_styles(self) -> io.BytesIO:
+    def sheets(self) -> list[Sheet]:
+        """Notes on the workbook as a whole are those of a last sheet, which has no name."""
+        values = CalamineWorkbook.from_filelike(self._without_styles())
+        paths = {key: path for key, kind, path in self._relations(self._main) if kind == "worksheet"}
+        sheets = []
+        for one in self._root.iterfind("{*}sheets/{*}sheet"):
+            if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
+                sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
+                self._read_cells(sheet, path, values.get_sheet_by_name(sheet.name, load_merged_cells=True))
+                sheet.notes += [*self._around_cells(sheet, path), *self._attached(path)]
+                sheets.append(sheet)
+        about = self._xml(next(self._related("", "core-properties"), ""))
+        texts = (about.findtext(f"{{*}}{name}") for name in ("title", "subject", "description"))
+        notes = [Note("document property", tidy(text)) for text in texts if text]
+        notes += [Note("part", part) for part in sorted(self._unread) if not _SILENT_PARTS.fullmatch(part)]
+        return [*sheets, Sheet("", notes=notes)]
+
+    def _read_cells(self, sheet: Sheet, path: str, values: CalamineSheet) -> None:
+        last_row, last_column = values.end or (0, 0)
+        if last_row >= MAX_ROWS or last_column >= MAX_COLUMNS:
+            sheet.damage = (
+                f'sheet "{sheet.name}" reaches row {last_row + 1:,} and column {last_column + 1:,}, '
+                f"past the limit of {MAX_ROWS:,} and {MAX_COLUMNS}"
+            )
+            self._unread.discard(path)
+            return
+        grid: dict[int, list[object]] = {
+            number: list(row)
+            for number, row in enumerate(values.to_python(skip_empty_area=False, preserve_errors=True), 1)
+        }
+        self._apply_styles(sheet, self._read(path), grid)
+        for (top, left), (bottom, right) in values.merged_cell_ranges:
+            value = next(iter(grid.get(top + 1, [])[left:]), "")
+            # Text that is merged sideways is a title or a remark. A number holds for each of its columns.
+            end = min(right, last_column) + 1 if _shown(value).isdigit() else left + 1
+            for number in range(top + 1, min(bottom, last_row) + 2) if value != "" else ():
+                cells = grid.get(number, [])
+                cells[left:end] = [value if own == "" else own for own in cells[left:end]]
+                if look := sheet.looks.get(top + 1, {}).get(left):
+                    sheet.looks.setdefault(number, {})[left] = look
+        rows = (Row(number, tuple(map(_shown, grid.pop(number)))) for number in sorted(grid))
+        sheet.rows = [row for row in rows if any(row.cells)]
+
+    def _apply_styles(self, sheet: Sheet, xml: bytes, grid: dict[int, list[object]]) -> None:
+        """One pass over the cells for what the reader of values leaves out: styles and formulas."""
+        number, column, kind, styles = 0, -1, "", self._styles.of_cells
+        cells: list[object] = []
+
+        def start(tag: str, attributes: dict[str, str]) -> None:
+            nonlocal number, column, kind, cells
+            if tag == "v":
+                return
+            tag = tag if tag == "c" else tag.rpartition(":")[2]
+            if tag == "c":
+                column = _column(attributes["r"].rstrip("0123456789")) if "r" in attributes else column + 1
+                kind, value = attributes.get("t", ""), cells[column] if column < len(cells) else ""
+                look, shown = styles.get(attributes.get("s", "0"), (None, None))
+                if shown and isinstance(value, float | int) and kind != "b":
+                    cells[column] = shown.show(float(value), self._day_zero)
+                elif shown and shown.is_for_text and value:
+                    cells[column] = f"{shown.before}{value}{shown.after}"
+                if self._rich and isinstance(value, str) and value in self._rich:
+                    look = Look(*map(max, look or Look(), self._rich_look(self._rich[value])))
+                    cells[column] = _text(self._rich[value], raised="^")
+                if look and value != "":
+                    sheet.looks.setdefault(number, {})[column] = look
+            elif tag == "row":
+                number, column = int(attributes.get("r", number + 1)), -1
+                cells = grid.setdefault(number, [])
+                if attributes.get("hidden") in _TRUE or float(attributes.get("ht", 9)) < 3:
+                    sheet.hidden_rows.add(number)
+            elif tag == "f" and column < MAX_COLUMNS:
+                cells += [""] * (column + 1 - len(cells))
+                sheet.formulas.setdefault(column, set()).add(number)
+                is_zero = self._zero_is_no_result and cells[column] in (0, "0")
+                if self._is_stale or is_zero or (cells[column] == "" and kind != "str"):
+                    cells[column] = UNCALCULATED
+
+        body = _CELLS.search(xml)
+        if body and re.search(rb"[<:]rPr", body[0]):  # rich text that is written in the cells themselves
+            texts = fromstring(xml).iterfind(".//{*}is")
+            self._rich |= {_text(one): one for one in texts if any(self._rich_look(one))}
+        parser = expat.ParserCreate()
+        parser.StartElementHandler = start
+        parser.Parse(body[0] if body else xml, True)
+
+    def _rich_look(self, text: Element) -> Look:
+        """For a text with words that are struck out or raised. Other styles within a text mean nothing."""
+        if any(self._styles.look(font).line for font in text.iterfind("{*}r/{*}rPr")):
+            is_whole = all(self._styles.look(run.find("{*}rPr")).line for run in text.iterfind("{*}r"))
+            return Look("struck out" if is_whole else "partly struck out")
+        return Look(font="raised" * (_text(text, "^") != _text(text)))
+
+    def _around_cells(self, sheet: Sheet, path: str) -> Iterator[Note]:
+        root = fromstring(_CELLS.sub(b"", self._read(path)))
+        for one in root:
+            if not _SILENT_ELEMENTS.fullmatch(name := one.tag.rpartition("}")[2]):
+                yield Note("part", name)
+        for one in root.iterfind("{*}cols/{*}col"):
+            if one.get("hidden") in _TRUE:
+                sheet.hidden_columns.update(
+                    range(int(one.attrib["min"]) - 1, int(one.attrib["max"]))[:MAX_COLUMNS]
+                )
+        for one in root.iterfind("{*}headerFooter/*"):
+            yield Note("printed header or footer", tidy(_PRINT_CODE.sub(" ", one.text or "")))
+        for one in root.iterfind(".//{*}dataValidation[@prompt]"):
+            yield Note("prompt", tidy(f"{one.get('promptTitle', '')} {one.get('prompt')}"))
+        for one in root.iterfind(".//{*}conditionalFormatting"):
+            area = one.get("sqref") or one.findtext("{*}sqref") or ""
+            for rule in one.iterfind("{*}cfRule"):
+                style = self._styles.of_rules.get(rule.get("dxfId", ""), rule)
+                formula = rule.findtext("{*}formula") or rule.findtext("{*}f") or ""
+                is_struck = any(self._styles.look(font).line for font in style.iterfind(".//{*}font"))
+                is_own = rule.get("type") != "expression"
+                names = re.findall(r"\b([A-Z]{1,3})\$?\d", area if is_own else re.sub('"[^"]*"', "", formula))
+                tested = [_column(name) for name in names]
+                if formula or is_struck:  # The others are scales, bars and icons, or mark repeats and blanks.
+                    what = (
+                        "rule that strikes out"
+                        if is_struck
+                        else "rule for cells"
+                        if is_own
+                        else "rule for rows"
+                    )
+                    columns = range(min(tested), max(tested) + 1) if is_own and tested else tested
+                    yield Note(what, formula, columns=frozenset(columns))
+
+    def _attached(self, sheet: str) -> Iterator[Note]:
+        threads = list(self._related(sheet, "threadedComment"))
+        for part in (*threads, *self._related(sheet, "comments")):
+            root = self._xml(part)
+            for one in (*root.iterfind("{*}threadedComment"), *root.iterfind("{*}commentList/{*}comment")):
+                text = tidy(_text(one) or one.findtext("{*}text") or "")
+                if not (threads and text.startswith("[Threaded comment]")):
+                    yield Note("comment", text, int(re.sub(r"\D", "", one.get("ref", "").split(":")[0]) or 0))
+        for part in self._related(sheet, "vmlDrawing"):  # the boxes of comments, and the controls of forms
+            kinds = set(re.findall(rb"""ObjectType=["'](\w+)""", self._read(part))) - {b"Note"}
+            yield from (Note("form control", kind.decode()) for kind in sorted(kinds))
+        for part in self._related(sheet, "drawing"):
+            for anchor in self._xml(part):
+                row = (
+                    int(anchor.findtext("{*}to/{*}row") or anchor.findtext("{*}from/{*}row") or MAX_ROWS) + 1
+                )
+                name = next((one.get("name", "") for one in anchor.iterfind(".//{*}cNvPr")), "")
+                if text := tidy("\n".join(map(_text, anchor.iterfind(".//{*}p")))):
+                    yield Note("text box", text, row)
+                elif anchor.find(".//{*}chart") is None:
+                    yield Note("picture or shape", name, row)
+            for chart in self._related(part, "chart"):
+                yield Note("chart", tidy("\n".join(map(_text, self._xml(chart).iterfind(".//{*}p")))))
+
+    def _without_styles(self) -> io.BytesIO:
         """A copy for the reader of values, which fails on a date or a duration that is out of range."""
         copy = io.BytesIO()
         with ZipFile(copy, "w") as archive:
             for part, name in self._names.items():
-                if part != self._parts.get("styles") and part.endswith((".xml", ".rels")):
-                    archive.writestr(name.replace("\\", "/").lstrip("/"), self._read(part))
+                if part != self._style_part and part.endswith((".xml", ".rels")):
+                    archive.writestr(name.replace("\\", "/").lstrip("/"), self._archive.read(name))
         copy.seek(0)
         return copy
 
-    def looks(self, name: str) -> Looks:
-        keys = {
-            sheet.get("name"): value
-            for sheet in self._root.iterfind("{*}sheets/{*}sheet")
-            for key, value in sheet.items()
-            if key.endswith("}id")
-        }
-        path = self._paths[keys[name]]
-        looks = Looks(comments=dict(self._comments(path)))
-        is_styled = self._marks or self._formats or self._struck_texts or self._raised_texts
-        if not (is_styled or _MAY_MATTER.search(self._read(path))):
-            return looks
-        number = 0
-        for element in self._elements(path, "row", "conditionalFormatting"):
-            if element.tag.endswith("row"):
-                number = int(element.get("r", number + 1))
-                self._read_row(element, number, looks)
-            else:
-                looks.rules += self._rules(element)
-        return looks
-
-    def _comments(self, sheet: str) -> Iterator[tuple[tuple[int, int], str]]:
-        """Without the author's name, or the preamble that a threaded comment has."""
-        for part in (path for _, kind, path in self._relations(sheet) if kind == "comments"):
-            for comment in self._elements(part, "comment"):
-                text = "".join(one.text or "" for one in comment.iterfind(".//{*}t"))
-                if cell := re.match(r"([A-Z]+)(\d+)", comment.get("ref", "")):
-                    text = re.sub(r"(?s)^\[Threaded comment\].*?Comment:|^[^\n:]{1,40}:\r?\n", "", text)
-                    yield (int(cell[2]), _column(cell[1])), text
-
-    def _read_row(self, row: Element, number: int, looks: Looks) -> None:
-        if row.get("hidden") in ("1", "true") or float(row.get("ht", 1)) == 0:
-            looks.marks[number] = {HIDDEN: Mark()}
-        column, space = -1, row.tag.removesuffix("row")
-        for cell in row:
-            column = _column(cell.attrib["r"]) if "r" in cell.attrib else column + 1
-            kind, style, value = cell.get("t"), cell.get("s", "0"), cell.findtext(f"{space}v")
-            struck = self._struck_texts.get(value) if kind == "s" else kind == "inlineStr" and _strike(cell)
-            if mark := struck or self._marks.get(style):
-                looks.marks.setdefault(number, {})[column] = mark
-            raised = (
-                self._raised_texts.get(value)
-                if kind == "s"
-                else kind == "inlineStr" and _with_raised_runs(cell)
-            )
-            if raised:
-                looks.texts[number, column] = raised
-            if shown := self._formats.get(style):
-                looks.formats[number, column] = shown
-            if cell.find(f"{space}f") is not None and (
-                self._is_stale
-                or (not value and kind != "inlineStr" and (kind != "str" or value is None))
-                or (self._zero_is_no_result and value in ("0", "0.0"))
-            ):
-                looks.texts[number, column] = UNCALCULATED
-
-    def _rules(self, element: Element) -> Iterator[Rule]:
-        areas = element.get("sqref") or element.findtext("{*}sqref") or ""
-        for rule in element.iterfind("{*}cfRule"):
-            style = rule.find("{*}dxf")
-            if style is None:
-                style = self._rule_styles.get(rule.get("dxfId", ""))
-            if style is None:
-                continue
-            mark = self._mark(style.find("{*}font"), style.find("{*}fill/{*}patternFill/{*}bgColor"))
-            formula = rule.findtext("{*}formula") or rule.findtext("{*}f") or ""
-            is_banding = re.search(r"\b(ROW|SUBTOTAL|MOD|ISEVEN|ISODD)\(", formula)
-            names = {one.name for one in (mark.ink, mark.paper) if one}
-            is_dimmed = mark.is_struck or "grey" in names
-            if is_banding or not (is_dimmed or "red" in names):
-                continue
-            for area in areas.replace("$", "").split():
-                if corners := re.fullmatch(r"([A-Z]+)(\d*)(?::([A-Z]+)(\d*))?", area):
-                    left, top, right, bottom = corners.groups()
-                    rows = range(int(top or 1), int(bottom or top or 1 << 20) + 1)
-                    is_own = rule.get("type") == "cellIs" and rule.get("operator") == "equal"
-                    test = f"{left}1={formula}" if is_own else formula
-                    yield Rule(rows, range(_column(left), _column(right or left) + 1), test, not is_dimmed)
-
-    def _read_styles(self, root: Element) -> None:
-        fonts = dict(enumerate(root.iterfind("{*}fonts/{*}font")))
-        fills = dict(enumerate(fill.find(_SOLID_COLOUR) for fill in root.iterfind("{*}fills/{*}fill")))
-        codes = BUILT_IN | {
-            int(one.attrib["numFmtId"]): one.get("formatCode", "")
-            for one in root.iterfind("{*}numFmts/{*}numFmt")
-        }
-        self._rule_styles = {str(index): one for index, one in enumerate(root.iterfind("{*}dxfs/{*}dxf"))}
-        self._marks: dict[str, Mark] = {}
-        self._formats: dict[str, NumberFormat] = {}
-        for number, style in enumerate(root.iterfind("{*}cellXfs/{*}xf")):
-            font, fill, code = (int(style.get(name, 0)) for name in ("fontId", "fillId", "numFmtId"))
-            if any(mark := self._mark(fonts.get(font), fills.get(fill))):
-                self._marks[str(number)] = mark
-            if shown := number_format(codes.get(code, "")):
-                self._formats[str(number)] = shown
-
-    def _mark(self, font: Element | None, fill: Element | None) -> Mark:
-        if font is None:
-            return Mark(paper=self._colour(fill))
-        return Mark(_is_struck(font), self._colour(font.find("{*}color")), self._colour(fill))
-
-    def _colour(self, element: Element | None) -> Colour | None:
-        if element is None:
-            return None
-        index = int(element.get("indexed", len(_PALETTE)))
-        code = element.get("rgb") or self._theme.get(element.get("theme", ""))
-        return colour(code or "".join(_PALETTE[index : index + 1]), float(element.get("tint", 0)))
-
-    def _read_theme(self) -> dict[str, str]:
-        root = self._optional("theme")
-        return _USUAL_THEME | {
-            str(index): one.get("lastClr") or one.get("val", "")
-            for index, name in enumerate(_THEME_ORDER)
-            for one in root.iterfind(f".//{{*}}clrScheme/{{*}}{name}/*")
-        }
-
     def _relations(self, part: str) -> list[tuple[str, str, str]]:
         """The id, kind and name of each part that `part` refers to and the archive holds."""
-        listing = join(dirname(part), "_rels", f"{basename(part)}.rels")
-        relations = fromstring(self._read(listing)) if listing in self._names else Element("none")
         return [
             (one.attrib["Id"], one.attrib["Type"].rpartition("/")[2], path)
-            for one in relations
+            for one in self._xml(join(dirname(part), "_rels", f"{basename(part)}.rels"))
             if (path := _part_name(one.attrib["Target"], dirname(part))) in self._names
         ]
 
-    def _optional(self, kind: str) -> Element:
-        return fromstring(self._read(self._parts[kind])) if kind in self._parts else Element("none")
+    def _related(self, part: str, kind: str) -> Iterator[str]:
+        return (path for _, its, path in self._relations(part) if its == kind)
+
+    def _xml(self, part: str) -> Element:
+        return fromstring(self._read(part)) if part in self._names else Element("none")
 
     def _read(self, part: str) -> bytes:
+        self._unread.discard(part)
         return self._archive.read(self._names[part])
-
-    def _elements(self, part: str, *names: str) -> Iterator[Element]:
-        endings = tuple("}" + name for name in names)
-        with self._archive.open(self._names[part]) as file:
-            for _, element in iterparse(file):
-                if element.tag.endswith(endings):
-                    yield element
-                    element.clear()
 
 
 def _part_name(name: str, folder: str = "") -> str:
@@ -263,31 +256,24 @@ def _part_name(name: str, folder: str = "") -> str:
     return normpath(join("/", folder, name.replace("\\", "/"))).lstrip("/").lower()
 
 
-def _strike(text: Element) -> Mark | None:
-    """For a text whose runs have styles of their own."""
-    if not _is_struck(text):
-        return None
-    runs = ("\0" if _is_struck(run) else run.findtext("{*}t", "") for run in text.iterfind(".//{*}r"))
-    return Mark(is_struck=True, is_amended=bool(re.search(r"\w", re.sub(r"[^\s\0]*\0", "", "".join(runs)))))
+def _text(element: Element, raised: str = "") -> str:
+    """`raised` goes before a footnote's mark, which must not become a digit of the number before it."""
+    marks = {
+        id(run.find("{*}t"))
+        for run in element.iterfind("{*}r")
+        if run.find("{*}rPr/{*}vertAlign[@val='superscript']") is not None
+    }
+    return "".join(raised * (id(one) in marks) + (one.text or "") for one in element.iterfind(".//{*}t"))
 
 
-def _with_raised_runs(text: Element) -> str | None:
-    """A footnote's mark must not become a digit of the number before it."""
-    runs = [
-        (run.findtext("{*}t", ""), run.find("{*}rPr/{*}vertAlign[@val='superscript']") is not None)
-        for run in text.iterfind(".//{*}r")
-    ]
-    if not any(is_raised for _, is_raised in runs):
-        return None
-    return "".join(run.translate(_RAISED) if is_raised else run for run, is_raised in runs)
+def _shown(value: object) -> str:
+    if isinstance(value, str):
+        return tidy(value)
+    if isinstance(value, float):
+        return number_text(value)
+    return value.value if isinstance(value, CellError) else str(value)
 
 
-def _is_struck(element: Element) -> bool:
-    return any(strike.get("val") not in ("0", "false") for strike in element.iterfind(".//{*}strike"))
-
-
-def _column(reference: str) -> int:
-    number = 0
-    for letter in reference.rstrip("0123456789"):
-        number = number * 26 + ord(letter) - ord("A") + 1
-    return number - 1
+@lru_cache(maxsize=1024)
+def _column(letters: str) -> int:
+    return sum(26**place * (ord(one) - ord("A") + 1) for place, one in enumerate(letters[::-1])) - 1

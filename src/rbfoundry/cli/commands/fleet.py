@@ -3,7 +3,9 @@
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -21,15 +23,19 @@ from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import live_result
+from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.epochs import opened
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
-from rbfoundry.fleet.report import Cell, write_report
+from rbfoundry.fleet.questions import Key, Question, load_answers, mapping_path, save_questions
+from rbfoundry.fleet.report import Cell, as_csv, write_report
 from rbfoundry.fleet.rollout import Change, Rollout, Trust, trust_in
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, Result, solve
 from rbfoundry.language.theorems import lower_bound
+from rbfoundry.system.durable import write_file
 
-_NOTES_SHOWN = 12
+_MOST_SHOWN = 12
 _ONLY_IN_THE_REPORT = (
     "Textbook protocol",
     "Proof",
@@ -53,6 +59,12 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
 @click.argument("file", type=FILE)
 @click.option("--dry-run", is_flag=True, help="Only show how the file is read.")
 @folder_option("--out", help="Where the report goes.  [default: FILE's name with -report]")
+@file_option(
+    "--mapping", help="The answers to questions about FILE.  [default: FILE's name with .mapping.toml]"
+)
+@file_option(
+    "--table", "table_file", help="Write each of FILE's rows to this CSV file, with how it was read."
+)
 @click.option(
     "--column",
     "columns",
@@ -107,6 +119,8 @@ def command(
     file: Path,
     dry_run: bool,
     out: Path | None,
+    mapping: Path | None,
+    table_file: Path | None,
     rollout: Path | None,
     key_file: Path | None,
     renew: tuple[str, ...],
@@ -121,12 +135,14 @@ def command(
     """Answer every group of a CSV or xlsx inventory.
 
     FILE has one row for each controller or for each group. Writes a table, an HTML report and the protocols.
+    What is not understood in FILE is asked about, and the answers are kept in a mapping file.
     Exits with 0 if every group got a confirmed protocol (and its folders), and with 20 if some did not.
     """
-    inventory = read_inventory(file, ReadOptions(rosters=bool(rollout), **choices))
-    reading = {"columns": inventory.columns, "sheets": inventory.sheets, "notes": inventory.notes}
-    if not as_json:
-        _print_reading(inventory)
+    mapping = mapping or mapping_path(file)
+    inventory = _read(file, mapping, ReadOptions(rosters=bool(rollout), **choices), may_ask=not as_json)
+    reading = _reading_to_json(inventory, mapping)
+    if table_file:
+        _write_table(inventory, table_file, (file, mapping))
     if (key_file or renew) and not rollout:
         raise InputError("--key and --renew belong to a rollout: expected --rollout DIR as well")
     if unknown := set(map(file_name, renew)) - {file_name(group.name) for group in inventory.groups}:
@@ -135,9 +151,10 @@ def command(
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
     if dry_run:
-        rows = ((g.name, g.n, g.fault, g.budget, g.max_steps, g.problem or "") for g in inventory.groups)
-        table(("Group", "Size", "Fault model", "Budget", "Most steps", "Problem"), rows)
+        _print_groups(inventory, mapping)
         return
+    if not inventory.groups:
+        raise InputError(f"{file} has no group that can be read; see why with --dry-run")
 
     folder = _writable(out or Path(f"{file.stem}-report"), file)
     with ExitStack() as stack:
@@ -165,12 +182,14 @@ def command(
                 }
             )
         else:
-            _print_results(results, answers, folder)
+            _print_verdict(results, changes, folder)
+            _print_reading(inventory, mapping)
+            _print_results(results, answers)
             _print_changes(changes, {result.why_not for result in results})
         if writer:
             writer.mark_reported()
     complete = all(result.is_confirmed for result in results) and all(c.state != "blocked" for c in changes)
-    sys.exit(EXIT_CODES["found" if complete else "none-found"])
+    sys.exit(EXIT_CODES["found" if complete and not inventory.questions else "none-found"])
 
 
 def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: int | None) -> list[Result]:
@@ -182,7 +201,7 @@ def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: in
                 noted.add(delay)
                 click.echo(f"note: waiting, since {printable(delay)}", err=True)
             why = f"; {delay}" if delay else ""
-            show(f"{waiting:,} of {len(inventory.groups):,} groups wait for an answer{why}")
+            show(f"waiting for {waiting:,} of {counted(len(inventory.groups), 'group')}{why}")
 
         return solve(client, inventory.groups, seconds, seed, progress)
 
@@ -206,8 +225,6 @@ def _print_changes(changes: list[Change], said: set[str | None]) -> None:
             )
         elif why and why not in said:
             paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
-    if states := Counter(change.state for change in changes):
-        click.echo(f"Rollout: {', '.join(f'{count:,} {state}' for state, count in states.most_common())}.")
 
 
 def _writable(folder: Path, file: Path) -> Path:
@@ -222,15 +239,103 @@ def _writable(folder: Path, file: Path) -> Path:
     return folder
 
 
-def _print_reading(inventory: Inventory) -> None:
+def _read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inventory:
+    """Adds open questions to the mapping file. At a terminal, it asks them and reads the file again."""
+    passed: set[Key] = set()
+    while True:
+        inventory = read_inventory(file, replace(options, answers=load_answers(mapping)))
+        fresh = [
+            one for one in inventory.questions if one.key not in passed and may_ask and _is_interactive()
+        ]
+        try:
+            if inventory.questions:
+                save_questions(mapping, inventory.questions, {})
+        except InputError as error:
+            click.echo(f"note: {printable(str(error))}", err=True)
+            return inventory
+        for question in fresh:
+            if answer := _prompt(question):
+                save_questions(mapping, [question], {question.key: answer})
+                break  # One answer may settle other questions, or raise new ones.
+            passed.add(question.key)
+        else:
+            return inventory
+
+
+def _is_interactive() -> bool:
+    return sys.stdin.isatty() and sys.stdout.isatty()
+
+
+def _prompt(question: Question) -> str:
+    paragraph(f"{question.place}: {question.text}")
+    for line in question.advice.split("; "):
+        paragraph(line, "  ")
+    while True:
+        answer: str = click.prompt(
+            "Answer, or Enter to leave it open", default="", show_default=False
+        ).strip()
+        if not answer or question.accepts(answer):
+            click.echo()
+            return answer
+
+
+def _write_table(inventory: Inventory, path: Path, inputs: tuple[Path, ...]) -> None:
+    if path.resolve() in map(Path.resolve, inputs):
+        raise InputError(f"--table would overwrite {path}: choose another file")
+    try:
+        write_file(path, as_csv(list(inventory.understood())))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _reading_to_json(inventory: Inventory, mapping: Path) -> dict[str, object]:
+    questions = [
+        {"key": one.name, "place": one.place, "text": one.text, "answers": one.choices, "groups": groups}
+        for one in inventory.questions
+        for groups in [inventory.touched_by(one)]
+    ]
+    names = ("columns", "sheets", "notes", "balance")
+    return {name: getattr(inventory, name) for name in names} | {
+        "questions": questions,
+        "mapping": str(mapping),
+    }
+
+
+def _print_reading(inventory: Inventory, mapping: Path) -> None:
+    paragraph(f"Rows: {in_words(inventory.balance)}.")
     sheets = "".join(f'Sheet "{name}". ' for name in inventory.sheets)
     columns = ", ".join(f'{role}="{name}"' for role, name in inventory.columns.items())
     paragraph(f"{sheets}Columns: {columns}. Change them with --column.")
-    for note in inventory.notes[:_NOTES_SHOWN]:
+    for note in inventory.notes[:_MOST_SHOWN]:
         paragraph(note, "note: ")
-    if len(inventory.notes) > _NOTES_SHOWN:
-        paragraph(f"{len(inventory.notes) - _NOTES_SHOWN:,} more are in the report, and in --json", "note: ")
+    if more := len(inventory.notes[_MOST_SHOWN:]):
+        paragraph(f"see the report or --json for {more:,} more", "note: ")
+    if questions := inventory.questions:
+        click.echo()
+        paragraph(f"Answer {counted(len(questions), 'open question')} in {mapping}, or at a terminal:")
+        for one in questions[:_MOST_SHOWN]:
+            paragraph(
+                f"{one.place}: {one.text} It touches {counted(len(inventory.touched_by(one)), 'group')}.",
+                "- ",
+            )
     click.echo()
+
+
+def _print_groups(inventory: Inventory, mapping: Path) -> None:
+    groups = inventory.groups
+    states = [
+        "provisional" if one.provisional else "unreadable" if one.problem else "clear" for one in groups
+    ]
+    size = counted(sum(group.n or 0 for group in groups), "controller")
+    verdict = f"{counted(len(groups), 'group')} with {size}: {_tally(states)}."
+    click.secho(verdict, bold=True)
+    _print_reading(inventory, mapping)
+    rows = ((g.name, g.n, g.fault, g.budget, g.max_steps, g.problem or "") for g in groups)
+    table(("Group", "Size", "Fault model", "Budget", "Most steps", "Problem"), rows)
+
+
+def _tally(words: Iterable[str]) -> str:
+    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common()) or "none"
 
 
 def _to_json(result: Result) -> dict[str, object]:
@@ -245,17 +350,25 @@ def _to_json(result: Result) -> dict[str, object]:
     }
 
 
-def _print_results(results: list[Result], rows: list[dict[str, Cell]], folder: Path) -> None:
+def _print_verdict(results: list[Result], changes: list[Change], folder: Path) -> None:
+    confirmed = sum(result.is_confirmed for result in results)
+    verb = "has" if confirmed == 1 else "have"
+    click.secho(f"{confirmed:,} of {counted(len(results), 'group')} {verb} a confirmed protocol.", bold=True)
+    report = printable(str(folder / "report.html"))
+    click.echo(f"Groups: {_tally(result.outcome for result in results)}. The report is {report}")
+    if changes:
+        click.echo(f"Rollout: {_tally(change.state for change in changes)}.")
+
+
+def _print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:
     titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
     table(titles, ([cells[title] for title in titles] for cells in rows))
     click.echo()
     for result in results:
-        if result.why_not:
+        if result.why_not and not result.group.provisional:  # Its questions stand above.
             paragraph(f"{result.group.name}: {result.why_not}", "- ")
-        elif result.winner and not result.is_confirmed:
+        elif result.winner and not (result.is_confirmed or result.why_not):
             live = live_result(result.winner)
             advice = "run again with a --time above 0" if live == "not run" else "run again"
-            paragraph(f"{result.group.name} is not confirmed, since its live run is {live}: {advice}.", "- ")
-    outcomes = Counter(result.outcome for result in results)
-    counts = ", ".join(f"{count:,} {outcome}" for outcome, count in outcomes.most_common())
-    click.echo(f"Groups: {counts}. The report is {printable(str(folder / 'report.html'))}")
+            said = "it has had no live run" if live == "not run" else f"its live run is {live}"
+            paragraph(f"{result.group.name} is not confirmed, since {said}: {advice}.", "- ")

@@ -1,0 +1,177 @@
+"""Tells whether a row is a header, and gives its columns their roles."""
+
+import re
+from collections.abc import Mapping, Sequence
+from itertools import pairwise, zip_longest
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.grid import Row, Sheet, fold, letter
+from rbfoundry.fleet.labels import PLACEHOLDER
+from rbfoundry.fleet.questions import Interview
+from rbfoundry.fleet.reading import Table
+from rbfoundry.fleet.titles import REQUIREMENTS, ROLES, sort_of, title_words
+
+HEADER_SEARCH_ROWS = 60
+VALUES = ("size", *REQUIREMENTS)
+_ROWS_SAMPLED = 40
+# For each role, the sorts of title that can have it, the surest first.
+_SORTS = {
+    "group": ("group", "site", "name"),
+    "size": ("size",),
+    "controller": ("controller", "device", "name", "host", "serial", "id"),
+    **{role: (role,) for role in REQUIREMENTS},
+    "status": ("status", "since", "until"),
+    "address": ("ip", "address", "host"),
+    "port": ("port",),
+}
+
+
+class Headers:
+    def __init__(self, wanted: Mapping[str, str], interview: Interview) -> None:
+        self._wanted, self._interview = wanted, interview
+
+    def first(self, sheet: Sheet) -> tuple[int, int, Table] | None:
+        """The sheet's first table, after the positions in `sheet.rows` at which its header starts and ends."""
+        for index in range(min(HEADER_SEARCH_ROWS, len(sheet.rows))):
+            if found := self.at(sheet, index):
+                return index, *found
+        for index, row in enumerate(sheet.rows[:HEADER_SEARCH_ROWS]):  # With letters, no header is needed.
+            if table := sum(map(bool, row.cells)) > 2 and self._table(sheet, Row(0, ()), sheet.rows[index:]):
+                return index, index, table
+        return None
+
+    def at(self, sheet: Sheet, index: int) -> tuple[int, Table] | None:
+        row, below = sheet.rows[index], sheet.rows[index + 1 : index + _ROWS_SAMPLED]
+        if _has_values(row):
+            return None
+        alone = self._table(sheet, row, below)
+        if below and below[0].number == row.number + 1 and not _has_values(lower := below[0]):
+            both = self._table(sheet, _joined(row, lower), below[1:])
+            group = lower.cell(both.roles["group"][0]) if both else ""
+            is_title = (
+                both and group[:1] in ("", "(", "[") or (both and group == row.cell(both.roles["group"][0]))
+            )
+            if (
+                both
+                and is_title
+                and not re.search(r"\d|^[-=+ |:]*$", lower.text)
+                and lower.cells != row.cells
+            ):
+                if any(
+                    lower.cell(column) for role in VALUES for column in (alone or both).roles.get(role, ())
+                ) or (len(both.roles) > len(alone.roles if alone else ())):
+                    return index + 2, both
+        return alone and (index + 1, alone)
+
+    def score(self, sheet: Sheet) -> int:
+        found = self.first(sheet)
+        return len(found[2].roles) if found else 0
+
+    def _table(self, sheet: Sheet, header: Row, below: Sequence[Row]) -> Table | None:
+        def sample(column: int) -> list[str]:
+            return [cell for row in below[:_ROWS_SAMPLED] if (cell := row.cell(column))]
+
+        table = Table(sheet, header, {}, {}, set())
+        width = max(len(row.cells) for row in (header, *below[:1]))
+        sorts = {column: sort_of(header.cell(column)) for column in range(width)}
+        titles = {column: table.title(column) for column in sorts}
+        for role, name in self._wanted.items():
+            named = [one for one in sorts if fold(header.cell(one)) == fold(name)]
+            named = named or [
+                one for one in sorts if letter(one) == name.upper() and (header.cell(one) or sample(one))
+            ]
+            if named or name.lower() == "none":
+                table.chosen.add(role)
+                table.roles |= {role: named[:1]} if name.lower() != "none" else {}
+        taken = {columns[0] for columns in table.roles.values()}
+        for column in sorts.keys() - taken:
+            answer = (self._interview.known("column", titles[column]) or "").lower()
+            if answer == "ignore":
+                sorts[column] = "unknown"
+            elif answer in ROLES and answer not in table.chosen:
+                table.roles.setdefault(answer, []).append(column)
+                taken.add(column)
+        table.chosen |= table.roles.keys() - {*VALUES, "status"}
+        table.sorts = {column: sort for column, sort in sorts.items() if column not in taken}
+        _refine(table, {column: sample(column) for column in table.sorts})
+        for role, fitting in _SORTS.items():
+            is_by_group = "size" in table.roles or "size" in table.sorts.values()
+            if role == "group" and is_by_group:
+                fitting = ("group", "name", "site")
+            fits = [[one for one, its in table.sorts.items() if its == sort] for sort in fitting]
+            fits = fits[:2] if role == "controller" and is_by_group else fits
+            best = sorted(sum(fits, [])) if role == "status" else next(filter(None, fits), [])
+            if role in table.chosen:
+                table.sorts |= dict.fromkeys(best if role in (*VALUES, "status") else (), "settled")
+            elif best:
+                if (
+                    role == "group"
+                ):  # Beside a mere place, even a "Support group" may be the one that is meant.
+                    is_sure = table.sorts[best[0]] == "group"
+                    rivals = [
+                        one for one in table.sorts if "group" in title_words(titles[one]) and not is_sure
+                    ]
+                    table.sorts |= dict.fromkeys([*best, *rivals], "other group")
+                for column in best[:1] if role in ("group", "controller") else best:
+                    table.roles.setdefault(role, []).append(column)
+                    del table.sorts[column]
+        return table if "group" in table.roles and table.roles.keys() & {"controller", *VALUES} else None
+
+
+def _refine(table: Table, samples: dict[int, list[str]]) -> None:
+    """A few titles mean one thing or another according to their cells, or to the other titles."""
+    sorts, present = table.sorts, {*table.sorts.values(), *table.roles}
+    has_members = not present.isdisjoint((*_SORTS["controller"][:2], "host", "serial", "size"))
+    kinds = [cell for column, sort in sorts.items() if sort == "kind" for cell in samples[column]]
+    for column, sort in sorts.items():
+        name, sample = title_words(table.header.cell(column)), samples[column]
+        names = sum(
+            not cells.reads(cells.whole_number, one) and not PLACEHOLDER.fullmatch(fold(one))
+            for one in sample
+        )
+        if not name or (name == "n" and sample[:1] in (["0"], ["1"])):
+            sorts[column] = "numbering"
+        elif (
+            sort == "size" and 2 * names > len(sample) and "size" not in name and "controller" not in present
+        ):
+            sorts[column] = "controller"
+        elif sort == "quantity" and not has_members:
+            sorts[column] = "size"
+        elif name == "count" and present.isdisjoint(("kind", "crashes", "liars")):
+            sorts[column] = "unknown"
+        elif name == "count" and not has_members and "name" not in present and kinds:
+            sorts[column] = "size" if all(map(_exceeds, sample, kinds)) else sort
+
+
+def numbers_the_rows(values: Sequence[str]) -> bool:
+    """Each is greater than the one before, or starts again at 1."""
+    numbers = [int(value.rstrip(".")) if re.fullmatch(r"\d{1,9}\.?", value) else -1 for value in values]
+    rises = [later > earlier or later == 1 < earlier for earlier, later in pairwise(numbers)]
+    return min(numbers) >= 0 and all(rises) and (numbers[0] <= 1 or len(numbers) > 3)
+
+
+def _exceeds(count: str, kind: str) -> bool:
+    """Whether the kind has a number of failures of its own, and a smaller one."""
+    own = cells.failure_kind(kind).counts if cells.reads(cells.failure_kind, kind) else ()
+    return (
+        count.isdecimal()
+        and all(number for _, number in own)
+        and 0 < sum(n or 0 for _, n in own) < int(count)
+    )
+
+
+def _has_values(row: Row) -> bool:
+    """No header has a small number for a title, or a fault model and a number."""
+    return any(cell.isdigit() and len(cell) < 4 for cell in row.cells) or (
+        any(cell[:1].isdigit() and cells.reads(cells.whole_number, cell) for cell in row.cells)
+        and any(cells.reads(cells.failure_kind, cell) for cell in row.cells)
+    )
+
+
+def _joined(upper: Row, lower: Row) -> Row:
+    """A header of two rows. An upper title spans the lower ones up to the next."""
+    titles, top = [], ""
+    for own, low in zip_longest(upper.cells, lower.cells, fillvalue=""):
+        top, low = own or top * bool(low), low.strip("()[]")
+        titles.append(f"{top} ({low})" if top and low and low != top else top or low)
+    return Row(upper.number, tuple(titles))

@@ -1,0 +1,150 @@
+"""The closed lists of words that say nothing of a group, and of those that give a status.
+
+Nothing here works out what a sentence means. A text passes if it is made of these words, names, codes and
+dates. Any other text is asked about.
+"""
+
+import re
+from collections.abc import Collection
+from functools import lru_cache
+
+from rbfoundry.fleet.cells import DATE, UNIT
+from rbfoundry.fleet.grid import fold
+from rbfoundry.fleet.titles import DESCRIBING
+
+PLACEHOLDER = re.compile(r"|n/?a|none|null|nil|nan|\\n|\(blank\)|[-\u2013\u2014]+")
+NO_NAME = re.compile(rf"{PLACEHOLDER.pattern}|tb[acd]|unknown|unassigned|\?+|#.*[!?]|#n/a")
+IN_SERVICE = re.compile(
+    "active|in[ _-]?(service|use|operation|production)|operational|operating|installed|commissioned|live|online"
+    "|running|energi[sz]ed|deployed|enabled|production|ok|up|normal|healthy|inst"
+)
+NOT_IN_SERVICE = re.compile(
+    "retired|decom(missioned)?|removed|deleted|disposed|scrapped|withdrawn|dismantled|mothballed|inactive|spare"
+    "|planned|in (stock|storage)|on order|out of service|not (yet )?(installed|commissioned|in (service|use))"
+)
+EQUIPMENT = frozenset(
+    """
+    controller controllers ctrl ctl rtu ied plc relay bcu node device unit member remote terminal intelligent
+    electronic programmable logic protection control automation substation station grid bay feeder transformer
+    busbar bus bar line incomer coupler section breaker capacitor bank reactor distribution transmission primary
+    secondary main backup master slave leader follower scada ot system kv hv mv lv north south east west panel
+    rack room cabinet hardware equipment asset item field smart digital numerical overcurrent differential
+    distance at for of the in and
+    """.split()
+)
+_DOCUMENT = frozenset(
+    """
+    inventory register list listing schedule report export extract overview summary master data sheet table
+    fleet assets devices nodes rtus ieds relays group groups broadcast broadcasts reliable sites substations
+    requirements requirement configuration config settings details identification identity information network
+    region regional area district zone division power energy electric electricity utility engineering operations
+    issue run database cmdb erp date dated time as on by from to with a title subject doc ref reference
+    no number page public commercial use classification final addresses ips status current annual quarterly monthly made up example user
+    choose select pick enter please cover contents name id
+    """.split()
+)
+_OF_A_FOOTER = re.compile(
+    r"\b(exported|generated|printed|prepared|approved|checked|reviewed|issued|produced|extracted|saved|compiled"
+    r"|published|updated|created|author|confidential|internal|restricted|official|sensitive|confidence|copyright"
+    r"|end of \w+|(source|owner|contact)(?= ?[:|]))\b|\xa9",
+    re.IGNORECASE,
+)
+_SUBJECTS = frozenset(
+    "budget budgets message messages failure failures fault faults tolerance size sizes".split()
+)
+# These stop a text from passing for a name, even in capitals. They can only add questions.
+_ALARMING = re.compile(
+    r"retir\w*|decom\w*|remov\w*|delet\w*|dispos\w*|scrap\w*|withdr\w*|dismantl\w*|mothball\w*|inactive|spares?"
+    r"|planned|proposed|future|pending|awaiting|obsolete|replac\w*|supersed\w*|moved|transferr\w*|relocat\w*"
+    r"|returned|sold|stolen|destroyed|gone|closed|cancell?ed|abandoned|disused|unused|disabled|disconnected"
+    r"|faulty|failed|offline|duplicate|dup|dummy|virtual|simulat\w*|uninstall\w*|vacant|rma|oos|missing"
+    r"|stock|stores?|storage|warehouse|workshop|depot|lab|bench|training|test|standby|redundant|pair|dual|twin"
+    r"|byzantine|bft|liars?|lying|crash\w*|compromis\w*|malicious|hack\w*|forg(ed|ery|eries)|attack\w*|hostile"
+    r"|untrusted|uniform|surviv\w*|tolerat\w*|withstand|budgets?|latency|delay|deadline|must|shall|should|not"
+)
+_OF_A_SENTENCE = re.compile(
+    r"all|each|every|per|also|except\w*|only|plus|more|less|extra|add\w*|(ex|in)clud\w*|is|are|was|has|have|will"
+    r"|now|but|see|note|one|two|three|four|five|double\w*|hal[fv]\w*|thousands?|hundreds?|steps?|rounds?|old|new"
+    r"|archive\w*|previous|former|copy|draft|template|sample|filter\w*|partial|truncated|first|top|legend|key"
+    r"|red|grey|gray|yellow|green|blue|orange|amber|italics?|bold|shaded|highlighted|out"
+)
+_STAMP = re.compile(
+    rf"{DATE}|\d\d?:\d\d(:\d\d)?( ?[ap]m)?|\b(19|20)\d\d([/-]\d\d)?\b|\S+@\S+|https?://\S+|^sep=.?$|^#type \S+$"
+    r"|\b(rev(ision)?|version|issue|page|no|v)\W{0,3}(\d[\d.]*|[a-z])\b( of \d+)?|\b[\d/.]+ ?kv\b"
+    r"|all rights reserved|(internal|official) use only|\biec ?\d+",
+    re.IGNORECASE,
+)
+_MOST_NAMES = 6
+
+
+def words(text: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+", fold(text))
+
+
+def stem(name: str) -> str:
+    """What numbered names have in common: "RTU-12" and "RTU-3" are both "RTU-#"."""
+    return re.sub(r"\d+", "#", name)
+
+
+@lru_cache(maxsize=4096)
+def _is_alarming(word: str) -> bool:
+    return bool(_ALARMING.fullmatch(word))
+
+
+def is_name(text: str, own: Collection[str] = ()) -> bool:
+    """Whether a cell is a name, a code or a date, and no remark. `own` are words that are its by right."""
+    if any(_is_alarming(word) and word not in own for word in words(text)):
+        return False
+    parts = text.split()
+    prose = [
+        one for one in parts if one.isalpha() and (one.islower() or _OF_A_SENTENCE.fullmatch(one.lower()))
+    ]
+    return len(parts) < 3 or sum(one.lower() not in own and one not in EQUIPMENT for one in prose) < 2
+
+
+def is_equipment(text: str, own: Collection[str] = ()) -> bool:
+    """Whether a description or a type has only words for a controller and its place, and codes."""
+    plain = re.sub(r"\b(?!x\d|\d+x\b)[\w-]*\d[\w-]*", " ", fold(text))
+    counts = re.search(rf"(?<![\w-])(\d+ ?x|x ?\d+|\d+ {UNIT}s)\b|[+\xd7]", fold(text))
+    known = all(word in EQUIPMENT or word in own or len(word) == 1 for word in words(plain))
+    return known and not counts and is_name(text, {*own, *EQUIPMENT})
+
+
+def is_label(text: str, groups: Collection[str], stems: Collection[str]) -> bool:
+    """Whether a title or a footer has only words for a document, dates, codes and a few capitalised names.
+
+    `groups` are the groups' folded names, and `stems` those of the controllers'.
+    """
+    rest = _OF_A_FOOTER.sub(" ", _STAMP.sub(" ", text)).replace("***", " ")
+    if len(rest) > 300 or re.search(r"[=<>%*+?!\u2264\u2265]", rest):
+        return False
+    names, has_subject, own = 0, False, words(" ".join(named_in(text, groups)))
+    for token in re.findall(r"[^\W_]+(?:[-_./]\w+)*", rest.replace("'s ", " ")):
+        if any(map(str.isdigit, token)):  # a code, unless it may be a count or a controller
+            is_count = re.fullmatch(r"[\d.,/-]+[kx]?|[nfx]-?\d+", fold(token))
+            if fold(token) in groups:
+                continue
+            if is_count or has_subject or stem(fold(token)) in stems or not is_name(token):
+                return False
+            continue
+        for word in re.findall(r"[^\W_]+", token):
+            lower = word.lower()
+            has_subject |= lower in _SUBJECTS
+            if lower in _DOCUMENT or lower in EQUIPMENT or lower in DESCRIBING or lower in _SUBJECTS:
+                continue
+            if word.islower() or has_subject or _is_alarming(lower) or _OF_A_SENTENCE.fullmatch(lower):
+                return False
+            names += lower not in own
+    return names <= (0 if own else _MOST_NAMES)
+
+
+def is_footer(text: str) -> bool:
+    """Whether a label says that it is one, with a date, a page number or a word such as "exported"."""
+    return bool(_OF_A_FOOTER.search(text) or _STAMP.search(re.sub(r"\w+-\w*\d{4}\b(?!-)", "", text)))
+
+
+def named_in(text: str, groups: Collection[str]) -> set[str]:
+    text = fold(text)[:300]
+    spans = [found.span() for found in re.finditer(r"\w+", text)]
+    runs = (text[start:end] for at, (start, _) in enumerate(spans) for _, end in spans[at : at + 5])
+    return {run for run in runs if run in groups and not run.isdigit() and len(run) > 1}

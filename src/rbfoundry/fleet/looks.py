@@ -1,0 +1,84 @@
+"""Asks about rows that are hidden, struck out, or formatted unlike the others. No colour has a meaning."""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterator
+from itertools import groupby, pairwise
+
+from rbfoundry.fleet.grid import Look, quoted
+from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
+
+_PLAIN = Look()
+_LACKING = Look("", "regular type", "black text", "no fill")
+
+
+def check_looks(table: Table, reading: Reading) -> None:
+    sheet = table.sheet
+    marks: dict[Entry, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for entry in table.entries:
+        if entry.row.number in sheet.hidden_rows:
+            marks[entry]["hidden"].add(table.naming)
+    # Headings are compared with each other, and so are the controllers' rows.
+    for is_heading in (False, True) if sheet.looks else ():
+        entries = [entry for entry in table.entries if is_heading != bool(entry["controller"])]
+        for entry, column, words in _unusual(table, entries):
+            marks[entry][words].add(column)
+    alike: dict[str, list[Entry]] = defaultdict(list)
+    for entry, its in marks.items():
+        if entry.fate != OUT and not entry.is_in_question:
+            own = table.naming if entry["controller"] else table.roles["group"][0]
+            whole = sorted(words for words, columns in its.items() if own in columns or words == "hidden")
+            titles = ", ".join(map(table.title, sorted(set().union(*its.values()))))
+            alike[", ".join(whole) or f"{', '.join(sorted(its))} under {titles}"].append(entry)
+    for look, entries in alike.items():
+        is_grey = "grey" in look and 3 * len(entries) < len(
+            table.entries
+        )  # More may be bands that have slipped.
+        is_out = " under " not in look and (is_grey or bool({"hidden", "struck out"} & set(look.split(", "))))
+        word = next((one for one in look.replace(",", "").split() if one in reading.meanings), "")
+        text = f"Some rows have a format that the others lack: {quoted(look)}."
+        reading.count_or_skip(("format", look), entries, None, text, word, is_out)
+
+
+def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, str]]:
+    looks = [table.sheet.looks.get(entry.row.number, {}) for entry in entries]
+    blocks = [list(block) for _, block in groupby(entries, lambda entry: entry.group)]
+    within = [index for block in blocks for index in range(len(block))]
+    firsts = [min(index, 1) for index in within]
+    bands = (
+        [entry.row.number % 2 for entry in entries],
+        [i % 2 for i in range(len(entries))],
+        [i % 2 for i in within],
+    )
+    explained = {i for role in ("status", "kind") for i in table.roles.get(role, ())}
+    explained |= {i for i in table.sorts if 2 * len({entry.row.cell(i) for entry in entries}) < len(entries)}
+    for column in set().union(*looks):
+        at = [index for index, entry in enumerate(entries) if entry.row.cell(column)]
+        own = [looks[index].get(column, _PLAIN) for index in at]
+        for part in range(len(_PLAIN)) if len(set(own)) > 1 or any(look.line for look in own) else ():
+            values, usual = [look[part] for look in own], ""
+            if part:
+                commonest, count = Counter(values).most_common(1)[0]
+                patterns = [firsts, *(bands if _LACKING[part] == _LACKING.fill else ())]
+                if count == len(values) or any(_follows(values, [one[i] for i in at]) for one in patterns):
+                    continue
+                if column in explained and _follows(values, [entries[i].row.cell(column) for i in at], 1):
+                    continue
+                if len(blocks) < len(entries) and _colours_groups(values, [entries[i].group for i in at]):
+                    continue
+                usual = commonest if 3 * count > 2 * len(values) or "" not in values else ""
+            for index, value in zip(at, values, strict=True):
+                if value != usual:
+                    yield entries[index], column, value or _LACKING[part]
+
+
+def _follows(values: list[str], causes: list[Hashable], fewest: int = 2) -> bool:
+    """Whether the cause decides the value, in at least `fewest` rows for each."""
+    pairs = Counter(zip(causes, values, strict=True))
+    return len(pairs) == len(set(causes)) and min(pairs.values()) >= fewest
+
+
+def _colours_groups(values: list[str], groups: list[str]) -> bool:
+    """Whether the groups take turns, or each has a look that differs from its neighbours'."""
+    blocks = [value for (_, value), _ in groupby(zip(groups, values, strict=True))]
+    is_even = len(blocks) == len(set(groups)) and all(one != other for one, other in pairwise(blocks))
+    return is_even and (all(blocks) or (len(set(blocks)) == 2 and sum(map(bool, blocks)) > 1))

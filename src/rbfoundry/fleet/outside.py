@@ -1,0 +1,187 @@
+"""Deals with all that stands outside the tables: titles, totals, other rows, other sheets, and notes."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cache
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.grid import UNCALCULATED, Note, Sheet, fold, quoted
+from rbfoundry.fleet.headers import VALUES
+from rbfoundry.fleet.labels import PLACEHOLDER, is_footer, is_label, named_in, stem
+from rbfoundry.fleet.reading import Entry, Reading, Table
+from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose
+
+_IGNORE = {"ignore": "it changes no group"}
+_NUMBER = re.compile(r"(?<![\w./:-])\d+(?:,\d{3})*(?![\w./:-])")
+_TALLY_WORDS = re.compile(
+    r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?|entries|items|affected|selected)\b"
+)
+
+
+class Outside:
+    def __init__(self, tables: list[Table], reading: Reading) -> None:
+        self._tables, self._reading = tables, reading
+        self._entries = [entry for table in tables for entry in table.entries]
+        self._groups: dict[str, list[Entry]] = defaultdict(list)
+        for entry in self._entries:
+            self._groups[entry.group].append(entry)
+        self._stems = {stem(name) for name in {fold(entry["controller"]) for entry in self._entries}}
+        self._scopes = {None: self._entries} | {table: table.entries for table in tables}
+        self._figures = cache(lambda scope, column: _figures(self._scopes[scope], column))
+
+    def is_label(self, text: str) -> bool:
+        return not re.search(r"\w", text) or is_label(text, self._groups.keys(), self._stems)
+
+    def rows(self, rows: list[Loose]) -> None:
+        texts, last_total = (
+            "\n".join(one.row.text.lower() for one in rows),
+            (rows[0].table if rows else None, 0),
+        )
+        titles = {one.row.text for one in rows if not one.table}
+        for one in rows:
+            sheet, row, table, position = one
+            pages = re.search(r"page \d+ of (\d+)", row.text.lower())
+            is_whole = not pages or f"page {pages[1]} of {pages[1]}" in texts
+            if self._adds_up(one, last_total[1] if last_total[0] is table else 0):
+                fate, last_total = "total", (table, position)
+            elif is_whole and self.is_label(row.text) and (row.text in titles or _may_stand_in_a_table(one)):
+                fate = "title or footer"
+            else:
+                what = "is a total that does not add up" if TALLY.search(row.text) else "is not understood"
+                text, choices = f"The row {quoted(row.text)} {what}.", ROW_CHOICES if table else _IGNORE
+                answer = self._reading.ask(("row", row.text), sheet.place(row.number), text, choices)
+                fate = "ignored row" if answer else "row in question"
+            self._reading.claims.row(sheet, row, fate)
+
+    def sheet(self, sheet: Sheet, is_left_out: bool, why: str | None) -> None:
+        """For a sheet that is not read. `why` is given if it has a table."""
+        row = next((row for row in sheet.rows if why or not self.is_label(row.text)), None)
+        fate = "ignored row" if row else "title or footer"
+        if (row or sheet.damage) and not is_left_out:
+            text = (
+                why or sheet.damage or f"The sheet has no table, and says {quoted(row.text if row else '')}."
+            )
+            choices = {"ignore": "the sheet changes no group"} | (
+                {"read": "its table is read too"} if why else {}
+            )
+            if not self._reading.ask(
+                ("sheet", sheet.name), sheet.place(row.number if row else 0), text, choices
+            ):
+                fate = "row in question"
+        for row in sheet.rows:
+            self._reading.claims.row(sheet, row, fate)
+        self.notes(sheet, is_settled=is_left_out or bool(why) or fate != "title or footer")
+
+    def notes(self, sheet: Sheet, is_settled: bool = False) -> None:
+        tables = [table for table in self._tables if table.sheet is sheet]
+        entries = (
+            {entry.row.number: entry for table in tables for entry in table.entries} if sheet.notes else {}
+        )
+        for index, note in enumerate(sheet.notes):
+            self._reading.claims.note(sheet, index)
+            if is_settled or self._is_harmless(note, tables):
+                continue
+            key, text = (
+                (note.what.split()[0], note.text),
+                f"The {note.what} {quoted(note.text)} is not understood.",
+            )
+            if note.what == "comment" and note.row in entries:
+                self._reading.count_or_skip(key, [entries[note.row]], None, text, note.text, touched=None)
+            else:
+                self._reading.ask(key, sheet.place(note.row), text, _IGNORE)
+
+    def _is_harmless(self, note: Note, tables: list[Table]) -> bool:
+        if note.what == "picture or shape":  # a logo
+            return bool(tables) and note.row <= tables[0].header.number
+        if note.what.startswith("rule"):  # Its colours repeat what the cells that it tests say.
+            is_own = note.what == "rule for cells"
+            return note.what != "rule that strikes out" and all(
+                table.naming not in note.columns
+                if is_own
+                else note.columns
+                <= {i for role in (*VALUES, "status", "group") for i in table.roles.get(role, ())}
+                and not re.search(
+                    r"\d" if table.roles["group"][0] not in note.columns else '"', _bare(note.text)
+                )
+                for table in tables
+                if note.columns
+            )
+        return note.what not in ("part", "form control", "comment") and self.is_label(note.text)
+
+    def _adds_up(self, one: Loose, since: int) -> bool:
+        """Whether the row is a total, and each of its numbers is a count or a sum of the rows that it covers."""
+        numbers: list[tuple[int | None, int]] = []
+        rest, table = [], one.table
+        named = named_in(one.row.text, self._groups) | ({fold(one.row.cells[0])} & self._groups.keys())
+        for column, cell in enumerate(one.row.cells):
+            is_described = (
+                table and table.sorts.get(column) == "describing" and not re.search("[a-z]", fold(cell))
+            )
+            if cell == UNCALCULATED or PLACEHOLDER.fullmatch(fold(cell)) or is_described:
+                continue
+            if (
+                table
+                and not TALLY.search(cell)
+                and cells.reads(cells.whole_number, cell)
+                and fold(cell) not in named
+            ):
+                numbers.append((column, cells.whole_number(cell)))
+                continue
+            for name in named:
+                cell = re.sub(rf"(?i)\b{re.escape(name)}\b", " ", cell)
+            numbers += [(None, int(found.replace(",", ""))) for found in _NUMBER.findall(cell)]
+            rest.append(_TALLY_WORDS.sub(" ", _NUMBER.sub(" ", cell)))
+        is_bare = numbers and not rest and one.position > since + 1
+        if not (is_bare or TALLY.search(one.row.text)) or not self.is_label(" | ".join(rest)):
+            return False
+
+        def scopes() -> Iterator[dict[int | None, set[int]]]:
+            columns = {column for column, _ in numbers}
+            own = [[entry for name in named for entry in self._groups[name]]] if named else []
+            for entries in own or ([table.entries[since : one.position]] if table else []):
+                yield {column: _figures(entries, column) for column in columns}
+            for scope in () if named else (table, None):
+                yield {column: self._figures(scope, column) for column in columns}
+
+        return any(all(number in figures[column] for column, number in numbers) for figures in scopes())
+
+
+def _may_stand_in_a_table(one: Loose) -> bool:
+    """Below a header, a label must be a footer, a line, or a heading that names the next group or a place."""
+    entries, text = one.table.entries if one.table else [], one.row.text
+    if not re.search(r"\w", text):
+        return True
+    if one.position < len(entries) and (
+        not one.position or entries[one.position - 1].group != entries[one.position].group
+    ):
+        below = entries[one.position]
+        if re.search(r"(?i)\b(region|area|district|division)\b", text) or named_in(
+            text, set(map(fold, below.row.cells))
+        ):
+            return True
+    return is_footer(text) and not named_in(
+        text, [entry.group for entry in entries[max(one.position - 1, 0) :][:2]]
+    )
+
+
+def _bare(formula: str) -> str:
+    """Without its references to cells."""
+    return re.sub(r"\$?[A-Z]{1,3}\$?\d+", "", formula)
+
+
+def _figures(entries: Sequence[Entry], column: int | None) -> set[int]:
+    def total(texts: Sequence[str]) -> int:
+        return sum(cells.whole_number(text) for text in texts if cells.reads(cells.whole_number, text))
+
+    listed = sum(entry.fate != "group row" for entry in entries)
+    sizes = {entry.group: entry["size"] for entry in entries if entry["size"]}
+    counts = {
+        listed or len(entries),
+        total(list(sizes.values())) or listed,
+        len({entry.group for entry in entries}),
+    }
+    if column is None:
+        return counts
+    given = [(entry.group, cell) for entry in entries if (cell := entry.row.cell(column))]
+    return counts | {total([cell for _, cell in given]), total(list(dict(given).values()))} - {0}
