@@ -1,23 +1,28 @@
 """Deals with each column of a table: it is read, or each of its cells is harmless, or it is asked about."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import date
+from functools import cache
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import fold, quoted
 from rbfoundry.fleet.headers import VALUES, numbers_the_rows
 from rbfoundry.fleet.labels import (
+    EQUIPMENT,
     IN_SERVICE,
+    NO_NAME,
     NOT_IN_SERVICE,
     PLACEHOLDER,
     is_equipment,
     is_name,
     named_in,
+    stem,
+    unnumbered,
     words,
 )
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
-from rbfoundry.fleet.titles import ROLES, sort_of, title_words
+from rbfoundry.fleet.titles import DESCRIBING, ROLES, sort_of, title_words
 
 _CHOICES = {
     "ignore": "the column changes no group",
@@ -26,14 +31,14 @@ _CHOICES = {
 }
 _ONE_OF_SEVERAL = re.compile(r"\b(ied|rtu|plc|relay|member)\b|^(controller|ctrl)$")
 _NAMES = ("describing", "site", "place", "name", "host", "serial", "id", "ip", "address", "port")
-_SHOWN = 3
+_PLAIN_WORD = re.compile(r"(?<![^\s(])[a-z]{3,}(?![^\s),;])")
+_SHOWN, _SAMPLED = 3, 2000
 
 
 def check_columns(table: Table, groups: set[str], reading: Reading) -> None:
     roles = {column: role for role, columns in table.roles.items() for column in columns}
     _read_statuses(table, groups, reading)
-    for column in range(max((len(entry.row.cells) for entry in table.entries), default=0)):
-        values = [entry.row.cell(column) for entry in table.entries]
+    for column, values in enumerate(table.columns):
         reading.claims.column(table, column, values)
         role, title = roles.get(column), table.title(column)
         if role is None or role in ("address", "port"):
@@ -53,18 +58,25 @@ def check_columns(table: Table, groups: set[str], reading: Reading) -> None:
             reading.ask(("column", title), table.sheet.place(table.header.number, column), text, choices)
 
 
-def _check_unread(table: Table, column: int, values: list[str], sort: str, reading: Reading) -> None:
-    title, first = table.title(column), dict(zip(values[::-1], table.entries[::-1], strict=True))
-    distinct = [value for value in dict.fromkeys(values) if not PLACEHOLDER.fullmatch(value.lower())]
+def _check_unread(table: Table, column: int, values: Sequence[str], sort: str, reading: Reading) -> None:
+    title, distinct = table.title(column), dict.fromkeys(filter(None, values))
     is_harmless = _rule(table, column, sort, values) if distinct else bool
-    odd = [value for value in distinct if not is_harmless(value) and fold(value) not in reading.meanings]
+    odd = [value for value in distinct if not is_harmless(value) and not PLACEHOLDER.fullmatch(fold(value))]
+    odd = [value for value in odd if fold(value) not in reading.meanings]
     meant = [value for value in distinct if fold(value) in reading.meanings] if reading.meanings else []
     if odd:
         shown = ", ".join(map(quoted, odd[:_SHOWN])) + (
             f" and {len(odd) - _SHOWN:,} more" * (len(odd) > _SHOWN)
         )
         text = f"The column {quoted(title)} is not understood. It holds {shown}."
-        if reading.ask(("column", title), first[odd[0]].place(column), text, _CHOICES) != "values":
+        is_one_of_many = (
+            list(map(stem, table.header.cells)).count(stem(title)) > 2
+        )  # "Member 1", "Member 2"...
+        key, choices = (stem(title), {"ignore": _CHOICES["ignore"]}) if is_one_of_many else (title, _CHOICES)
+        if (
+            reading.ask(("column", key), table.entries[values.index(odd[0])].place(column), text, choices)
+            != "values"
+        ):
             odd = []
     for value in (*odd, *meant):
         entries = (entry for entry, own in zip(table.entries, values, strict=True) if own == value)
@@ -72,7 +84,7 @@ def _check_unread(table: Table, column: int, values: list[str], sort: str, readi
         reading.count_or_skip(("value", title, value), entries, column, text, value, touched=None)
 
 
-def _rule(table: Table, column: int, sort: str, values: list[str]) -> Callable[[str], bool]:
+def _rule(table: Table, column: int, sort: str, values: Sequence[str]) -> Callable[[str], bool]:
     """Which cells are harmless in a column of this sort."""
     name = title_words(table.header.cell(column))
     entry_of = dict(zip(values, table.entries, strict=True))
@@ -99,10 +111,26 @@ def _rule(table: Table, column: int, sort: str, values: list[str]) -> Callable[[
         is_alias = len(pairs) == len(names) and len(aliases) in (1, len(names))
         sort = "id" if is_alias or "group" in table.chosen else "unknown"
     if sort in _NAMES:
-        return lambda value: is_name(value) or is_name(value, own(value))
+        # Where nearly all cells are codes or capitalised, one in plain words is a remark.
+        filled = [value for value in values[:_SAMPLED] if value]
+        is_coded = 5 * sum(value[0].isdigit() or sort == "serial" for value in filled) > 4 * len(filled)
+        is_capitalised = 5 * sum(bool(_PLAIN_WORD.search(value)) for value in filled) < len(filled)
+
+        def fits(value: str) -> bool:
+            if is_coded and not re.search(r"\d", value):
+                return bool(NO_NAME.fullmatch(fold(value))) or value == "DHCP"
+            plain = set(_PLAIN_WORD.findall(value)) - EQUIPMENT - DESCRIBING if is_capitalised else ()
+            return not plain or bool(NO_NAME.fullmatch(value))
+
+        is_sure = cache(lambda shape: fits(shape) and is_name(shape))
+        return lambda value: is_sure(unnumbered(value)) or (fits(value) and is_name(value, own(value)))
     if sort in ("type", "description"):
-        is_same = sort == "type" and len(set(values) - {""}) == 1 and all(values)
-        return lambda value: is_name(value) if is_same else is_equipment(value, own(value))
+        common = set.intersection(*(set(words(value)) for value in set(values)))  # They set no row apart.
+        is_prose = sort == "description" and len(common) > _SHOWN
+        return lambda value: (
+            is_name(" ".join(common).title())
+            and is_equipment(value, own(value) | (set() if is_prose else common))
+        )
     is_settled = sort == "settled" or (sort == "numbering" and numbers_the_rows(list(filter(None, values))))
     return lambda value: is_settled or (sort == "quantity" and value == "1")
 
@@ -111,22 +139,16 @@ def _read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
     columns = [one for one in table.roles.get("status", ()) if any(e.row.cell(one) for e in table.entries)]
     sorts = {column: sort_of(table.header.cell(column)) for column in columns}
     for column in list(columns):
-        values = {entry.row.cell(column) for entry in table.entries} - {""}
+        values = set(table.columns[column]) - {""}
         is_known = any(_status(value, sorts[column], reading) != "unknown" for value in values)
         answer = (reading.interview.known("column", table.title(column)) or "").lower()
         if len(values) > 1 and not is_known and answer != "status" and "status" not in table.chosen:
-            _check_unread(
-                table, column, [entry.row.cell(column) for entry in table.entries], "unknown", reading
-            )
+            _check_unread(table, column, table.columns[column], "unknown", reading)
             columns.remove(column)
-    known: dict[tuple[int, str], str] = {}
-    for entry in table.entries if columns else ():
-        said = {}
-        for column in columns:
-            cell = entry.row.cell(column)
-            said[column] = known.get((column, cell)) or known.setdefault(
-                (column, cell), _status(cell, sorts[column], reading)
-            )
+    status_of = cache(lambda cell, sort: _status(cell, sort, reading))
+    known = [[status_of(cell, sorts[column]) for cell in table.columns[column]] for column in columns]
+    for entry, *statuses in zip(table.entries, *known, strict=True):
+        said = dict(zip(columns, statuses, strict=True))
         for column, status in said.items():
             if status not in ("in", "silent"):
                 _ask_status(entry, column, status, set(said.values()), groups, reading)

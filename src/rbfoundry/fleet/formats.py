@@ -36,6 +36,7 @@ class NumberFormat(NamedTuple):
     is_date: bool = False
     is_for_text: bool = False
 
+    @lru_cache(maxsize=8192)  # noqa: B019
     def show(self, value: float, day_zero: datetime) -> str:
         if self.is_date:
             seconds = round(min(value, _LAST_DAY) * 86_400)
@@ -47,6 +48,7 @@ class NumberFormat(NamedTuple):
         return f"{self.before}{number_text(value).zfill(self.digits)}{self.after}"
 
 
+@lru_cache(maxsize=4096)
 def number_text(value: float) -> str:
     if value.is_integer():
         return str(int(value))
@@ -129,7 +131,7 @@ class Styles:
         )
 
     def _colour(self, element: Element | None, plain: str) -> str:
-        """Such as "yellow FFFF00". The name is for the person who is asked, and the code tells shades apart."""
+        """Such as "yellow FFFF00": a name for the person who is asked, and a code for the shade."""
         if element is None or element.get("auto") or int(element.get("indexed", 0)) >= 64:
             return ""
         code = element.get("rgb") or self._theme.get(element.get("theme", "")) or ""

@@ -98,3 +98,7 @@ def fold(text: str) -> str:
 def quoted(text: str) -> str:
     text = text.replace("\n", " ")
     return f'"{text}"' if len(text) <= 120 else f'"{text[:117]}..."'
+
+
+def word_set(text: str) -> frozenset[str]:
+    return frozenset(text.split())

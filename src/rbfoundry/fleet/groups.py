@@ -1,4 +1,4 @@
-"""Asks where one name may stand for two groups, or two names for one. Either gives a plausible, wrong size."""
+"""Asks where one name may stand for two groups, or two names for one. Either gives a wrong size."""
 
 import re
 import unicodedata
@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import accumulate, combinations, groupby
 
-from rbfoundry.fleet.grid import fold, quoted
+from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted
 from rbfoundry.fleet.labels import NOT_IN_SERVICE, is_name, stem
 from rbfoundry.fleet.reading import Entry, Reading, Table
 from rbfoundry.fleet.titles import REQUIREMENTS, title_words
@@ -41,7 +41,7 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
 
 def homes(groups: Groups) -> dict[str, str]:
     """Where each group numbers its controllers with a stem of its own, the group for each stem."""
-    found = defaultdict(list)
+    found: dict[str, list[str]] = defaultdict(list)
     for group, entries in groups.items():
         usual, count = Counter(stem(fold(entry["controller"])) for entry in entries).most_common(1)[0]
         found[usual] += [group] * (2 * count > len(entries) > 2)
@@ -57,15 +57,16 @@ def _places(table: Table, groups: Groups, reading: Reading) -> None:
             continue
         spread = {}
         for group, entries in groups.items():
-            cells = (fold(entry.row.cell(column)) for entry in entries if entry.table is table)
-            places = Counter(filter(None, accumulate(cells, lambda above, cell: cell or above)))
+            cells = [fold(entry.row.cell(column)) for entry in entries if entry.table is table]
+            filled: list[str] = list(accumulate(cells, lambda above, cell: cell or above))
+            places = Counter(filter(None, filled))
             if len(places) > 1 and not any(entry["size"] for entry in entries):
                 spread[group] = places.most_common(2)[1][1]
         is_rare = 2 * len(spread) <= len(groups) > 1
         fewest = (1 if is_rare else 2 if sort == "place" else 3) if is_place else 2 if is_rare else 4
         for group in (group for group, second in spread.items() if second >= fewest):
             first = groups[group][0]
-            text = f"Groups such as {quoted(first.name)} have rows with more than one {quoted(table.title(column))}."
+            text = f"The group {quoted(first.name)} has more than one {quoted(table.title(column))}."
             choices = {"ignore": "a group may span them", "region": "each has its own group of that name"}
             reading.ask(("column", table.title(column)), first.place(column), text, choices, [group])
 
@@ -98,7 +99,7 @@ def _runs(table: Table, reading: Reading) -> None:
             beside = runs[other][-1 - own] if 0 <= other < len(runs) else run[inner]
             said, within, theirs = (list(map(one.row.cell, asks)) for one in (run[own], run[inner], beside))
             if said == theirs != within and any(said) and any(within):
-                text = f"This row of {quoted(run[own].name)} asks for the same as the group {quoted(beside.name)}."
+                text = f"This row of {quoted(run[own].name)} asks for the same as {quoted(beside.name)}."
                 reading.ask(
                     ("group", run[own].name), run[own].place(), text, _ONE_GROUP, (group, beside.group)
                 )
@@ -138,16 +139,19 @@ def _alike(groups: Groups) -> Iterator[tuple[str, str]]:
     maybe = [pair for names in near.values() if len(names) <= _MOST_ALIKE for pair in combinations(names, 2)]
     for group in groups:
         starts = [group[: word.start()].strip() for word in re.finditer(r"\b\W|[\xb2\xb3\xb9*]", group)]
+        pairs |= {
+            (other, group): None for other in starts if other in groups and group[len(other) :][:2] == " ("
+        }
         starts += [group[:-1]] * group[-5:].isalpha()
         parts = re.split(r" ?[,;/&+] ?| and ", group)
         maybe += [(other, group) for other in {*starts, *parts} - {group} if other in groups]
         pairs |= {(other, group): None for other in parts if len(parts) > 1 and set(parts) <= groups.keys()}
-    sizes = sorted(map(len, groups.values()))
+    suspects = {group for pair in (*maybe, *pairs) for group in pair}
+    rest = [len(entries) for group, entries in groups.items() if group not in suspects]
+    fewest, most = min(rest, default=0), max(rest, default=MAX_ROWS)
     for one, other in maybe:
-        rest = sizes[:3] + sizes[3:][-3:]
         own = len(groups[one]), len(groups[other])
-        rest = list((Counter(rest) - Counter(own)).elements())
-        are_whole = bool(rest) and min(own) >= min(rest) and sum(own) > max(rest)
+        are_whole = min(own) >= fewest and sum(own) > most
         if not are_whole and _could_be_one(groups[one], groups[other]):
             pairs[min(one, other), max(one, other)] = None
     yield from pairs
@@ -171,7 +175,7 @@ def _could_be_one(one: list[Entry], other: list[Entry]) -> bool:
 def check_name(entry: Entry, reading: Reading) -> None:
     """A group's name that holds a remark, such as "North (retired)"."""
     inner = re.search(r"[(\[*\u2020].*| - .*", entry.name)
-    is_odd = inner and not (is_name(inner[0]) and re.fullmatch(r"[\w ()\[\]/.-]+", inner[0]))
+    is_odd = inner and not (is_name(inner[0]) and re.fullmatch(r"[\w ()\[\]/.'-]+", inner[0]))
     if is_odd or NOT_IN_SERVICE.fullmatch(entry.group.removesuffix("s").rpartition(" ")[2]):
         text = f"The name {quoted(entry.name)} may hold a remark."
         reading.count_or_skip(("value", "group", entry.name), [entry], None, text, entry.name)

@@ -2,11 +2,10 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from itertools import pairwise, zip_longest
+from itertools import chain, pairwise, zip_longest
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import Row, Sheet, fold, letter
-from rbfoundry.fleet.labels import PLACEHOLDER
 from rbfoundry.fleet.questions import Interview
 from rbfoundry.fleet.reading import Table
 from rbfoundry.fleet.titles import REQUIREMENTS, ROLES, sort_of, title_words
@@ -14,6 +13,11 @@ from rbfoundry.fleet.titles import REQUIREMENTS, ROLES, sort_of, title_words
 HEADER_SEARCH_ROWS = 60
 VALUES = ("size", *REQUIREMENTS)
 _ROWS_SAMPLED = 40
+_CATEGORY = re.compile(  # an upper title that adds nothing to those below it
+    "((broadcast|group|controller|asset|device|equipment|hardware|network|location|site"
+    "|identity|identification"
+    "|requirements?|details|information|data|general|addressing|resilience|fault tolerance|limits)( |$))+"
+)
 # For each role, the sorts of title that can have it, the surest first.
 _SORTS = {
     "group": ("group", "site", "name"),
@@ -31,7 +35,7 @@ class Headers:
         self._wanted, self._interview = wanted, interview
 
     def first(self, sheet: Sheet) -> tuple[int, int, Table] | None:
-        """The sheet's first table, after the positions in `sheet.rows` at which its header starts and ends."""
+        """Where in `sheet.rows` the first header starts and ends, and its table."""
         for index in range(min(HEADER_SEARCH_ROWS, len(sheet.rows))):
             if found := self.at(sheet, index):
                 return index, *found
@@ -45,23 +49,13 @@ class Headers:
         if _has_values(row):
             return None
         alone = self._table(sheet, row, below)
-        if below and below[0].number == row.number + 1 and not _has_values(lower := below[0]):
+        lower = below[0] if below else row
+        is_next = lower.number == row.number + 1 and lower.cells != row.cells
+        if is_next and not re.search(r"\d|^[-=+ |:]*$", lower.text):  # It may hold units or lower titles.
             both = self._table(sheet, _joined(row, lower), below[1:])
-            group = lower.cell(both.roles["group"][0]) if both else ""
-            is_title = (
-                both and group[:1] in ("", "(", "[") or (both and group == row.cell(both.roles["group"][0]))
-            )
-            if (
-                both
-                and is_title
-                and not re.search(r"\d|^[-=+ |:]*$", lower.text)
-                and lower.cells != row.cells
-            ):
-                if any(
-                    lower.cell(column) for role in VALUES for column in (alone or both).roles.get(role, ())
-                ) or (len(both.roles) > len(alone.roles if alone else ())):
-                    return index + 2, both
-        return alone and (index + 1, alone)
+            if both and _continues(row, lower, both, alone):
+                return index + 2, both
+        return (index + 1, alone) if alone else None
 
     def score(self, sheet: Sheet) -> int:
         found = self.first(sheet)
@@ -99,8 +93,12 @@ class Headers:
             if role == "group" and is_by_group:
                 fitting = ("group", "name", "site")
             fits = [[one for one, its in table.sorts.items() if its == sort] for sort in fitting]
+            if role == "group" and not (fits[0] or "site" in table.sorts.values()):  # such as "Trip group"
+                fits[0] = [
+                    one for one, its in table.sorts.items() if its == "unknown" and _is_a_group(titles[one])
+                ]
             fits = fits[:2] if role == "controller" and is_by_group else fits
-            best = sorted(sum(fits, [])) if role == "status" else next(filter(None, fits), [])
+            best = sorted(chain(*fits)) if role == "status" else next(filter(None, fits), [])
             if role in table.chosen:
                 table.sorts |= dict.fromkeys(best if role in (*VALUES, "status") else (), "settled")
             elif best:
@@ -125,10 +123,7 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
     kinds = [cell for column, sort in sorts.items() if sort == "kind" for cell in samples[column]]
     for column, sort in sorts.items():
         name, sample = title_words(table.header.cell(column)), samples[column]
-        names = sum(
-            not cells.reads(cells.whole_number, one) and not PLACEHOLDER.fullmatch(fold(one))
-            for one in sample
-        )
+        names = sum(bool(re.match(r"[^\W\d]\S* ?\d|[^\W\d]+[,;\n]", one)) for one in sample)
         if not name or (name == "n" and sample[:1] in (["0"], ["1"])):
             sorts[column] = "numbering"
         elif (
@@ -150,6 +145,10 @@ def numbers_the_rows(values: Sequence[str]) -> bool:
     return min(numbers) >= 0 and all(rises) and (numbers[0] <= 1 or len(numbers) > 3)
 
 
+def _is_a_group(title: str) -> bool:
+    return bool(re.fullmatch(r"\w+ group( id| name)?", title_words(title)))
+
+
 def _exceeds(count: str, kind: str) -> bool:
     """Whether the kind has a number of failures of its own, and a smaller one."""
     own = cells.failure_kind(kind).counts if cells.reads(cells.failure_kind, kind) else ()
@@ -168,10 +167,19 @@ def _has_values(row: Row) -> bool:
     )
 
 
+def _continues(upper: Row, lower: Row, both: Table, alone: Table | None) -> bool:
+    """Whether the lower row names no group, and adds a title or stands where values would."""
+    group = lower.cell(both.roles["group"][0])
+    values = (column for role in VALUES for column in (alone or both).roles.get(role, ()))
+    adds = any(map(lower.cell, values)) or len(both.roles) > len(alone.roles if alone else ())
+    return adds and (group[:1] in ("", "(", "[") or group == upper.cell(both.roles["group"][0]))
+
+
 def _joined(upper: Row, lower: Row) -> Row:
     """A header of two rows. An upper title spans the lower ones up to the next."""
     titles, top = [], ""
     for own, low in zip_longest(upper.cells, lower.cells, fillvalue=""):
         top, low = own or top * bool(low), low.strip("()[]")
-        titles.append(f"{top} ({low})" if top and low and low != top else top or low)
+        both = f"{top} ({low})" if top and low and low != top else top or low
+        titles.append(low if low and sort_of(both) == "unknown" and _CATEGORY.fullmatch(fold(top)) else both)
     return Row(upper.number, tuple(titles))

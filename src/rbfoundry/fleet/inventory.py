@@ -4,8 +4,10 @@ Every row, cell and note of the file is parsed, known to be harmless, or asked a
 that none is passed over. A value that the file does not settle is None. Nothing is guessed.
 """
 
+import gc
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
@@ -22,7 +24,7 @@ from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
 from rbfoundry.fleet.groups import check_groups, check_name, homes
 from rbfoundry.fleet.headers import Headers
-from rbfoundry.fleet.labels import is_label
+from rbfoundry.fleet.labels import is_footer, is_label
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.outside import Outside
@@ -77,6 +79,19 @@ class Inventory:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
 
 
+@contextmanager
+def _without_collection() -> Iterator[None]:
+    """A large file makes a million objects that live on, and the collector would keep visiting them."""
+    was_on = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_on:
+            gc.enable()
+
+
+@_without_collection()
 def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     """Raises InputError only if the file as a whole cannot be used."""
     options = options or ReadOptions()
@@ -172,7 +187,7 @@ def _doubt(sheet: Sheet, listed_twice: set[str]) -> str | None:
         return f"The sheet lists controllers of {quoted(min(listed_twice))}, as another sheet does."
     return (
         None
-        if is_label(sheet.name.title(), (), ())
+        if is_label(sheet.name.title(), (), ()) and not is_footer(sheet.name)
         else "The sheet has a table, and a name that is not understood."
     )
 
@@ -195,7 +210,7 @@ def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Readin
 
 def _group(entries: list[Entry], reading: Reading) -> tuple[Group, bool]:
     """The group with its problems, and whether all of its values were read."""
-    values, problems, unread = Values(entries, reading), [], []
+    values, problems, unread = Values(entries, reading), list[str](), list[object]()
 
     def settled(find: Callable[[], T]) -> T | None:
         try:
@@ -259,20 +274,20 @@ def _lines(
     sheets: list[Sheet], tables: list[Table], groups: dict[str, Group], claims: Claims
 ) -> Iterator[Line]:
     entries = {(table.sheet, entry.row.number): entry for table in tables for entry in table.entries}
-    for sheet, row in ((sheet, row) for sheet in sheets for row in sheet.rows):
+    for sheet, row in ((one, row) for one in sheets for row in one.rows):
         entry = entries.get((sheet, row.number))
         group = groups.get(entry.group) if entry else None
         yield {
             "Sheet": sheet.name,
             "Row": row.number,
             "Read as": claims.fates[sheet, row.number],
-            "Group": group.name if group else entry and entry.name,
-            "Controller": entry and entry["controller"],
+            "Group": group.name if group else entry.name if entry else None,
+            "Controller": entry["controller"] if entry else None,
             "Counts as": entry.controllers if entry and entry["controller"] else None,
-            "Size": group and group.n,
-            "Fault model": group and group.fault,
-            "Budget": group and group.budget,
-            "Most steps": group and group.max_steps,
-            "Problem": group and group.problem,
+            "Size": group.n if group else None,
+            "Fault model": group.fault if group else None,
+            "Budget": group.budget if group else None,
+            "Most steps": group.max_steps if group else None,
+            "Problem": group.problem if group else None,
             "Cells": row.text,
         }

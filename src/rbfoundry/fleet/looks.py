@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
-from itertools import groupby, pairwise
+from itertools import compress, groupby, pairwise, zip_longest
 
 from rbfoundry.fleet.grid import Look, quoted
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
@@ -40,6 +40,8 @@ def check_looks(table: Table, reading: Reading) -> None:
 
 
 def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, str]]:
+    if not entries:
+        return
     looks = [table.sheet.looks.get(entry.row.number, {}) for entry in entries]
     blocks = [list(block) for _, block in groupby(entries, lambda entry: entry.group)]
     within = [index for block in blocks for index in range(len(block))]
@@ -50,21 +52,23 @@ def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, s
         [i % 2 for i in within],
     )
     explained = {i for role in ("status", "kind") for i in table.roles.get(role, ())}
-    explained |= {i for i in table.sorts if 2 * len({entry.row.cell(i) for entry in entries}) < len(entries)}
-    for column in set().union(*looks):
-        at = [index for index, entry in enumerate(entries) if entry.row.cell(column)]
-        own = [looks[index].get(column, _PLAIN) for index in at]
-        for part in range(len(_PLAIN)) if len(set(own)) > 1 or any(look.line for look in own) else ():
+    for column, cells in enumerate(zip_longest(*(entry.row.cells for entry in entries), fillvalue="")):
+        at = list(compress(range(len(entries)), cells))
+        own = [look.get(column, _PLAIN) for look in compress(looks, cells)]
+        is_explained = column in explained or (column in table.sorts and 2 * len(set(cells)) < len(cells))
+        for part, kinds in enumerate(map(set, zip(*set(own), strict=True))):
+            if kinds == {""} or (part and len(kinds) == 1):
+                continue
             values, usual = [look[part] for look in own], ""
             if part:
-                commonest, count = Counter(values).most_common(1)[0]
-                patterns = [firsts, *(bands if _LACKING[part] == _LACKING.fill else ())]
-                if count == len(values) or any(_follows(values, [one[i] for i in at]) for one in patterns):
+                patterns = [*(bands if _LACKING[part] == _LACKING.fill else ()), firsts]
+                if any(_follows(values, list(compress(one, cells))) for one in patterns):
                     continue
-                if column in explained and _follows(values, [entries[i].row.cell(column) for i in at], 1):
+                if is_explained and _follows(values, list(filter(None, cells)), 1):
                     continue
                 if len(blocks) < len(entries) and _colours_groups(values, [entries[i].group for i in at]):
                     continue
+                commonest, count = Counter(values).most_common(1)[0]
                 usual = commonest if 3 * count > 2 * len(values) or "" not in values else ""
             for index, value in zip(at, values, strict=True):
                 if value != usual:

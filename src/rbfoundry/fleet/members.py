@@ -1,14 +1,15 @@
-"""Counts a group's controllers. A cell counts as one if it is a plain name, and a repeat only if it is sure."""
+"""Counts a group's controllers. Only a plain name counts as one, and only a sure repeat is dropped."""
 
 import re
 from collections import Counter
 from collections.abc import Mapping
+from functools import lru_cache
 
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.grid import fold, quoted
-from rbfoundry.fleet.labels import NO_NAME, is_equipment, is_name, stem, words
+from rbfoundry.fleet.labels import NO_NAME, is_equipment, is_name, stem, unnumbered, words
 from rbfoundry.fleet.reading import OUT, Entry, Reading
 from rbfoundry.fleet.titles import sort_of
 
@@ -20,44 +21,54 @@ _NOT_ONE = re.compile(
     r"\.\.|\d (to|through|thru) | and |(^|\W)(x ?\d|\d ?x)(\W|$)|\d\.?\d*e\+\d"
     r"|(?<![a-z])(lan|wan|eth|nic|port|mgmt|prp|copy|old|new)[ab]?(?![a-z])"
 )
+_PARTS = re.compile(r"[1-9]\d*|[^\W\d_]+")
 _HOW_MANY = {"NUMBER": "how many controllers such a cell names, which may be 0"}
 _REPEAT = {"once": "the rows are one controller", "each": "each row is a controller of its own"}
 
 
 def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Reading) -> None:
-    """Sets each entry's `controllers`. `homes` gives the one group that numbers its controllers with a stem."""
+    """Sets each entry's `controllers`. `homes` gives the group that a stem of names belongs to."""
     names = [fold(entry["controller"]) for entry in entries]
-    usual, count = Counter(map(stem, names)).most_common(1)[0]
+    stems = list(map(stem, names))
+    usual, count = Counter(stems).most_common(1)[0]
+    serials = [column for column, sort in entries[0].table.sorts.items() if sort == "serial"]
     usual = usual if 2 * count > len(names) > 2 else ""
     seen: dict[str, Entry] = {}
-    for entry, name in zip(entries, names, strict=True):
-        listed = _listed(entry, name, len(entries) == 1)
-        is_plain = listed or (_is_plain(entry, name, names) and (not usual or _fits(name, usual, entry)))
+    for entry, name, its in zip(entries, names, stems, strict=True):
+        is_simple = its == usual and _is_simple(unnumbered(entry["controller"]))
+        listed = [] if is_simple else _listed(entry, len(entries) == 1)
+        is_plain = is_simple or bool(listed)
+        if not is_plain and "\n" not in entry["controller"]:
+            is_plain = _is_plain(entry, name, names) and (not usual or _fits(name, usual, entry))
         if name == str(len(names) - 1) and str(len(names) - 2) not in names and name == names[-1]:
             is_plain = False  # It may be a total.
         entry.controllers = len(listed) or 1
-        if not is_plain or homes.get(stem(name), entry.group) != entry.group:
+        if not is_plain or homes.get(its, entry.group) != entry.group:
             why = "is named like those of another group" if is_plain else "may not be one controller"
             text, place = f"{quoted(entry['controller'])} {why}.", entry.place(entry.table.naming)
-            key = "controller", stem(entry["controller"])
+            key = "controller", re.sub(r"^[\w-]+#(?=\W.)", "...", stem(entry["controller"]))
             if not (reading.interview.known(*key) or "0").isdecimal():
                 reading.interview.reopen(*key)
-            answer = reading.ask(
-                key, place, text, _HOW_MANY, [entry.group, homes.get(stem(name), entry.group)]
-            )
+            answer = reading.ask(key, place, text, _HOW_MANY, [entry.group, homes.get(its, entry.group)])
             entry.controllers, entry.is_in_question = int(answer or 1), answer is None
             entry.fate = entry.fate if entry.controllers else OUT
             if not is_plain and (not answer or NO_NAME.fullmatch(name)):
                 continue
-        marks = [" ".join(re.findall(r"[1-9]\d*|[^\W\d_]+", one)) or one for one in listed or [name]]
-        marks += _identifiers(entry, ("serial",))
+        marks = [" ".join(_PARTS.findall(one)) or one for one in listed or [name]]
+        marks += _identifiers(entry, serials if entry.table is entries[0].table else [])
         earlier = next((seen[mark] for mark in marks if mark in seen), None)
         seen |= {mark: entry for mark in marks if mark not in seen}
         if earlier and entry.controllers and _is_repeat(entry, earlier, names, reading):
             entry.controllers, entry.fate = 0, "repeat"
 
 
-def _listed(entry: Entry, name: str, is_only_row: bool) -> list[str]:
+@lru_cache(maxsize=4096)
+def _is_simple(name: str) -> bool:
+    """Most names are one word with one number."""
+    return bool(re.fullmatch(r"[A-Za-z_ -]*\d+", name)) and not _NOT_ONE.search(fold(name)) and is_name(name)
+
+
+def _listed(entry: Entry, is_only_row: bool) -> list[str]:
     """The names in a cell such as "C1/C2", or "C1-C4, C7" on a group's only row. Otherwise none."""
     parts = [fold(part) for part in _JOINT.split(entry["controller"])]
     if not is_only_row:
@@ -69,19 +80,14 @@ def _listed(entry: Entry, name: str, is_only_row: bool) -> list[str]:
         numbers = range(int(ends[2]), int(ends[3]) + 1)[: MAX_NODES + 1] if ends else range(0)
         names += [f"{ends[1]}{number:0{len(ends[2])}}" for number in numbers] if ends and numbers else [part]
     shapes = {re.sub(r"\d+", "9", re.sub(r"[^\W\d_]+", "a", one)) for one in names}
-    are_plain = all(
-        _is_plain(entry, one, []) and not re.search(r"\d[a-z]?-[a-z]?\d+[a-z]?$", one) for one in names
-    )
+    is_one_series = len({one.rpartition("-")[0] for one in names}) == 1  # Otherwise "C1-4" may be a range.
+    may_be_ranges = not is_one_series and any(re.search(r"\d[a-z]?-[a-z]?\d+[a-z]?$", one) for one in names)
+    are_plain = not may_be_ranges and all(_is_plain(entry, one, []) for one in names)
     return names if are_plain and len(shapes) == 1 and len(set(names)) == len(names) > 1 else []
 
 
 def _is_plain(entry: Entry, name: str, names: list[str]) -> bool:
-    if (
-        NO_NAME.fullmatch(name)
-        or _NOT_ONE.search(name)
-        or _RANGE.fullmatch(name)
-        or "\n" in entry["controller"]
-    ):
+    if NO_NAME.fullmatch(name) or _NOT_ONE.search(name) or _RANGE.fullmatch(name):
         return False
     if len(re.findall(rf"(?<![a-z]){UNIT}\W?\d", name)) > 1 or re.match(rf"\d+ {UNIT}s", name):
         return False
@@ -102,34 +108,36 @@ def _fits(name: str, usual: str, entry: Entry) -> bool:
     if not re.search(r"\d", name):
         return is_equipment(name, [*words(usual), *words(entry.name), "gateway", "gw"])
     parts, usual_parts = (len(re.findall(r"[^\W_]+|#", one)) for one in (stem(name), usual))
-    return not name.isdigit() and parts <= max(usual_parts, 2) or stem(name)[:-1] == usual
+    return (not name.isdigit() and parts <= max(usual_parts, 2)) or stem(name)[:-1] == usual
 
 
-def _identifiers(entry: Entry, sorts: tuple[str, ...]) -> list[str]:
-    columns = [column for column, sort in entry.table.sorts.items() if sort in sorts]
-    columns += entry.table.roles.get("address", ()) if "ip" in sorts else ()
-    cells = ((column, entry.row.cell(column)) for column in columns)
-    return [f"{column}:{cell}" for column, cell in cells if re.search(r"\d", cell)]
+def _identifiers(entry: Entry, columns: list[int]) -> list[str]:
+    return [f"{column}:{cell}" for column in columns if unnumbered(cell := entry.row.cell(column)) != cell]
 
 
 def _is_repeat(entry: Entry, earlier: Entry, names: list[str], reading: Reading) -> bool:
     """A row is a sure repeat if it adds nothing to the earlier one, and has a name that only one can have."""
     name, table = entry["controller"], entry.table
     theirs = dict(zip(earlier.table.header.cells, earlier.row.cells, strict=False))
-    is_same = name == earlier["controller"] and all(
-        fold(cell)
-        in ("", fold(earlier.row.cell(i) if earlier.table is table else theirs.get(table.title(i), "")))
+    differing = [
+        table.title(i)
         for i, cell in enumerate(entry.row.cells)
-        if table.sorts.get(i) != "numbering" and i not in table.roles["group"]
-    )
+        if fold(cell)
+        not in ("", fold(earlier.row.cell(i) if earlier.table is table else theirs.get(table.title(i), "")))
+        and table.sorts.get(i) != "numbering"
+        and i not in table.roles["group"]
+    ]
+    is_same = name == earlier["controller"] and not differing
     number = re.fullmatch(r"(.*?)(\d{1,9})(\D*)", fold(name)) if not re.search(r"\d{10}", name) else None
     is_in_series = number and any(
         f"{number[1]}{int(number[2]) + step:0{len(number[2])}}{number[3]}" in names for step in (-1, 1)
     )
-    if is_same and (is_in_series or _identifiers(entry, ("serial", "ip", "id", "host"))):
+    unique = [column for column, sort in table.sorts.items() if sort in ("serial", "ip", "id", "host")]
+    if is_same and (is_in_series or _identifiers(entry, unique + table.roles.get("address", []))):
         return True
-    text = f"{quoted(name)} has the name or the serial number of {quoted(earlier['controller'])} in {earlier.place()}."
-    key = "repeat", entry.name, name
+    text = f"{quoted(name)} has the name or the serial number of the controller in {earlier.place()}."
+    key = ("repeat", differing[0]) if differing else ("repeat", table.title(table.naming), stem(name))
+    text += f" Such rows differ under {quoted(differing[0])}." if differing else ""
     return reading.ask(key, entry.place(table.naming), text, _REPEAT, [entry.group]) == "once"
 
 

@@ -8,14 +8,25 @@ from functools import cache
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import UNCALCULATED, Note, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES
-from rbfoundry.fleet.labels import PLACEHOLDER, is_footer, is_label, named_in, stem
+from rbfoundry.fleet.labels import (
+    IN_SERVICE,
+    NOT_IN_SERVICE,
+    PLACEHOLDER,
+    is_footer,
+    is_label,
+    named_in,
+    stem,
+)
 from rbfoundry.fleet.reading import Entry, Reading, Table
 from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose
+from rbfoundry.fleet.titles import REQUIREMENTS, sort_of
 
 _IGNORE = {"ignore": "it changes no group"}
+_PICK_LISTS = re.compile(r"(pick ?|drop ?down |validation )?lists?|look ?ups?|validation|drop ?downs?")
 _NUMBER = re.compile(r"(?<![\w./:-])\d+(?:,\d{3})*(?![\w./:-])")
 _TALLY_WORDS = re.compile(
-    r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?|entries|items|affected|selected)\b"
+    r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?"
+    r"|entries|items|affected|selected)\b"
 )
 
 
@@ -28,6 +39,7 @@ class Outside:
             self._groups[entry.group].append(entry)
         self._stems = {stem(name) for name in {fold(entry["controller"]) for entry in self._entries}}
         self._scopes = {None: self._entries} | {table: table.entries for table in tables}
+        self._cells = cache(lambda table, column: {entry.row.cell(column) for entry in table.entries} - {""})
         self._figures = cache(lambda scope, column: _figures(self._scopes[scope], column))
 
     def is_label(self, text: str) -> bool:
@@ -39,6 +51,7 @@ class Outside:
             (rows[0].table if rows else None, 0),
         )
         titles = {one.row.text for one in rows if not one.table}
+        paragraphs: list[list[Loose]] = []
         for one in rows:
             sheet, row, table, position = one
             pages = re.search(r"page \d+ of (\d+)", row.text.lower())
@@ -48,15 +61,29 @@ class Outside:
             elif is_whole and self.is_label(row.text) and (row.text in titles or _may_stand_in_a_table(one)):
                 fate = "title or footer"
             else:
-                what = "is a total that does not add up" if TALLY.search(row.text) else "is not understood"
-                text, choices = f"The row {quoted(row.text)} {what}.", ROW_CHOICES if table else _IGNORE
-                answer = self._reading.ask(("row", row.text), sheet.place(row.number), text, choices)
-                fate = "ignored row" if answer else "row in question"
+                last = paragraphs[-1][-1] if paragraphs else None
+                is_next = last and (last.sheet, last.row.number + 1) == (sheet, row.number)
+                if not (last and is_next and _is_text(last) and _is_text(one)):
+                    paragraphs.append([])
+                paragraphs[-1].append(one)
+                continue
             self._reading.claims.row(sheet, row, fate)
+        for paragraph in paragraphs:
+            (sheet, row, table, _), said = paragraph[0], " / ".join(one.row.text for one in paragraph)
+            what = "is a total that does not add up" if TALLY.search(said) else "is not understood"
+            text = f"The {'text' if paragraph[1:] else 'row'} {quoted(said)} {what}."
+            choices = ROW_CHOICES if table and not paragraph[1:] else _IGNORE
+            answer = self._reading.ask(("row", said), sheet.place(row.number), text, choices)
+            for one in paragraph:
+                self._reading.claims.row(sheet, one.row, "ignored row" if answer else "row in question")
 
     def sheet(self, sheet: Sheet, is_left_out: bool, why: str | None) -> None:
         """For a sheet that is not read. `why` is given if it has a table."""
-        row = next((row for row in sheet.rows if why or not self.is_label(row.text)), None)
+        is_harmless = self._is_a_choice if _PICK_LISTS.fullmatch(fold(sheet.name)) else None
+        odd = (row for row in sheet.rows if why or not self.is_label(row.text))
+        row = next(
+            (row for row in odd if why or not (is_harmless and all(map(is_harmless, row.cells)))), None
+        )
         fate = "ignored row" if row else "title or footer"
         if (row or sheet.damage) and not is_left_out:
             text = (
@@ -72,6 +99,15 @@ class Outside:
         for row in sheet.rows:
             self._reading.claims.row(sheet, row, fate)
         self.notes(sheet, is_settled=is_left_out or bool(why) or fate != "title or footer")
+
+    def _is_a_choice(self, cell: str) -> bool:
+        """Whether a cell of a sheet of pick lists is a title, or a word that a table's cell may hold."""
+        is_status = IN_SERVICE.fullmatch(fold(cell)) or NOT_IN_SERVICE.fullmatch(fold(cell))
+        is_value = cells.reads(cells.failure_kind, cell) or cells.reads(cells.yes_or_no, cell) or is_status
+        is_word = (
+            is_value or cell.isdigit() or sort_of(cell.removesuffix("s")) != "unknown" or self.is_label(cell)
+        )
+        return bool(is_word) and fold(cell) not in self._groups
 
     def notes(self, sheet: Sheet, is_settled: bool = False) -> None:
         tables = [table for table in self._tables if table.sheet is sheet]
@@ -110,14 +146,17 @@ class Outside:
         return note.what not in ("part", "form control", "comment") and self.is_label(note.text)
 
     def _adds_up(self, one: Loose, since: int) -> bool:
-        """Whether the row is a total, and each of its numbers is a count or a sum of the rows that it covers."""
+        """Whether the row is a total, and each of its numbers counts or sums the rows that it covers."""
         numbers: list[tuple[int | None, int]] = []
         rest, table = [], one.table
+        asked = {one for role in REQUIREMENTS for one in table.roles.get(role, ())} if table else set()
         named = named_in(one.row.text, self._groups) | ({fold(one.row.cells[0])} & self._groups.keys())
         for column, cell in enumerate(one.row.cells):
             is_described = (
                 table and table.sorts.get(column) == "describing" and not re.search("[a-z]", fold(cell))
             )
+            if column in asked and cell in self._cells(table, column):  # the largest or the first of them
+                continue
             if cell == UNCALCULATED or PLACEHOLDER.fullmatch(fold(cell)) or is_described:
                 continue
             if (
@@ -160,9 +199,16 @@ def _may_stand_in_a_table(one: Loose) -> bool:
             text, set(map(fold, below.row.cells))
         ):
             return True
+    if one.position < len(entries) and not entries[one.position]["group"] and "page" not in text.lower():
+        return False  # It may be meant as the heading of the rows below.
     return is_footer(text) and not named_in(
         text, [entry.group for entry in entries[max(one.position - 1, 0) :][:2]]
     )
+
+
+def _is_text(one: Loose) -> bool:
+    """Rows of text that follow each other share one question."""
+    return not one.table or sum(map(bool, one.row.cells)) < 3
 
 
 def _bare(formula: str) -> str:

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import zip_longest
 from typing import Literal
 
 from rbfoundry.fleet.cells import Both
@@ -45,7 +47,12 @@ class Table:
         earlier = self.header.cells[:column].count(title)
         return f"{title} ({earlier + 1})" if title and earlier else title or f"column {letter(column)}"
 
-    @property
+    @cached_property
+    def columns(self) -> list[tuple[str, ...]]:
+        """The cells of the entries, once they are all known."""
+        return list(zip_longest(*(entry.row.cells for entry in self.entries), fillvalue=""))
+
+    @cached_property
     def naming(self) -> int:
         """The column that says what a row is."""
         return (self.roles.get("controller") or self.roles["group"])[0]
@@ -64,8 +71,8 @@ class Entry:
     is_in_question: bool = False
 
     def __getitem__(self, role: str) -> str:
-        columns = self.table.roles.get(role)
-        return self.row.cell(columns[0]) if columns else ""
+        columns, cells = self.table.roles.get(role), self.row.cells
+        return cells[columns[0]] if columns and columns[0] < len(cells) else ""
 
     def place(self, column: int | None = None) -> str:
         return self.table.sheet.place(self.row.number, column)
@@ -87,9 +94,10 @@ class Reading:
         is_out: bool = False,
         touched: Iterable[str] | None = (),
     ) -> None:
-        """Settles whether rows are in service. `--meaning` knows them by `words`, and `--inactive` if `is_out`.
+        """Settles whether rows are in service.
 
-        The question touches their groups and those of `touched`, or all if that is None.
+        `--meaning` knows them by `words`, and `--inactive` applies if `is_out`. The question touches their
+        groups and those of `touched`, or all if that is None.
         """
         meaning = fold(self.meanings.get(fold(words), ""))
         option = self.options.inactive if is_out or NOT_IN_SERVICE.fullmatch(meaning) else None

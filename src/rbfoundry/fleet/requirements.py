@@ -28,11 +28,12 @@ class Values:
 
     def __init__(self, entries: list[Entry], reading: Reading) -> None:
         self._entries, self._reading = entries, reading
+        self._roles = {role for table in {entry.table for entry in entries} for role in table.roles}
 
     def agreed(self, role: str, read: Callable[[str], T], entries: list[Entry] | None = None) -> T | None:
         """The one value that the rows give for a role. They may leave it blank."""
         given: list[dict[str, tuple[Entry, int]]] = [{}, {}]
-        for entry in entries or self._entries:
+        for entry in (entries or self._entries) if role in self._roles else ():
             for column in entry.table.roles.get(role, ()):
                 if cell := entry.row.cell(column):
                     given[entry.fate == OUT].setdefault(cell, (entry, column))
@@ -49,13 +50,13 @@ class Values:
         return next(iter(values), None)
 
     def _merged(self, role: str) -> dict[str, tuple[Entry, int]]:
-        """A CSV file keeps a merged cell's value in its first row only, and the cell may have spanned groups."""
+        """A CSV file has a merged cell's value in its first row only, and it may have spanned groups."""
         first = self._entries[0]
         table = first.table
         for column in table.roles.get(role, ()) if table.is_merged and role not in ("size", "count") else ():
             rows = (entry for entry in reversed(table.entries) if entry.row.number < first.row.number)
             if above := next((entry for entry in rows if entry.row.cell(column)), None):
-                text = f"The column {quoted(table.title(column))} is blank below {quoted(above.row.cell(column))}."
+                text = f"The column {quoted(table.title(column))} is blank below another group's value."
                 key, place = ("blank", table.title(column)), first.place(column)
                 if not (answer := self._reading.ask(key, place, text, _BLANK, [first.group])):
                     raise Asked

@@ -2,16 +2,18 @@
 
 import re
 from collections import Counter
+from functools import lru_cache
 from typing import NamedTuple
 
-from rbfoundry.fleet.cells import UNIT
+from rbfoundry.fleet.cells import UNIT, failure_kind, reads
 from rbfoundry.fleet.grid import Row, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES, Headers
-from rbfoundry.fleet.labels import NO_NAME, is_footer, is_name
+from rbfoundry.fleet.labels import NO_NAME, is_footer, is_name, unnumbered
 from rbfoundry.fleet.reading import Entry, Reading, Table
 
 TALLY = re.compile(
-    rf"\b((grand |sub-? ?)?totals?|count|sum|number of)\b|\b\d+ ({UNIT}s|rows|records|entries|items|groups)\b",
+    rf"\b((grand |sub-? ?)?totals?|count|sum|number of)\b|\b\d+ ({UNIT}s|rows|records"
+    rf"|entries|items|groups)\b",
     re.IGNORECASE,
 )
 ROW_CHOICES = {
@@ -20,6 +22,9 @@ ROW_CHOICES = {
 }
 _DITTO = frozenset(('"', "''", "\u201d", "\u3003", "ditto", "Ditto", "same as above", "Same as above"))
 _BLANK_GROUP = {"above": "such rows belong to the group above", "skip": "such rows are left out"}
+
+
+_is_tally = lru_cache(maxsize=4096)(TALLY.search)
 
 
 class Loose(NamedTuple):
@@ -63,7 +68,7 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
     shape, loose, name, region = _Shape(table, rows), [], "", ""
     table.is_merged = shape.is_merged and table.sheet.separator is not None
     for index, row in enumerate(rows):
-        answer = (reading.interview.known("row", row.text) or "").lower()
+        answer = (reading.interview.known("row", row.text) or "").lower() if reading.options.answers else ""
         fate = None if answer else shape.fate(index)
         own = row.cell(shape.group)
         if answer == "read" and (own or name):
@@ -89,6 +94,10 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
     return loose
 
 
+def _is_no_name(name: str) -> bool:
+    return bool(NO_NAME.fullmatch(fold(name))) or not name.strip("-=+:_* ")
+
+
 class _Shape:
     """How a table's rows are laid out: whether each names its group, and whether groups have headings."""
 
@@ -104,6 +113,8 @@ class _Shape:
         self._uses = Counter(name for name, is_listed in names if is_listed)
         blank = self._uses.pop("", 0)
         self.is_merged = blank > sum(self._uses.values()) - len(self._uses) and blank > 0
+        written = {row.cell(self.group) for row in rows}
+        self._usual = {name for name in written if self._uses[fold(name)] > 1 and not _is_no_name(name)}
         heads = {name for name, is_listed in names if name and not is_listed}
         self._is_headed = len(heads) > len(self._uses.keys() - heads) and (
             self.is_merged or heads & self._uses.keys()
@@ -122,11 +133,17 @@ class _Shape:
 
     def fate(self, index: int) -> str | None:
         row = self._rows[index]
-        name, controller, given = row.cell(self.group), self.controller(row), self._given(row)
-        if self._is_total[index] or (name and (NO_NAME.fullmatch(fold(name)) or not name.strip("-=+:_* "))):
+        name, controller = row.cell(self.group), self.controller(row)
+        if controller and name in self._usual and not self._is_total[index]:
+            return "controller"
+        given = self._given(row)
+        if self._is_total[index] or (name and _is_no_name(name)):
             return None
         if "controller" not in self._table.roles:
-            return "group row" if name and given >= min(2, len(self._values)) else None
+            has_one = any(
+                re.search(r"\d", cell) or reads(failure_kind, cell) for cell in map(row.cell, self._values)
+            )
+            return "group row" if name and has_one and given >= min(2, len(self._values)) else None
         below = self._rows[index + 1] if index + 1 < len(self._rows) else Row(0, ())
         is_continued = self.controller(below) and not below.cell(self.group)
         if not name:
@@ -138,24 +155,33 @@ class _Shape:
         if controller:
             opens = is_continued and (given or not self._values)
             is_list = given and re.search(r"[,;\n ]|\d(-|\.\.)\w*\d", controller)
-            is_known = self._uses[fold(name)] > 1 or (self._is_headed and given)
+            is_known = self._is_headed and given
             return "controller" if is_known or opens or is_list else None
         leads = is_continued or (
             fold(below.cell(self.group)) == fold(name) and not (given and self._given(below))
         )
         is_bare = not re.search(r"\d", "".join(row.cell(i) for i in self._table.roles.get("address", ())))
         asks = given or self._given(below) or not self._values
-        return "group row" if self._is_headed and leads and is_bare and asks and is_name(name) else None
+        return (
+            "group row"
+            if self._is_headed and leads and is_bare and asks and is_name(name) and not is_footer(name)
+            else None
+        )
 
     def _given(self, row: Row) -> int:
         return sum(map(bool, map(row.cell, self._values)))
 
     def _tallies(self, row: Row) -> bool:
-        if not TALLY.search(
-            f"{row.cell(self.group)}|{row.cell(self._table.naming)}|{next(filter(None, row.cells))}"
+        if not _is_tally(
+            unnumbered(
+                f"{row.cell(self.group)}|{row.cell(self._table.naming)}|{next(filter(None, row.cells))}"
+            )
         ):
             return False
         kinds = [row.cell(column) for column in self._table.roles.get("kind", ())]
         controller = self.controller(row)
         is_named = controller and not (TALLY.search(controller) or re.fullmatch(r"[\d,. ]+|#.*", controller))
-        return not is_named and not any(re.search("[a-z]", kind, re.IGNORECASE) for kind in kinds)
+        is_plain = re.fullmatch(r"(grand |sub-? ?)?totals?:?", fold(row.cell(self.group)))
+        return not is_named and bool(
+            is_plain or not any(re.search("[a-z]", kind, re.IGNORECASE) for kind in kinds)
+        )

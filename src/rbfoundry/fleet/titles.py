@@ -4,41 +4,43 @@ import re
 from functools import lru_cache
 
 from rbfoundry.fleet.cells import BROADCAST, UNIT
-from rbfoundry.fleet.grid import fold
+from rbfoundry.fleet.grid import fold, word_set
 
 REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps")
 ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
 
-DESCRIBING = frozenset(
-    """
+DESCRIBING = word_set("""
     make maker manufacturer mfr mfg vendor supplier brand oem model product series family platform part sku
-    firmware fw software sw hardware hw os system version ver revision rev build patch patched cpu ram memory
-    serial sn tag barcode uuid guid sys inventory mac vlan subnet netmask mask gateway dns domain fqdn switch
-    protocol protocols comms communication communications medium media interface
-    location loc room rack panel cabinet cubicle slot shelf bay building floor position feeder circuit street
-    city town county country postcode postal zip latitude lat longitude lon lng long gps coordinates easting
-    northing elevation timezone voltage kv frequency hz rating mva mw
-    owner owned custodian contact email phone telephone engineer technician responsible team department dept
-    company organisation organization org tenant operator business assigned assignee assignment managed
-    support supported contractor installer author planner
-    cost price purchase purchased acquisition acquired po invoice depreciation currency centre center
-    warranty contract licence license eol eos manufactured manufacture construction built age
+    firmware fw software sw hardware hw os system version ver revision rev build patch patched cpu ram
+    memory serial sn tag barcode uuid guid sys inventory mac vlan subnet netmask mask gateway dns domain
+    fqdn switch protocol protocols comms communication communications medium media interface location loc
+    room rack panel cabinet cubicle slot shelf bay building floor position feeder circuit street city town
+    county country postcode postal zip latitude lat longitude lon lng long gps coordinates easting northing
+    elevation timezone voltage kv frequency hz rating mva mw owner owned custodian contact email phone
+    telephone engineer technician responsible team department dept company organisation organization org
+    tenant operator business assigned assignee assignment managed support supported contractor installer
+    author planner cost price purchase purchased acquisition acquired po invoice depreciation currency
+    centre center warranty contract licence license eol eos manufactured manufacture construction built age
     created updated modified changed edited timestamp seen discovered discovery scanned polled uptime
-    inspection inspected maintenance maint serviced tested calibration calibrated audit audited review reviewed
-    checked verified criticality priority condition drawing document url path project
-    """.split()
-)
+    inspection inspected maintenance maint serviced tested calibration calibrated audit audited review
+    reviewed checked verified criticality priority condition drawing document url path project dnp dnp3
+    modbus asdu iec baud poll polling scan retry retries point points load customers capacity kva mvar
+    facility oid objectid global shape x y cage face enclosure abc sort snapshot export exported extract
+    sync synced update inspector contacted manager supervisor fitter crew purdue gis lifetime
+""")
 """Each makes a title one that can only describe."""
-_BESIDE_DESCRIBING = frozenset(
-    """
-    controller device asset equipment node unit ci group site substation name id number no nr num code ref key
-    type date dt time year at on by of to in and or per last next due expiry expiration expires end until start
-    address addr ip default functional main primary technical work operating level nominal rated person mod
-    count item value book net eur usd gbp $ € £ m u years days interval plant grid mgmt management
-    """.split()
-)
+_BESIDE_DESCRIBING = word_set("""
+    controller device asset equipment node unit ci group site substation name id number no nr num code ref
+    key type date dt time year at on by of to in and or per last next due expiry expiration expires end
+    until start address addr ip default functional main primary technical work operating level nominal rated
+    person mod count item value book net eur usd gbp $ € £ m u years days interval plant grid mgmt
+    management port rate s peak served indicator field source planning life useful expected reference region
+    area network zone replacement current total first info information details line station mobile capital
+    ot it
+""")
 _LABEL = "id|name|no|number|nr|num|code|tag|ref|identifier|label|key"
-_LIMIT = r"max|maximum|most|limits?|cap|bound|allowed|allowance|permitted|required|must|toler\w+|surviv\w+|withstand"
+_SURVIVE = r"must|toler\w+|surviv\w+|withstand"
+_LIMIT = f"max|maximum|most|limits?|cap|bound|allowed|allowance|permitted|required|{_SURVIVE}"
 _FAULT = r"failures?|faults?|faulty|failed|threats?"
 _COUNTING = rf"{_LIMIT}|{_FAULT}|{UNIT}s?|number|no|nr|num|n|f|count|of|to|at|up|be|simultaneous|concurrent"
 _MESSAGES, _EACH = "messages?|msgs?", f"per {BROADCAST}"
@@ -56,7 +58,7 @@ def _made_of(*needed: str, may: str) -> re.Pattern[str]:
 # The first that fits is a title's sort. `tables` decides which column gets a role that several could have.
 _SORTS = {
     "group": _made_of(
-        "group|grp", may=f"{_LABEL}|broadcast|bcast|rb|rbc|controller|protection|control|alarm"
+        "group|grp", may=f"{_LABEL}|broadcast|bcast|rb|rbc|controller|protection|control|alarm|comms?"
     ),
     "numbering": re.compile("number|no|nr|(sr|sl|s) no|(row|item|line|seq)( no| number)?|index|unnamed 0"),
     "name": re.compile("(display )?name|title"),
@@ -66,7 +68,8 @@ _SORTS = {
     "serial": _made_of("serial|sn", may=f"{_THING}|{_LABEL}|manufacturer"),
     "id": re.compile("id|tag( name| no| number)?|sys id|uuid|guid"),
     "size": re.compile(
-        rf"n|(group )?size( n| {UNIT}s)?|((number|no|num|n|count|total|sum) (of )?)?{UNIT}s( (in|per) group| n)?"
+        rf"n|(group )?size( n| {UNIT}s)?|((number|no|num|n|count|total"
+        rf"|sum) (of )?)?{UNIT}s( (in|per) group| n)?"
         rf"|{UNIT}s? (count|qty|ids|names|list)|(distinct )?count of {UNIT}( ({_LABEL}))?"
     ),
     "quantity": re.compile("qty|quantity"),
@@ -77,28 +80,32 @@ _SORTS = {
     ),
     "kind": re.compile(
         _made_of(
-            f"{_FAULT}|fail", "kind|type|model|mode|class|assumption|scenario", may=f"{_LIMIT}|of|to"
+            f"{_FAULT}|fail", "kind|type|model|mode|class|assumption|scenario", may=f"{_LIMIT}|of|to|first"
         ).pattern
         + "|failure|fault|threat|kind|(must |to )?(tolerate|survive|withstand)s?|requirement|protects? against"
     ),
-    "count": re.compile(_made_of(f"{_FAULT}|f|tolerance|tolerated", may=_COUNTING).pattern + "|count"),
+    "count": re.compile(
+        _made_of(f"{_FAULT}|f|tolerance|tolerated", may=_COUNTING).pattern + "|count|how many"
+    ),
     "budget": re.compile(
         _made_of(_MESSAGES, f"budget|{_LIMIT}", may=f"{_EACH}|number|no|of|count|total|in").pattern
         + f"|(max |broadcast )?budget( {_EACH})?"
     ),
     "steps": _made_of("steps?|rounds?", f"budget|{_LIMIT}", may=f"{_EACH}|communication|number|no|of"),
     "status": _made_of(
-        "status|state|life ?cycle",
+        "status|state|life ?cycle(status)?",
         may=f"{_THING}|service|operational|operating|op|hardware|install|installation|deployment|stage|phase"
         "|commissioning|system|user|current|admin",
     ),
     "since": _made_of(
-        "active|enabled|in ?service|in use|operational|installed|install|installation|commissioned|commissioning"
+        "active|enabled|in ?service|in use|operational|installed|install|installation"
+        "|commissioned|commissioning"
         "|commission|energi[sz]ed|deployed|go live|start ?up|valid from|effective from",
         may=_DATE,
     ),
     "until": _made_of(
-        "retired|retirement|decommissioned|decommissioning|decommission|decom|removed|removal|deleted|disposed"
+        "retired|retirement|decommissioned|decommissioning|decommission|decom|removed|removal"
+        "|deleted|disposed"
         "|disposal|archived|inactive|disabled|spare|out of service|valid to|valid until|effective to",
         may=_DATE,
     ),
@@ -114,7 +121,8 @@ _SORTS = {
         r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry|controller) )?port( number| no| nr)?"
     ),
     "type": _made_of(
-        "type|class|category|role|function|classification", may=f"{_THING}|sys|name|object|item"
+        "type|class|(sub)?category|role|function|classification|environment",
+        may=f"{_THING}|sys|name|object|item",
     ),
     "description": _made_of("description|desc", may=f"{_THING}|short|group|of|technical|object"),
     "describing": re.compile(
@@ -123,7 +131,8 @@ _SORTS = {
     ),
 }
 _GLUED = re.compile(
-    "(asset|serial|site|org|group|install|status|change|purchase|replace|warranty|host|device|ip|mac|item)"
+    "(asset|serial|site|org|group|install|status|change|purchase|replace|warranty|host|device|ip|mac|item"
+    "|facility|global|controller|equipment|model)"
     "(num|no|id|date|by|price|cost|expdate|name|type|tag|address)"
 )
 _AS_ONE = {
@@ -133,6 +142,8 @@ _AS_ONE = {
     "#": " number ",
     "/": " per ",
     r"\be-mail": "email",
+    r"\bip ?v([46])(?=addr|\b)": r"ipv\1 ",
+    r"\btime zone": "timezone",
 }
 _QUESTION = (
     r"\b(what|which|is|are|there|does|do|should|can|it|have|has|the|this|your)\b|\b(in )?the group\b|\?"
@@ -160,5 +171,8 @@ def sort_of(title: str) -> str:
     text = title_words(title)
     words = set(text.split())
     describes = words & DESCRIBING and words <= DESCRIBING | _BESIDE_DESCRIBING
+    describes = describes and not re.search(
+        r"\b(replacement (?!cost|value)|network (path|url|document))", text
+    )
     fits = (sort for sort, pattern in _SORTS.items() if pattern.fullmatch(text))
     return next(fits, "describing" if describes else "unknown")

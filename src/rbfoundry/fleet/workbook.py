@@ -8,6 +8,7 @@ from datetime import datetime
 from functools import lru_cache
 from pathlib import Path
 from posixpath import basename, dirname, join, normpath
+from typing import cast
 from xml.etree.ElementTree import Element, ParseError, fromstring
 from xml.parsers import expat
 from zipfile import BadZipFile, ZipFile
@@ -21,19 +22,24 @@ from rbfoundry.fleet.grid import MAX_COLUMNS, MAX_ROWS, UNCALCULATED, Look, Note
 MAX_UNPACKED_BYTES = 128 << 20
 
 _DAMAGE = (BadZipFile, zlib.error, EOFError, RuntimeError, ValueError, LookupError, OverflowError)
+_CHUNK = 1 << 20
 _TRUE = ("1", "true")
 # Settings, indexes, and copies or views of cells. A picture or a chart is noted where it is drawn.
 _SILENT_PARTS = re.compile(
-    r"\[content_types\]\.xml|.*\.rels|.*/|(docprops|docmetadata|customxml|\[trash\])/.*|.*/(calcchain|metadata"
-    r"|connections|styleswitheffects)\.xml|.*/(theme|printersettings|tables|querytables|pivottables|pivotcache"
+    r"\[content_types\]\.xml|.*\.rels|.*/|(docprops|docmetadata|customxml|\[trash\])/.*"
+    r"|.*/(calcchain|metadata"
+    r"|connections|styleswitheffects)\.xml|.*/(theme|printersettings|tables|querytables"
+    r"|pivottables|pivotcache"
     r"|slicers|slicercaches|persons|namedsheetviews|featurepropertybag|media|charts|chartsheets)/.*"
 )
 _SILENT_ELEMENTS = re.compile(
     r"sheet(Pr|Views|FormatPr|Data|CalcPr|Protection)|dimension|cols|protectedRanges|autoFilter|sortState"
     r"|customSheetViews|mergeCells|phoneticPr|conditionalFormatting|dataValidations|hyperlinks|printOptions"
-    r"|page(Margins|Setup)|headerFooter|(row|col)Breaks|ignoredErrors|drawing|legacyDrawing(HF)?|tableParts|extLst"
+    r"|page(Margins|Setup)|headerFooter|(row|col)Breaks|ignoredErrors|drawing"
+    r"|legacyDrawing(HF)?|tableParts|extLst"
 )
 _CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
+_VALUE = re.compile(rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>")
 _PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
@@ -60,9 +66,9 @@ class _Workbook:
         self._styles = Styles(self._xml(self._style_part), self._xml(next(self._related(main, "theme"), "")))
         self._rich: dict[str, Element] = {}  # texts whose words have styles of their own
         for part in self._related(main, "sharedStrings"):
-            if re.search(rb"[<:]rPr|\x00", self._read(part)):
+            if b"rPr" in self._read(part).replace(b"\0", b""):
                 texts = (one for one in self._xml(part) if one.find("{*}r") is not None)
-                self._rich = {_text(one): one for one in texts if any(self._rich_look(one))}
+                self._rich = {_text(one): one for one in texts if self._is_marked(one)}
         settings = {key: value for one in self._root.iterfind("*") for key, value in one.items()}
         self._day_zero = datetime(1904, 1, 1) if settings.get("date1904") in _TRUE else datetime(1899, 12, 30)
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
@@ -97,10 +103,9 @@ class _Workbook:
             )
             self._unread.discard(path)
             return
-        grid: dict[int, list[object]] = {
-            number: list(row)
-            for number, row in enumerate(values.to_python(skip_empty_area=False, preserve_errors=True), 1)
-        }
+        table = values.to_python(skip_empty_area=False, preserve_errors=True)
+        grid = dict(enumerate(cast(list[list[object]], table), 1))
+        del table
         self._apply_styles(sheet, self._read(path), grid)
         for (top, left), (bottom, right) in values.merged_cell_ranges:
             value = next(iter(grid.get(top + 1, [])[left:]), "")
@@ -118,28 +123,27 @@ class _Workbook:
         """One pass over the cells for what the reader of values leaves out: styles and formulas."""
         number, column, kind, styles = 0, -1, "", self._styles.of_cells
         cells: list[object] = []
+        looks: dict[int, Look] = {}
 
         def start(tag: str, attributes: dict[str, str]) -> None:
-            nonlocal number, column, kind, cells
-            if tag == "v":
-                return
-            tag = tag if tag == "c" else tag.rpartition(":")[2]
-            if tag == "c":
+            nonlocal number, column, kind, cells, looks
+            if tag == "c" or (tag := tag.rpartition(":")[2]) == "c":
                 column = _column(attributes["r"].rstrip("0123456789")) if "r" in attributes else column + 1
-                kind, value = attributes.get("t", ""), cells[column] if column < len(cells) else ""
-                look, shown = styles.get(attributes.get("s", "0"), (None, None))
-                if shown and isinstance(value, float | int) and kind != "b":
-                    cells[column] = shown.show(float(value), self._day_zero)
-                elif shown and shown.is_for_text and value:
-                    cells[column] = f"{shown.before}{value}{shown.after}"
-                if self._rich and isinstance(value, str) and value in self._rich:
-                    look = Look(*map(max, look or Look(), self._rich_look(self._rich[value])))
-                    cells[column] = _text(self._rich[value], raised="^")
-                if look and value != "":
-                    sheet.looks.setdefault(number, {})[column] = look
+                kind, style = attributes.get("t", ""), styles.get(attributes.get("s", "0"))
+                if (style or self._rich) and column < len(cells) and (value := cells[column]) != "":
+                    look, shown = style or (None, None)
+                    if shown and isinstance(value, float | int) and kind != "b":
+                        cells[column] = shown.show(float(value), self._day_zero)
+                    elif shown and shown.is_for_text:
+                        cells[column] = f"{shown.before}{value}{shown.after}"
+                    if self._rich and (rich := self._rich.get(str(value))) is not None:
+                        look = Look(*map(max, look or Look(), self._rich_look(rich)))
+                        cells[column] = _text(rich, raised="^")
+                    if look:
+                        looks[column] = look
             elif tag == "row":
                 number, column = int(attributes.get("r", number + 1)), -1
-                cells = grid.setdefault(number, [])
+                cells, looks = grid.setdefault(number, []), sheet.looks.setdefault(number, {})
                 if attributes.get("hidden") in _TRUE or float(attributes.get("ht", 9)) < 3:
                     sheet.hidden_rows.add(number)
             elif tag == "f" and column < MAX_COLUMNS:
@@ -150,19 +154,24 @@ class _Workbook:
                     cells[column] = UNCALCULATED
 
         body = _CELLS.search(xml)
-        if body and re.search(rb"[<:]rPr", body[0]):  # rich text that is written in the cells themselves
+        if body and b"rPr" in xml:  # rich text that is written in the cells themselves
             texts = fromstring(xml).iterfind(".//{*}is")
-            self._rich |= {_text(one): one for one in texts if any(self._rich_look(one))}
+            self._rich |= {_text(one): one for one in texts if self._is_marked(one)}
         parser = expat.ParserCreate()
         parser.StartElementHandler = start
-        parser.Parse(body[0] if body else xml, True)
+        first, last = body.span() if body else (0, len(xml))
+        for at in range(first, last, _CHUNK):  # Without the values, the parser has half as much to report.
+            parser.Parse(_VALUE.sub(b"", xml[at : min(at + _CHUNK, last)]), at + _CHUNK >= last)
+
+    def _is_marked(self, text: Element) -> bool:
+        """Whether some words are struck out or raised. Other styles within a text mean nothing."""
+        return any(self._rich_look(text)) or _text(text, "^") != _text(text)
 
     def _rich_look(self, text: Element) -> Look:
-        """For a text with words that are struck out or raised. Other styles within a text mean nothing."""
         if any(self._styles.look(font).line for font in text.iterfind("{*}r/{*}rPr")):
             is_whole = all(self._styles.look(run.find("{*}rPr")).line for run in text.iterfind("{*}r"))
             return Look("struck out" if is_whole else "partly struck out")
-        return Look(font="raised" * (_text(text, "^") != _text(text)))
+        return Look()
 
     def _around_cells(self, sheet: Sheet, path: str) -> Iterator[Note]:
         root = fromstring(_CELLS.sub(b"", self._read(path)))
@@ -267,9 +276,9 @@ def _text(element: Element, raised: str = "") -> str:
 
 
 def _shown(value: object) -> str:
-    if isinstance(value, str):
+    if type(value) is str:
         return tidy(value)
-    if isinstance(value, float):
+    if type(value) is float:
         return number_text(value)
     return value.value if isinstance(value, CellError) else str(value)
 
