@@ -34,6 +34,10 @@ Ending = Literal["found", "impossible", "none-found", "cancelled"]
 AlarmKind = Literal["disagreement", "conflict", "audit", "live-violation", "withdrawal"]
 Standing = Literal["verified", "failed", "inconclusive", "unconfirmed", "disputed", "withdrawn"]
 """What a key is worth now. "unconfirmed" is a pass that no re-check backs yet: never call it verified."""
+TaskKind = Literal["request", "check", "audit", "atlas", "live-run", "repeated-proof"]
+Activity = Literal[
+    "searching", "proving", "resizing", "shortening", "running live", "checking", "auditing", "holding shards"
+]
 
 
 class NotFound(InputError):
@@ -68,7 +72,7 @@ class Engineer(Struct, frozen=True):
 
 
 class Question(Struct, frozen=True, forbid_unknown_fields=True):
-    """What an engineer asks for. `seconds` None means the default effort, and 0 the ledger alone."""
+    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone."""
 
     n: int
     faults: tuple[str, ...]
@@ -168,11 +172,12 @@ class Found(Struct, frozen=True):
 
 
 class Answer(Struct, frozen=True):
-    """`protocols` is the front of messages against steps, cheapest first. The cheapest is the winner.
+    """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
 
+    Every protocol in it comes from the atlas, which holds no file that was only checked.
     `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
-    `simplest` is the proven protocol within the request's limits that has the fewest lines.
+    `simplest` is the protocol within the request's limits that has the fewest lines.
     `searched` is all that had been spent on its group size and models, for anyone.
     """
 
@@ -186,11 +191,23 @@ class Answer(Struct, frozen=True):
     searched: Effort = Effort()
 
 
+class Unproven(Struct, frozen=True):
+    """A find that is not proved yet, and may still fail.
+
+    While proofs for its size and models are running, `task` is the id that cancels them.
+    """
+
+    messages: int
+    steps: int
+    task: str | None = None
+
+
 class Request(Struct, frozen=True):
     """A request as it stands. `answer` is set once it is closed; until then `front` is the best so far.
 
     `failures` are the keys of a few candidates of its size and models that failed. `cheaper` is a protocol
     within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
+    `unproven` is a find within that limit that would be cheaper still, if its proof passed.
     `delay` says what holds up an open request, if that is a fault or a long proof.
     """
 
@@ -208,6 +225,7 @@ class Request(Struct, frozen=True):
     lower_bound: int | None = None
     cheaper: Found | None = None
     delay: str | None = None
+    unproven: Unproven | None = None
 
     @property
     def closed(self) -> bool:
@@ -228,7 +246,7 @@ class Point(Struct, frozen=True):
 
 
 class Cell(Struct, frozen=True):
-    """What is known of one group size under one set of fault models. `front` comes cheapest first.
+    """What the search has found for one group size and set of fault models. `front` comes cheapest first.
 
     `gap` is how many messages the cheapest takes beyond the lower bound. `effort` is all that has been spent
     on the cell, and `requests` how often it was asked for. It is `optimal` when no search can improve its
@@ -331,7 +349,10 @@ class KeyReport(Struct, frozen=True):
 
 
 class Audit(Struct, frozen=True):
-    """An audit of the first `total` saved verdicts. `undecided` re-checks ran out of time."""
+    """An audit of the first `total` saved verdicts. `undecided` re-checks ran out of time.
+
+    One that was `cancelled` is `done`, and counts the verdicts that it did not reach as `undecided`.
+    """
 
     id: str
     total: int
@@ -339,6 +360,8 @@ class Audit(Struct, frozen=True):
     undecided: int = 0
     disputed: tuple[str, ...] = ()
     done: bool = False
+    cancelled: bool = False
+    engineer: str | None = None
 
     @property
     def closed(self) -> bool:
@@ -379,6 +402,28 @@ class WorkerStatus(Struct, frozen=True):
     silent_seconds: float
     checked: int
     address: str = ""
+
+
+class Task(Struct, frozen=True):
+    """Something that workers are doing, with how many do each part of it. `cancel` takes its `id`.
+
+    The kind "atlas" is work that no request waits for: all that for one size and set of models, or the
+    resizing to the sizes that nobody has had searched.
+    """
+
+    id: str
+    kind: TaskKind
+    about: str
+    engineer: str | None
+    workers: dict[Activity, int]
+
+
+class Cancellation(Struct, frozen=True):
+    """It is not `cancelled` if the task had already ended by itself."""
+
+    id: str
+    kind: TaskKind
+    cancelled: bool
 
 
 class LearnerStatus(Struct, frozen=True):
@@ -422,7 +467,10 @@ class Build(Struct, frozen=True):
 
 
 class Status(Struct, frozen=True):
-    """The cluster's health. `counts` is None without a quorum; `warnings` then says why and what to do."""
+    """The cluster's health. `counts` is None without a quorum; `warnings` then says why and what to do.
+
+    `searches` and `jobs` count all that is queued or running. Idle workers took up `background` of them.
+    """
 
     writable: bool
     warnings: tuple[str, ...]
@@ -435,6 +483,8 @@ class Status(Struct, frozen=True):
     searches: int = 0
     jobs: int = 0
     sharded_checks: tuple[dict[str, Any], ...] = ()
+    background: int = 0
+    tasks: tuple[Task, ...] = ()
 
 
 def new_id() -> str:

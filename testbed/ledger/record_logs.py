@@ -15,7 +15,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from rbfoundry.catalog.application import Catalog
+from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import State
+from testbed.ledger.memory import MemoryTable
 
 MOST_ROWS, MOST_BYTES = 2000, 1_400_000
 
@@ -42,7 +45,11 @@ def record(request, monkeypatch):
         whole = len(bodies) == state.applied.op  # Some begin as copies.
         natural = not any("application failed" in (outcome.rejection or "") for outcome in results)
         if whole and natural and len(rows) <= MOST_ROWS and sum(map(len, bodies)) <= MOST_BYTES:
-            _logs.append((request.node.name, bodies, results, rows))
+            again = State(table := MemoryTable(), Catalog())
+            for body in bodies:
+                apply(again, Entry(1, body))
+            if dict(table.scan(b"")) == rows:  # Some tests write rows themselves.
+                _logs.append((request.node.name, bodies, results, rows))
 
 
 def pytest_sessionfinish():

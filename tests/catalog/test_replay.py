@@ -1,20 +1,33 @@
-"""An entry that 0.4.0 logged does today what it did then, since its answer may have been acknowledged.
+"""An earlier release's entry does today what it did then, since its answer may have been acknowledged.
 
-testbed/ledger/record_logs.py recorded the logs from that release (4f8a40f). They are never recorded again.
+testbed/ledger/record_logs.py recorded the logs from 0.4.0 (4f8a40f) and 0.5.0 (b61f0fd). They are never
+recorded again.
 """
 
 import lzma
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Outcome, State
 from testbed.ledger.memory import MemoryTable
 
-LOGS = Path(__file__).parents[1] / "data" / "catalog-logs-format-4.xz"
+DATA = Path(__file__).parents[1] / "data"
 Log = tuple[str, list[bytes], list[Outcome], dict[bytes, bytes]]
+REWORDED = {
+    "ledger holds no proven protocol within these bounds": "atlas held no protocol within these limits",
+    "the nearest known takes": "the atlas's nearest takes",
+}
+"""A `reason` is not stored, but put into words at each read."""
+
+
+def reworded(then: str) -> str:
+    for old, new in REWORDED.items():
+        then = then.replace(old, new)
+    return then
 
 
 def unpacked(stored: bytes) -> object:
@@ -32,15 +45,17 @@ def without_new_fields(now: object, then: object) -> object:
         if len(set(map(type, then))) > 1:
             now = now[: len(then)]
         return [*map(without_new_fields, now, then), *now[len(then) :]]
-    return now
+    return then if isinstance(then, str) and now == reworded(then) else now
 
 
 def table_of(key: bytes) -> bytes:
     return key.partition(b"/")[0]
 
 
-def test_the_logs_of_format_4_replay_to_the_same_outcomes_and_rows():
-    logs = msgspec.msgpack.decode(lzma.decompress(LOGS.read_bytes()), type=list[Log])
+@pytest.mark.parametrize("version", [4, 5])
+def test_the_logs_of_an_earlier_format_replay_to_the_same_outcomes_and_rows(version):
+    packed = (DATA / f"catalog-logs-format-{version}.xz").read_bytes()
+    logs = msgspec.msgpack.decode(lzma.decompress(packed), type=list[Log])
     old_tables = {table_of(key) for *_, rows in logs for key in rows}
     assert len(logs) >= 70
     for name, bodies, outcomes, rows in logs:

@@ -108,6 +108,11 @@ class StagedService:
         self.change(request_id, state="cancelled")
         return self.saved[request_id]
 
+    async def cancel_task(self, engineer, name):
+        (task,) = (task for task in self.health.tasks if task.id == name)
+        self.health = replace(self.health, tasks=tuple(one for one in self.health.tasks if one != task))
+        return api.Cancellation(name, task.kind, True)
+
     async def show(self, key):
         for report in self.keys.values():
             if report.key.startswith(key):

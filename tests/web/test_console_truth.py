@@ -35,7 +35,7 @@ def test_a_protocol_that_takes_too_many_steps_is_not_called_the_cheapest(console
     answer = api.Answer("none-found", cheapest_over_budget=found(source("bracha"), 4, "byzantine:1"))
     save(service, "r", api.Question(4, ("byzantine:1",), 200, max_steps=2), answer=answer)
     page = go(console, "requests/r")
-    expect(page).to_contain_text("The quickest proven protocol known then is outside these limits")
+    expect(page).to_contain_text("The quickest protocol then in the atlas is outside these limits")
     expect(page).to_contain_text("with “Seconds to search”, may find one")
 
 
@@ -45,7 +45,7 @@ def test_a_cheaper_protocol_that_is_still_over_the_budget(console, service):
     save(service, "r", api.Question(7, ("crash:1",), 11), "cancelled", answer=answer, cheaper=ring)
     page = go(console, "requests/r")
     expect(page).to_contain_text("still over the budget. To get it, ask again with a budget of 12.")
-    expect(page).to_contain_text("The cheapest proven protocol known then takes")
+    expect(page).to_contain_text("The cheapest protocol then in the atlas takes")
 
 
 def test_a_count_above_the_groups_size_is_not_given_as_another(console):
@@ -93,7 +93,7 @@ def test_a_half_filled_form_outlasts_filters_and_other_pages(console):
     console.get_by_label("Uniform").check()
     console.get_by_role("link", name="Mine").click()
     expect(console.get_by_text("No such requests")).to_be_visible()
-    expect(go(console, "atlas")).to_contain_text("Nothing is known yet")
+    expect(go(console, "atlas")).to_contain_text("The atlas is empty")
     console.go_back()
     expect(console.get_by_label("Crashes to survive")).to_have_value("3")
     expect(console.get_by_label("Crashes and liars")).to_be_visible()
@@ -167,7 +167,7 @@ def test_work_that_no_worker_can_take_says_why(console, service):
     )
     expect(go(console, "requests/r").locator("#delay")).to_contain_text(BARRED)
     for path in ("checks/c", "requests/c"):  # An alarm links to the second.
-        expect(go(console, "atlas")).to_contain_text("Nothing is known yet")
+        expect(go(console, "atlas")).to_contain_text("The atlas is empty")
         expect(go(console, path)).to_contain_text("In plain words")
         expect(console.locator("#page")).to_contain_text(BARRED)
 
@@ -279,3 +279,19 @@ def test_a_request_whose_id_starts_with_a_dot_opens(console, service):
     go(console, "requests/.hidden")
     expect(console.get_by_role("button", name="Cancel")).to_be_visible()
     expect(console.get_by_role("heading", name="New request")).to_be_hidden()
+
+
+def test_a_find_that_was_left_out_is_named_and_its_proof_can_be_stopped(console, service):
+    answer = api.Answer("found", (found(source("eager"), 7, "crash:1"),))
+    unproven = api.Unproven(12, 6, "task-1")
+    save(service, "r", api.Question(7, ("crash:1",), 99), answer=answer, unproven=unproven)
+    task = api.Task("task-1", "atlas", "n=7, crash:1", None, {"proving": 1, "holding shards": 8})
+    service.health = api.Status(True, (), (), (), tasks=(task,))
+    expect(go(console, "requests/r")).to_contain_text("A cheaper find of 12 messages and 6 steps is left out")
+    with console.expect_request("**/api/v1/tasks/task-1/cancel"):
+        console.get_by_role("button", name="Stop the proofs").click()
+    expect(go(console, "health")).to_contain_text("No worker is known to have a task")
+    service.health = api.Status(True, (), (), (), tasks=(task,))
+    expect(console.locator("#tasks")).to_contain_text("1 proving, 8 holding shards")
+    console.get_by_role("button", name="Cancel").click()
+    expect(console.locator("#tasks")).to_contain_text("No worker is known to have a task")

@@ -288,3 +288,28 @@ def test_a_protocol_is_carried_to_a_larger_group_and_shown_in_the_atlas(cluster)
     assert [r["id"] for r in cluster.json("requests", "--find", "towers", "--outcome", "found")] == [
         small["id"]
     ]
+
+
+def test_no_answer_denies_a_protocol_that_was_checked(cluster):
+    (record,) = (ROOT / "examples" / "records").rglob("byzantine2-n7-38-at-*.rbp")
+    group = ("--n", 7, "--fault", "byzantine:2")
+    key = cluster.json("check", record, *group)["key"]
+    assert "VERIFIED" in cluster.call("show", key)
+    ask = ("search", *group, "--budget", 30, "--time", 0)
+    stored = cluster.client.request(cluster.json(*ask, code=20)["id"]).answer.reason
+    for said in cluster.call(*ask, code=20), cluster.call("atlas"):
+        assert "A file that was only checked is not in it" in (said := " ".join(said.split()))
+        assert not re.search("no proven|cheapest proven|ledger", said, re.IGNORECASE)
+    assert stored.startswith("the atlas held no protocol")
+
+
+def test_status_lists_a_check_and_cancel_ends_it(cluster):
+    question = api.CheckQuestion(source("bracha"), 13, "byzantine:4", reduce="none")
+    cluster.client.submit_check(question, "endless")
+    while not any(task.id == "endless" for task in cluster.client.status().tasks):
+        assert not cluster.client.check("endless", wait=0.1).closed
+    assert re.search(r"endless +check +\S+ +n=13, byzantine:4 +1 checking", cluster.call("status"))
+    assert cluster.call("cancel", "endless") == "endless is cancelled\n"
+    assert cluster.json("cancel", "endless") == {"id": "endless", "kind": "check", "cancelled": True}
+    assert cluster.client.check("endless").state == "cancelled"
+    assert "no request, check, audit or running task" in cluster.call("cancel", "nothing", code=2)

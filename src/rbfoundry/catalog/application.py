@@ -9,7 +9,19 @@ from typing import assert_never, cast
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, cells, changes, fronts, jobs, leases, requests, runs, views, withdrawals
+from rbfoundry.catalog import (
+    audits,
+    cells,
+    changes,
+    fronts,
+    jobs,
+    leases,
+    requests,
+    runs,
+    tasks,
+    views,
+    withdrawals,
+)
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query, with_answer
 from rbfoundry.catalog.earlier import Earlier, Supervise
@@ -135,8 +147,10 @@ def _apply(tables: Tables, command: _Logged) -> object:
             return jobs.submit_check(tables, command.job)
         case c.CancelCheck():
             return jobs.cancel_check(tables, command)
+        case c.CancelTask():
+            return tasks.cancel(tables, command)
         case c.StartAudit():
-            return audits.start(tables, command.id)
+            return audits.start(tables, command.id, command.engineer)
         case c.Withdraw():
             return withdrawals.withdraw(tables, command)
         case c.Revoke():

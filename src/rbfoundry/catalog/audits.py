@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import SaveAudit
-from rbfoundry.catalog.records import BACKGROUND_AUDIT
+from rbfoundry.catalog.jobs import require_owner
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, task_id
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import sequence, standing
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, dispute, is_disputed
@@ -16,13 +17,14 @@ MAX_OPEN = 16
 def load(tables: Tables, audit_id: str) -> api.Audit:
     audit = tables.audits.get(audit_id)
     if audit_id == BACKGROUND_AUDIT:
-        return replace(audit or api.Audit(audit_id, 0), total=tables.counts.verdicts)
+        audit, stopped = audit or api.Audit(audit_id, 0), tables.cancelled.get(task_id(audit_id)) is not None
+        return replace(audit, total=tables.counts.verdicts, done=stopped, cancelled=stopped)
     if audit is None:
         raise api.NotFound(f"there is no audit {audit_id[:80]!r}")
     return audit
 
 
-def start(tables: Tables, audit_id: str) -> api.Audit:
+def start(tables: Tables, audit_id: str, engineer: str | None) -> api.Audit:
     api.require_name("the audit's id", audit_id)
     if audit_id == BACKGROUND_AUDIT:
         raise api.Conflict(f"the id {audit_id} names the audit that idle workers do")
@@ -30,10 +32,20 @@ def start(tables: Tables, audit_id: str) -> api.Audit:
         if len(tables.meta.auditing) >= MAX_OPEN:
             raise api.Overloaded(f"{MAX_OPEN} audits are running, the limit: wait for one to finish")
         total = tables.counts.verdicts
-        tables.audits.put(audit_id, api.Audit(audit_id, total, done=total == 0))
+        tables.audits.put(audit_id, api.Audit(audit_id, total, done=total == 0, engineer=engineer))
         tables.meta.auditing += [audit_id] if total else []
         tables.touch("audit", audit_id)
     return load(tables, audit_id)
+
+
+def cancel(tables: Tables, audit: api.Audit, by: api.Engineer) -> api.Audit:
+    require_owner(by, audit.engineer or "an unknown engineer", f"audit {audit.id}")
+    if not audit.done:
+        undecided = audit.undecided + audit.total - audit.audited
+        tables.audits.put(audit.id, audit := replace(audit, undecided=undecided, done=True, cancelled=True))
+        tables.meta.auditing.remove(audit.id)
+        tables.touch("audit", audit.id)
+    return audit
 
 
 def save(tables: Tables, command: SaveAudit) -> None:
@@ -53,15 +65,18 @@ def save(tables: Tables, command: SaveAudit) -> None:
             undecided += finding.recheck.outcome == "inconclusive"
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None
+    audit = replace(audit, disputed=tuple(disputed)[:MAX_LISTED])
+    if audit.cancelled and audit.id != BACKGROUND_AUDIT:  # What it found still counts.
+        tables.audits.put(audit.id, audit)
+        return
     audited = _advance(tables, audit, command.start, command.end)
     if audit.id == BACKGROUND_AUDIT:
         tables.counts.audited = audited
     done = audited == audit.total and audit.id != BACKGROUND_AUDIT
     if done and audit.id in tables.meta.auditing:
         tables.meta.auditing.remove(audit.id)
-    listed = tuple(disputed)[:MAX_LISTED]
     tables.audits.put(
-        audit.id, api.Audit(audit.id, audit.total, audited, audit.undecided + undecided, listed, done)
+        audit.id, replace(audit, audited=audited, undecided=audit.undecided + undecided, done=done)
     )
     tables.touch("audit", audit.id)
 

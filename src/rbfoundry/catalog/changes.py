@@ -65,6 +65,7 @@ def _listing(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]
         ("lease", tables.leases),
         ("request", tables.open),
         ("job", tables.jobs),
+        ("cancelled", tables.cancelled),
     ]
     for number, (subject, table) in enumerate(listed[first:], first):
         for key, value in table.items(start=start if number == first else None):
@@ -130,6 +131,8 @@ class _Page:
             case "lease":
                 lease = tables.leases[name]
                 (changes.expired if lease.expired else changes.leases).append(lease.stamp)
+            case "cancelled":
+                changes.cancelled[name] = tables.cancelled.get(name) is not None
             case "live":
                 changes.attempts[name] = runs.next_attempt(tables, name)
             case "cell":

@@ -194,8 +194,17 @@ class CancelCheck(Command[api.Check], frozen=True):
     by: api.Engineer
 
 
+class CancelTask(Command[api.Cancellation], frozen=True):
+    """Cancel whatever has that id. For background work, the coordinator gives the `subject` behind it."""
+
+    id: str
+    by: api.Engineer
+    subject: str = ""
+
+
 class StartAudit(Command[api.Audit], frozen=True):
     id: str
+    engineer: str | None = None
 
 
 class Withdraw(Command[api.Withdrawal], frozen=True):
@@ -231,6 +240,7 @@ CoordinatorCommand = (
     | Cancel
     | SubmitCheck
     | CancelCheck
+    | CancelTask
     | StartAudit
     | Withdraw
     | Revoke
@@ -373,6 +383,7 @@ class Changes(Struct):
     `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
     key, the number of the next live run, or 0 if none is needed. A check comes without its text.
     `ledger` tells this ledger from any other. `staff` is as it was last reported.
+    `cancelled` says, by the id of background work, whether that is cancelled now.
     """
 
     cursor: Cursor
@@ -394,6 +405,7 @@ class Changes(Struct):
     ledger: str = ""
     staff: Staff = Staff()
     expired: list[Stamp] = []
+    cancelled: dict[str, bool] = {}
 
 
 class GetChanges(Query[Changes], frozen=True):

@@ -10,7 +10,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState
+from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState, TaskKind
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
@@ -277,6 +277,22 @@ AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | CellJob
 
 def is_background(job: AnyJob | None) -> bool:
     return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
+
+
+@lru_cache(maxsize=4096)
+def task_id(subject: str) -> str:
+    """Names background work. Its subject is a scope, `other_sizes`, a job's id, or `BACKGROUND_AUDIT`."""
+    return f"task-{text_digest(subject)[:12]}"
+
+
+def other_sizes(models: Models) -> str:
+    """The subject of resizing for all the sizes that nobody has had searched under these models."""
+    return f"sizes/{family_of(models)}"
+
+
+def background_kind(subject: str) -> TaskKind:
+    kinds: dict[str, TaskKind] = {BACKGROUND_AUDIT: "audit", "live": "live-run", "reprove": "repeated-proof"}
+    return kinds.get(subject.partition("/")[0], "atlas")
 
 
 class CheckRecord(Record, frozen=True):

@@ -2,7 +2,7 @@
 
 The scheduler says when a request has had enough search. Whatever it says, none is closed while a protocol of
 another size might yet do better, or while its only protocol awaits a proof, or before a live run has
-confirmed the cheapest protocol that the ledger then holds.
+confirmed the cheapest protocol that the atlas then holds.
 """
 
 from itertools import islice
@@ -14,7 +14,17 @@ from rbfoundry.catalog import cells, jobs, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import CellRecord, Indexed, RequestRecord, aim_of, family_of, scope_of
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    CellRecord,
+    Indexed,
+    RequestRecord,
+    aim_of,
+    family_of,
+    other_sizes,
+    scope_of,
+    task_id,
+)
 from rbfoundry.catalog.tables import Tables, place
 
 EVERYONE = "*"
@@ -94,6 +104,10 @@ class Requests:
         self._tables.open.put(f"{scope}/{record.id}", record.id)
         self._tables.touch("request", record.id)
         cells.note_wanted(self._tables, family_of(question.models()))
+        for name in map(task_id, (scope, other_sizes(question.models()), BACKGROUND_AUDIT)):
+            if self._tables.cancelled.get(name) is not None:
+                self._tables.cancelled.delete(name)
+                self._tables.touch("cancelled", name)
         return record
 
     def decide(self, request_id: str) -> None:

@@ -31,7 +31,7 @@ VERSION_KEY = b"version"
 CHANGES_KEPT = 4096
 
 T = TypeVar("T")
-Subject = Literal["request", "job", "audit", "cell", "live", "cluster"]
+Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled"]
 
 
 def place(number: int) -> str:
@@ -124,6 +124,7 @@ class Tables:
     )  # check: the key that each build gave it, before it was redone
     audits = _Declared[api.Audit]("audit")
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
+    cancelled = _Declared[str]("cancelled")  # the id of background work: its subject
     leases = _Declared[Lease]("lease")  # by worker
     staff = _Declared[Staff]("staff")  # "": as last reported
     builds = _Declared[api.Build]("build")

@@ -1,6 +1,8 @@
 """Requests as engineers see them. A stored answer names texts, and each is looked up again at every read."""
 
+import math
 from collections.abc import Iterator, Sequence
+from itertools import starmap
 
 from msgspec.structs import replace
 
@@ -33,8 +35,8 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
 
     in_time = [entry for entry in fronts.front(scope) if question.in_time(entry.steps)]
     request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
+    cell = cells.load(tables, scope)
     if not record.closed:
-        cell = cells.load(tables, scope)
         effort = record.effort + (cell.effort - record.searched)
         failures = tuple(key for key in cell.failures if tables.keys.get(key))
         return replace(request, front=best_so_far(), effort=effort, failures=failures)
@@ -63,9 +65,16 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         record.searched,
     )
     best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
-    improved = in_time and outcome != "impossible" and (best is None or in_time[0].messages < best.messages)
+    request = replace(request, front=protocols, answer=answer)
+    if outcome == "impossible":
+        return request
+    improved = in_time and (best is None or in_time[0].messages < best.messages)
+    to_beat = in_time[0].messages if in_time else math.inf
+    finds = (cost for cost in sorted(cell.unproven) if cost[0] < to_beat and question.in_time(cost[1]))
     return replace(
-        request, front=protocols, answer=answer, cheaper=shown(in_time[0].digest) if improved else None
+        request,
+        cheaper=shown(in_time[0].digest) if improved else None,
+        unproven=next(starmap(api.Unproven, finds), None),
     )
 
 
@@ -73,12 +82,12 @@ def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | Non
     if record.state == "cancelled":
         return "the request was cancelled"
     if record.question.seconds == 0:
-        return "the ledger holds no proven protocol within these bounds, and no search was asked for"
-    known = f", and the nearest known takes {nearest.messages:,} in {nearest.steps} steps" if nearest else ""
+        return "the atlas held no protocol within these limits, and no search was asked for"
+    known = nearest and f", and the atlas's nearest takes {nearest.messages:,} in {nearest.steps} steps"
     return (
         f"{record.searched.proposed:,} candidates in {record.searched.cpu_seconds:,.0f} CPU-seconds gave no "
         f"protocol within these limits, but one may exist: "
-        f"the lower bound is {least or 0:,} messages{known}"
+        f"the lower bound is {least or 0:,} messages{known or ''}"
     )
 
 

@@ -224,7 +224,8 @@ class _Recording:
         """Wait until no job is left and the learner has read the whole ledger."""
         while True:
             status = await self._on_thread(self._operator.status)
-            if status and status.learner and status.workers and status.jobs == status.searches == 0:
+            staffed = status and status.workers
+            if status and status.learner and staffed and status.jobs + status.searches == status.background:
                 totals = await self._catalog.query(GetTotals())
                 if status.learner.position == totals.counts.verdicts:
                     return status.learner

@@ -28,7 +28,7 @@ seconds_option = click.option(
     metavar="SECONDS",
     type=float,
     help=(
-        "Search this long, unless the answer is optimal sooner; 0 answers from the ledger alone.  "
+        "Search this long, unless the answer is optimal sooner; 0 answers from the atlas alone.  "
         "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models]"
     ),
 )
@@ -37,7 +37,7 @@ out_option = click.option(
     "--out",
     metavar="FILE",
     type=click.Path(path_type=Path),
-    help="Also save the cheapest protocol to a new file.",
+    help="Also save the answer's cheapest protocol to a new file.",
 )
 _QUESTION_OPTIONS = (
     n_option,
@@ -102,12 +102,19 @@ def _print_answer(request: Request) -> None:
     for found in answer.protocols[:1]:
         _print_protocol(found, request.question, is_winner=True)
     if answer.simplest and answer.simplest not in answer.protocols[:1]:
-        _print_protocol(answer.simplest, request.question, is_winner=False, title="The shortest text, ")
+        _print_protocol(
+            answer.simplest,
+            request.question,
+            is_winner=False,
+            title="The shortest text in the atlas that fits, ",
+        )
     if quicker := answer.protocols[1:]:
         lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in quicker]
         bullets("Also proven, with fewer steps", lines)
     if cheaper := answers.cheaper_in_words(request):
         paragraph(cheaper)
+    if unproven := answers.unproven_in_words(request):
+        paragraph(unproven)
     for key in answer.retracted:
         paragraph(
             f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
@@ -115,13 +122,13 @@ def _print_answer(request: Request) -> None:
         )
     if answer.outcome == "found":
         count, cheapest = counted(len(answer.protocols), "proven protocol"), answer.protocols[0]
-        verdict = f"{count} for {asked}; the cheapest takes {answers.cost_in_words(cheapest)}."
+        verdict = f"{count} for {asked}; this answer's cheapest takes {answers.cost_in_words(cheapest)}."
         verdict += f" {answers.against_bound(cheapest.messages, answer.lower_bound)}"
     elif answer.outcome == "impossible":
         verdict = f"{answer.reason}."
     else:
         paragraph(" ".join(answers.none_found(request)) + "\n")
-        verdict = f"no proven protocol for {asked}."
+        verdict = f"this request got no protocol for {asked}."
     colour = {"found": "green", "impossible": "red", "none-found": "yellow"}[answer.outcome]
     click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
 

@@ -84,7 +84,7 @@ class Client(Session):
                 return listed
 
     def atlas(self) -> api.Atlas:
-        """Every cell: the best protocols known for each size and set of fault models, and the lower bound."""
+        """Every cell: the best that the search has found for its size and models, and the lower bound."""
         pages = [self._call("GET", "atlas", api.Atlas)]
         while pages[-1].next is not None:
             pages.append(self._call("GET", f"atlas?{_query(after=pages[-1].next)}", api.Atlas))
@@ -107,6 +107,10 @@ class Client(Session):
 
     def cancel_check(self, check_id: str) -> api.Check:
         return self._call("POST", f"checks/{_part(check_id)}/cancel", api.Check)
+
+    def cancel_task(self, task_id: str) -> api.Cancellation:
+        """Cancel any of `status().tasks`, or any request, check or audit, whether or not it has started."""
+        return self._call("POST", f"tasks/{_part(task_id)}/cancel", api.Cancellation)
 
     def status(self) -> api.Status:
         """A coordinator that is cut off from the replicas cannot save, so another's word is preferred."""

@@ -64,7 +64,5 @@ def _cancel(client: Client, asked: dict[str, Asked], on_cancelled: Callable[[api
 
 def _name(asked: dict[str, Asked], error: BaseException) -> None:
     for name, (question, _) in asked.items():
-        if isinstance(question, api.Question):
-            error.add_note(f"Request {name} may still be open: `rbfoundry cancel {name}` ends it.")
-        else:
-            error.add_note(f"Check {name} may still be open: POST /api/v1/checks/{name}/cancel ends it.")
+        kind = "Request" if isinstance(question, api.Question) else "Check"
+        error.add_note(f"{kind} {name} may still be open: `rbfoundry cancel {name}` ends it.")

@@ -102,6 +102,9 @@ class Backlog:
     def get(self, job_id: str) -> AnyJob | None:
         return self.derived.get(job_id) or self.jobs.get(job_id)
 
+    def auditor(self, audit_id: str) -> str | None:
+        return self._audits[audit_id].audit.engineer if audit_id in self._audits else None
+
     def is_open(self, job: AnyJob) -> bool:
         if isinstance(job, AuditJob):
             return job.audit in self._audits and job.end > self._audits[job.audit].audit.audited

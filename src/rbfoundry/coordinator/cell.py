@@ -35,6 +35,7 @@ from rbfoundry.catalog.records import (
     ResizeJob,
     aim_of,
     models_of,
+    other_sizes,
 )
 from rbfoundry.catalog.requests import needs_live_run
 from rbfoundry.catalog.runs import live_job_id
@@ -184,6 +185,11 @@ class Cell:
     @property
     def is_optimal(self) -> bool:
         return all(is_beaten(*corner, self.entries) for corner in self._bounds)
+
+    @property
+    def subject(self) -> str:
+        """What its background work is cancelled with."""
+        return self.scope if self.record.aims else other_sizes(self.models)
 
     @property
     def barren_seconds(self) -> float:

@@ -48,6 +48,11 @@ class Loans:
             return None if loan.ask.worker == seat.stamp.worker else loan.ask.job
         return "" if seat.shard else None
 
+    def job_served_by(self, seat: Seat) -> str:
+        """The job to which it is lent, or "" if there is none."""
+        loan = self._loans.get(seat.lent_to or "")
+        return loan.ask.job if loan else ""
+
     def review(self, searching: bool, workers: int, now: float) -> None:
         """End the loans that were not renewed, unless shards still wait for the director of an open job.
 

@@ -150,9 +150,8 @@ class Coordinator:
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
             self._leading.set()
-            if changes.fresh or any(
-                (changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families)
-            ):
+            work = changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families
+            if changes.fresh or changes.cancelled or any(work):
                 self._plan_soon()
 
     def _hear_of(self, lead: m.Lead) -> None:

@@ -32,13 +32,24 @@ from msgspec.structs import replace
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, ProveJob, Staff, Stamp, scope_of
+from rbfoundry.catalog.records import (
+    AnyJob,
+    AuditJob,
+    CellJob,
+    CheckJob,
+    ProveJob,
+    Staff,
+    Stamp,
+    is_background,
+    scope_of,
+)
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
+from rbfoundry.coordinator.tasks import Tasks
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Overview, Poll, SearchOrder
 
@@ -266,6 +277,12 @@ class Scheduler:
         listed = [*((s, _doing(s)) for s in present), *((s, "wrong ledger") for s in self._strays.values())]
         listed += [(seat, "old release") for seat in self._outdated.values()]
         closing = (waiter.record.id for cell in cells for waiter in cell.needs.closing)
+        tasks = Tasks(present, self.searches.active, self.backlog, self._loans)
+        audits = (
+            job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job)
+        )
+        asked = {*self.backlog.jobs, *self.backlog.owners, *audits}
+        searched = [cell for cell in cells if cell.needs.searching or cell.workers]
         return Overview(
             searching={cell.scope: cell.workers for cell in cells if cell.workers},
             confirming=frozenset(islice(closing, MOST_SHOWN)),
@@ -274,12 +291,17 @@ class Scheduler:
                 WorkerStatus(s.stamp.worker, doing, s.stamp.epoch, now - s.heard, s.checked, s.address)
                 for s, doing in listed
             ),
-            searches=sum(bool(cell.needs.searching) for cell in cells),
-            jobs=len(self.backlog.jobs.keys() | self.backlog.owners.keys()),
+            searches=len(searched),
+            jobs=len(asked | tasks.jobs.keys()),
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
             delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
             fit=self._fit(),
+            background=len(tasks.jobs.keys() - asked) + sum(not cell.needs.searching for cell in searched),
+            tasks=tasks.listed(),
+            on_shards=tasks.on_shards(),
+            subjects=tasks.subjects,
+            proving=tasks.proving(),
         )
 
     def _worker_warnings(self, now: float) -> Iterator[str]:

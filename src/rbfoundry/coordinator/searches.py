@@ -8,7 +8,7 @@ import hashlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import islice
+from itertools import filterfalse, islice
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.cells import RECENT_FAMILIES
@@ -24,6 +24,7 @@ from rbfoundry.catalog.records import (
     aim_of,
     encode,
     scope_of,
+    task_id,
     text_digest,
 )
 from rbfoundry.coordinator.cell import Cell, Needs, Waiter
@@ -61,6 +62,8 @@ class Searches:
         self._unsaved: dict[str, Cell] = {}
         self._named: dict[str, float] = {}
         """For a request that the ledger was told to close, when it may be told again."""
+        self._cancelled: set[str] = set()
+        """The ids of background work that is not to be done."""
         self._improving: list[Cell] = []
         self._improved_at = -math.inf
 
@@ -71,12 +74,16 @@ class Searches:
         if changes.fresh:
             for request_id in list(self._cell_of):
                 self._leave(request_id)
+            self._cancelled.clear()
             self._recent = dict.fromkeys(reversed(changes.recent)) | self._recent
             self._families |= {name: Family(name) for name in self._recent.keys() - self._families.keys()}
         if changes.fresh or changes.generation != self._generation:
             self._generation = changes.generation
             self._families = {name: self._reloaded(family) for name, family in self._families.items()}
         self.attempts |= changes.attempts
+        for name, is_cancelled in changes.cancelled.items():
+            (self._cancelled.add if is_cancelled else self._cancelled.discard)(name)
+            self._improved_at = -math.inf
         inherited, self._listing = changes.fresh or self._listing, changes.cursor.listing is not None
         for record in changes.requests.values():
             self._leave(record.id) if record.closed else self._join(record, inherited)
@@ -226,7 +233,7 @@ class Searches:
         load = Counter(name for names in waiting.values() for name in names)
         for cell in sorted(cells, key=lambda cell: not cell.needs.closing):
             owner = min(waiting[cell.scope], key=lambda name: (load[name], name), default=None)
-            if (family := self._families[cell.scope[:-3]]).loaded:
+            if (family := self._families[cell.scope[:-3]]).loaded and not self._is_cancelled(cell):
                 jobs = family.jobs(cell, self.clock)
                 yield from ((job, None if cell.is_passed_over(job) else owner) for job in jobs)
         yield from ((job, None) for cell in self.active.values() for job in self._spare_jobs(cell))
@@ -235,7 +242,12 @@ class Searches:
         """For a cell that engineers have asked about: the runs that the next would wait for, and polish."""
         at_rest = cell.front and cell.record.aims and not (cell.waiters or cell.candidates or cell.carrying)
         runs = cell.runs(cell.front[0], self.attempts) if at_rest else ()
-        return [*runs, *cell.to_polish()]
+        wanted = (run for run in runs if task_id(run.id) not in self._cancelled)
+        return [] if self._is_cancelled(cell) else [*wanted, *cell.to_polish()]
+
+    def _is_cancelled(self, cell: Cell) -> bool:
+        """It keeps its finds for the next request, since a worker reports none twice."""
+        return bool(self._cancelled) and not cell.waiters and task_id(cell.subject) in self._cancelled
 
     def claims(self) -> list[Claim]:
         """Those of the cells that requests need searched, for themselves or for another size."""
@@ -258,9 +270,9 @@ class Searches:
         if now >= self._improved_at + timing.CALM:
             self._improved_at, cells = now, []
             for family in (self._families[name] for name in self._recent if self._families[name].loaded):
-                asked = [cell for cell in family.cells.values() if cell.record.aims]
+                asked = [c for c in family.cells.values() if c.record.aims and not self._is_cancelled(c)]
                 cells += [cell for cell in asked if not cell.is_optimal and _is_awake(cell, now)]
-                for cell in [*asked, *family.larger_cells()]:
+                for cell in [*asked, *filterfalse(self._is_cancelled, family.larger_cells())]:
                     family.carry_unasked(cell)
                     self.active |= {cell.scope: cell} if cell.carrying or self._spare_jobs(cell) else {}
             cells.sort(key=lambda cell: (not cell.workers, cell.barren_seconds))

@@ -108,7 +108,7 @@ class Service:
         with self._cancels.submitting((c.Submit, engineer.name, request_id), command):
             saved = await self._intake.submit(command)
         if saved.closed:  # These come by the thousand, and the ledger is their record.
-            return saved
+            return self._with_progress(saved)
         _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
         return await self.request(request_id, wait) if wait else self._with_progress(saved)
 
@@ -178,8 +178,15 @@ class Service:
     async def cancel_check(self, engineer: api.Engineer, check_id: str) -> api.Check:
         return await self._call(c.CancelCheck(check_id, engineer))
 
-    async def start_audit(self, audit_id: str) -> api.Audit:
-        return await self._call(c.StartAudit(audit_id))
+    async def cancel_task(self, engineer: api.Engineer, name: str) -> api.Cancellation:
+        coordinator = self._coordinator
+        overview = coordinator.overview()
+        if name not in overview.subjects and coordinator.scheduler is None:  # A standby's copy may be old.
+            overview = await coordinator.ask(coordinator.leader.number) or overview
+        return await self._call(c.CancelTask(name, engineer, overview.subjects.get(name, "")))
+
+    async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
+        return await self._call(c.StartAudit(audit_id, engineer.name))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
         audit = await self._until_closed(c.GetAudit(audit_id), wait)
@@ -249,10 +256,12 @@ class Service:
             )
 
     def _with_progress(self, request: api.Request) -> api.Request:
-        if request.closed:
+        if request.closed and request.unproven is None:
             return request
         overview = self._coordinator.overview()
         scope = scope_of(request.question.models())
+        if request.unproven is not None:
+            return replace(request, unproven=replace(request.unproven, task=overview.proving.get(scope)))
         request, workers = (
             replace(request, delay=overview.delays.get(scope)),
             overview.searching.get(scope, 0),

@@ -53,9 +53,9 @@ async def gather(coordinator: Coordinator) -> api.Status:
         builds=totals.builds if totals else (),
         searches=overview.searches,
         jobs=overview.jobs,
-        sharded_checks=tuple(
-            {"id": job, **progress} for job, progress in overview.running.items() if progress
-        ),
+        sharded_checks=overview.on_shards,
+        background=overview.background,
+        tasks=overview.tasks,
     )
 
 
@@ -83,8 +83,9 @@ def samples(coordinator: Coordinator) -> Iterator[Sample]:
     yield Sample("coordinator_active", "1 if this coordinator leads", coordinator.scheduler is not None)
     yield Sample("coordinator_epoch", "How many times the lead has been taken", coordinator.leader.epoch)
     yield Sample("workers", "Connected workers", len(overview.workers))
-    yield Sample("searches", "Open searches", overview.searches)
-    yield Sample("jobs", "Queued or running live runs and checks", overview.jobs)
+    yield Sample("searches", "Searches that are queued or running", overview.searches)
+    yield Sample("jobs", "All other work that is queued or running", overview.jobs)
+    yield Sample("background", "Searches and jobs that idle workers took up", overview.background)
     for name, value in asdict(coordinator.counts).items():
         gauge = name == "open_requests"
         yield Sample(name if gauge else f"ledger_{name}_total", f"The ledger's count: {name}", value)

@@ -6,12 +6,18 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from rbfoundry.api import Answer, Found, Proof, Question, Request
+from rbfoundry.api import Answer, Found, Proof, Question, Request, Task
 from rbfoundry.core.model import Model
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.explain.words import counted, protocol_in_words
 from rbfoundry.language.parse import parse
+
+ATLAS = (
+    "The atlas holds the protocols that this cluster's search has found and proved. "
+    "A file that was only checked is not in it, even if it was verified."
+)
+"""Answers choose from the atlas and speak of nothing else, so whatever calls a protocol cheapest names it."""
 
 
 class Explained(NamedTuple):
@@ -42,6 +48,7 @@ def answer_json(request: Request) -> dict[str, object]:
         "lower_bound": answer.lower_bound if answer else request.lower_bound,
         "simplest": entry(answer.simplest) if answer and answer.simplest else None,
         "cheaper": entry(request.cheaper) if request.cheaper else None,
+        "unproven": request.unproven,
         "cheapest_over_budget": entry(over) if over else None,
         "retracted": answer.retracted if answer else (),
         "textbook": [published._asdict() for published in textbook(models)],
@@ -128,6 +135,28 @@ def cheaper_in_words(request: Request) -> str | None:
     return f"{known}, still over the budget. To get it, ask again with a budget of {found.messages:,}."
 
 
+def unproven_in_words(request: Request) -> str | None:
+    if (find := request.unproven) is None or (answer := request.answer) is None:
+        return None
+    cheaper = " cheaper" * bool(answer.protocols)
+    over = ", which is over the budget," * (find.messages > request.question.budget)
+    cost = f"{counted(find.messages, 'message')} and {counted(find.steps, 'step')}"
+    sentences = [
+        f"A{cheaper} find of {cost}{over} is left out of this answer, because it is not proved yet and may "
+        "still fail."
+    ]
+    if find.task:
+        sentences.append(
+            "Proofs for this size and these faults are still running, and go on while the cluster does. "
+            f"Ask again later, or stop them with `rbfoundry cancel {find.task}`."
+        )
+    return " ".join(sentences)
+
+
+def workers_in_words(task: Task) -> str:
+    return ", ".join(f"{count:,} {activity}" for activity, count in task.workers.items())
+
+
 def live_result(found: Found) -> str:
     """The worst live outcome over the protocol's fault models."""
     outcomes = {proof.live.outcome if proof.live else "not run" for proof in found.proofs}
@@ -135,11 +164,11 @@ def live_result(found: Found) -> str:
 
 
 def none_found(request: Request, time_option: str = "--time") -> list[str]:
-    """What was searched and known when the request closed, and what to try next."""
+    """What was searched when the request closed, what the atlas held, and what to try next."""
     question, answer = request.question, request.answer or Answer("none-found")
     effort = answer.searched if answer.searched.proposed else request.effort
     if question.seconds == 0:
-        sentences = ["Only the ledger was consulted, and it held no proven protocol within these limits."]
+        sentences = ["No search was asked for, and the atlas held no protocol within these limits."]
     else:
         sentences = [
             f"The search for this group size and these faults had run for {effort.seconds:,.1f} s "
@@ -156,14 +185,15 @@ def none_found(request: Request, time_option: str = "--time") -> list[str]:
     if answer.lower_bound is not None:
         sentences.append(f"None can send fewer than {counted(answer.lower_bound, 'message')}.")
     if over := answer.cheapest_over_budget:
-        which = "cheapest proven protocol known then"
+        which = "cheapest protocol then in the atlas"
         if not question.in_time(over.steps):
-            which = "quickest proven protocol known then is outside these limits: it"
+            which = "quickest protocol then in the atlas is outside these limits: it"
         elif question.max_steps is not None:
             which += f", of those with at most {counted(question.max_steps, 'step')},"
         sentences.append(f"The {which} takes {cost_in_words(over)} (key {over.key[:12]}).")
     elif not answer.retracted:
-        sentences.append("No proven protocol was known over the budget either.")
+        sentences.append("The atlas held no protocol over the budget either.")
+    sentences.append(ATLAS)
     if published := textbook(question.models()):
         best = published[0]
         sentences.append(

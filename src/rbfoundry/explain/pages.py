@@ -16,6 +16,8 @@ _HELPERS = (
     answers.moment,
     answers.none_found,
     answers.question_in_words,
+    answers.unproven_in_words,
+    answers.workers_in_words,
     claims.assumed,
     claims.proven,
     words.counted,
@@ -36,6 +38,7 @@ def environment(package: str) -> Environment:
         auto_reload=False,
     )
     templates.globals.update({helper.__name__: helper for helper in _HELPERS})
+    templates.globals["ATLAS"] = answers.ATLAS
     templates.filters["grouped"] = lambda number: "-" if number is None else f"{number:,}"
     return templates
 

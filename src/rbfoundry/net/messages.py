@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from rbfoundry.api import Effort, LearnerStatus, WorkerStatus
+from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
 from rbfoundry.catalog.records import AnyJob, Stamp
 
 AWAIT_LEAD_SECONDS = 10.0
@@ -193,6 +193,8 @@ class Overview(Struct, array_like=True, frozen=True):
     `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
     `delays` says why a job, or the requests of a cell, are held up.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
+    `subjects` has the subject of each id of background work, and `proving` that id for each cell whose finds
+    are being proved.
     """
 
     searching: dict[str, int] = {}
@@ -206,6 +208,11 @@ class Overview(Struct, array_like=True, frozen=True):
     warnings: tuple[str, ...] = ()
     delays: dict[str, str] = {}
     fit: frozenset[str] = frozenset()
+    background: int = 0
+    tasks: tuple[Task, ...] = ()
+    on_shards: tuple[dict[str, Any], ...] = ()
+    subjects: dict[str, str] = {}
+    proving: dict[str, str] = {}
 
 
 class GetOverview(Message, frozen=True):

@@ -95,7 +95,8 @@ def request(shown: api.Request | api.Check) -> str:
         return check(shown)
     winners = shown.answer.protocols[:1] if shown.answer else ()
     awaits_live_run = any(live_result(winner) == "not run" for winner in winners)
-    return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run)
+    is_proving = bool(shown.unproven and shown.unproven.task)
+    return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run or is_proving)
 
 
 def key(report: api.KeyReport) -> str:

@@ -1,13 +1,14 @@
-"""`rbfoundry atlas`: the best that is known for each group size and set of fault models."""
+"""`rbfoundry atlas`: the best that the search has found for each group size and set of fault models."""
 
 import click
 
 from rbfoundry.api import Atlas, Cell
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.cli.terminal import paragraph, print_json, table
 from rbfoundry.client import Client
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.explain.answers import ATLAS
 
 PLOT_WIDTH = 24
 
@@ -18,7 +19,7 @@ PLOT_WIDTH = 24
 @consulting(small=True)
 @json_option
 def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: bool) -> None:
-    """Show each known front, its lower bound, the gap between them and the effort spent."""
+    """Show each front that the search has found, its lower bound, the gap and the effort spent."""
     wanted = {Model.parse(MAX_NODES, fault).fault for fault in faults}
     known = client.atlas().cells
     cells = [cell for cell in known if n in (None, cell.n) and wanted in (set(), set(cell.faults))]
@@ -45,8 +46,9 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
     )
     click.echo(
         "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
-        "\nWith a gap of 0 the cheapest is optimal, and a cell is open only for those with fewer steps."
+        "\nWith a gap of 0 a front's cheapest is optimal, and the cell is open only for fewer steps."
     )
+    paragraph(ATLAS)
 
 
 def _cheapest(cell: Cell) -> int:

@@ -18,7 +18,7 @@ def command(client: Client, as_json: bool) -> None:
     """Replay every saved trace, and decide every saved pass again with the independent re-checker.
 
     A verdict that does not hold is disputed. Exits with 0 if all hold, 10 if any was disputed, and 20 if the
-    re-checker ran out of time on some.
+    re-checker ran out of time on some, or the audit was cancelled.
     """
     with status_line() as show:
         audit = client.start_audit()
@@ -28,9 +28,10 @@ def command(client: Client, as_json: bool) -> None:
     if as_json:
         print_json(audit)
     else:
-        click.echo(
-            f"{audit.total:,} audited: {len(audit.disputed):,} disputed, {audit.undecided:,} undecided."
+        reach = (
+            f"Cancelled with {audit.audited:,} of {audit.total:,}" if audit.cancelled else f"{audit.total:,}"
         )
+        click.echo(f"{reach} audited: {len(audit.disputed):,} disputed, {audit.undecided:,} undecided.")
         for key in audit.disputed:
             click.secho(f"ALARM: see `rbfoundry show {key[:16]}`", fg="red", bold=True)
     raise SystemExit(DISPUTED if audit.disputed else UNDECIDED if audit.undecided else 0)

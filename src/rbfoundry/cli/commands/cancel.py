@@ -1,22 +1,47 @@
-"""`rbfoundry cancel`: close an open request."""
+"""`rbfoundry cancel`: end a request, or any other task that `status` lists."""
 
 import click
 
+from rbfoundry import api
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import print_json
+from rbfoundry.cli.terminal import paragraph, print_json
 from rbfoundry.client import Client
+from rbfoundry.explain.answers import unproven_in_words
+
+_CANCELLED: dict[api.TaskKind, str] = {
+    "atlas": "It stays stopped until a request has to wait for the same problem.",
+    "live-run": "Its protocol is run when an answer next needs it.",
+    "repeated-proof": "Its protocol is not served until it has been proved again.",
+}
 
 
 @click.command()
-@click.argument("request_id", metavar="ID")
+@click.argument("name", metavar="ID")
 @consulting(small=True)
 @json_option
-def command(client: Client, request_id: str, as_json: bool) -> None:
-    """Cancel a request. What it has proven stays saved."""
-    request = client.cancel(request_id)
+def command(client: Client, name: str, as_json: bool) -> None:
+    """Cancel a request, a check, an audit or any other task that `status` lists.
+
+    What has been proven stays saved.
+    """
+    try:
+        request = client.cancel(name)
+    except api.NotFound:
+        _report(client.cancel_task(name), as_json)
+        return
     if as_json:
         print_json(request)
-    else:
-        state = "is cancelled" if request.state == "cancelled" else "was already answered"
-        click.echo(f"{request.id} {state}")
+        return
+    click.echo(f"{name} {'is cancelled' if request.state == 'cancelled' else 'was already answered'}")
+    if unproven := unproven_in_words(request):
+        paragraph(unproven)
+
+
+def _report(result: api.Cancellation, as_json: bool) -> None:
+    if as_json:
+        print_json(result)
+        return
+    click.echo(f"{result.id} {'is cancelled' if result.cancelled else 'had already ended'}")
+    if result.kind in _CANCELLED:
+        paragraph(_CANCELLED[result.kind])

@@ -10,6 +10,7 @@ from rbfoundry.api import Alarm, Status
 from rbfoundry.cli.connect import connected, data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, printable, table
+from rbfoundry.explain.answers import workers_in_words
 from rbfoundry.launch import local
 
 ALARMS_SHOWN = 10
@@ -20,7 +21,7 @@ ALARMS_SHOWN = 10
 @data_option
 @json_option
 def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
-    """Show the replicas, coordinators, workers, learner, counts and alarms.
+    """Show the replicas, coordinators, workers, tasks, learner, counts and alarms.
 
     It starts nothing, and needs no quorum. Exits with 1 if no cluster is running, or if it cannot save.
     """
@@ -54,10 +55,18 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
     doing = Counter(worker.doing for worker in status.workers)
     table(("workers", "doing"), [(count, task) for task, count in doing.most_common()] or [(0, None)])
     click.echo()
+    if status.tasks:
+        table(
+            ("task", "kind", "engineer", "about", "workers"),
+            [(t.id, t.kind, t.engineer, t.about, workers_in_words(t)) for t in status.tasks],
+        )
+        click.echo("`rbfoundry cancel TASK` ends one.\n")
     if counts := status.counts:
         click.echo(
             f"Requests   {counts.requests:,} in all; {counts.open_requests:,} requests or checks open; "
             f"{status.searches:,} searches, {status.jobs:,} jobs"
+            + f", of which {status.background:,} in the background"
+            * bool(status.background)
         )
         click.echo(
             f"Verdicts   {counts.verdicts:,} saved: {counts.verified:,} verified, {counts.failed:,} failed, "

@@ -1,0 +1,121 @@
+"""Groups all that the workers do into tasks, each with an id that `cancel` takes. Pure.
+
+The list is made from the workers' orders and not from the queue, so no work can be missing from it.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from rbfoundry import api
+from rbfoundry.catalog import records as r
+from rbfoundry.coordinator.backlog import Backlog
+from rbfoundry.coordinator.cell import Cell
+from rbfoundry.coordinator.loans import Loans
+from rbfoundry.coordinator.seat import Seat
+
+_ACTIVITIES: dict[type[r.Job], api.Activity] = {
+    r.ProveJob: "proving",
+    r.ReproveJob: "proving",
+    r.ResizeJob: "resizing",
+    r.PolishJob: "shortening",
+    r.LiveJob: "running live",
+    r.CheckJob: "checking",
+    r.AuditJob: "auditing",
+}
+
+
+@dataclass(slots=True)
+class _Entry:
+    id: str
+    kind: api.TaskKind
+    about: str
+    engineer: str | None = None
+    workers: defaultdict[api.Activity, set[str]] = field(default_factory=lambda: defaultdict(set))
+
+
+class Tasks:
+    def __init__(
+        self, seats: Iterable[Seat], cells: Mapping[str, Cell], backlog: Backlog, loans: Loans
+    ) -> None:
+        self._cells, self._backlog = cells, backlog
+        self._run_for = {job_id: cell.scope for cell in cells.values() for job_id in cell.needs.live}
+        self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
+        self._by_cell: dict[str, _Entry] = {}
+        self.subjects: dict[str, str] = {}
+        """By the id of background work, what the ledger must be told to cancel it."""
+        self.jobs: dict[str, r.AnyJob] = {}
+        """All that the workers hold."""
+        self._progress: dict[str, dict[str, Any]] = {}
+        for seat in seats:
+            worker = seat.stamp.worker
+            if seat.search:
+                self._of_cell(seat.search).workers["searching"].add(worker)
+            for job_id, order in seat.jobs.items():
+                self.jobs[job_id], entry = order.job, self._of_job(order.job)
+                entry.workers[_ACTIVITIES[type(order.job)]].add(worker)
+                if progress := seat.report(job_id).progress:
+                    self._progress[job_id] = {"id": entry.id, **progress}
+            if job := backlog.get(loans.job_served_by(seat)):
+                self._of_job(job).workers["holding shards"].add(worker)
+
+    def listed(self) -> tuple[api.Task, ...]:
+        """Those with the most workers first."""
+        tasks = (
+            api.Task(e.id, e.kind, e.about, e.engineer, {what: len(who) for what, who in e.workers.items()})
+            for e in self._entries.values()
+        )
+        return tuple(sorted(tasks, key=lambda task: (-sum(task.workers.values()), task.id)))
+
+    def on_shards(self) -> tuple[dict[str, Any], ...]:
+        return tuple(self._progress.values())
+
+    def proving(self) -> dict[str, str]:
+        """For each cell that has a find being proved, the id of its background work."""
+        scopes = (r.scope_of(job.models) for job in self.jobs.values() if isinstance(job, r.ProveJob))
+        return {scope: r.task_id(self._cells[scope].subject) for scope in scopes if scope in self._cells}
+
+    def _of_job(self, job: r.AnyJob) -> _Entry:
+        match job:
+            case r.CheckJob(question=question):
+                entry = _Entry(job.id, "check", f"n={question.n}, {question.fault}", job.engineer)
+            case r.AuditJob() if r.is_background(job):
+                entry = self._background(r.BACKGROUND_AUDIT, "the ledger, while the cluster is idle")
+            case r.AuditJob():
+                entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
+            case r.LiveJob() if job.id in self._run_for:
+                return self._of_cell(self._run_for[job.id])
+            case r.LiveJob():
+                entry = self._background(job.id, f"{_in_words((job.model,))}, key {job.key[:12]}")
+            case r.ReproveJob():
+                entry = self._background(job.id, _in_words(job.models))
+            case _:
+                return self._of_cell(r.scope_of(job.models))
+        return self._entries.setdefault((entry.kind, entry.id), entry)
+
+    def _of_cell(self, scope: str) -> _Entry:
+        """All its requests share its work, which is listed under the eldest."""
+        if scope not in self._by_cell:
+            cell = self._cells.get(scope) or Cell(scope)
+            about = _in_words(cell.models)
+            resized = f"{_faults(cell.models)}, at the sizes that nobody has had searched"
+            entry = self._background(cell.subject, about if cell.subject == scope else resized)
+            if cell.waiters:
+                eldest = next(iter(cell.waiters.values())).record
+                shared = f", for {len(cell.waiters):,} requests" * (len(cell.waiters) > 1)
+                entry = _Entry(eldest.id, "request", about + shared, eldest.engineer)
+            self._by_cell[scope] = self._entries.setdefault((entry.kind, entry.id), entry)
+        return self._by_cell[scope]
+
+    def _background(self, subject: str, about: str) -> _Entry:
+        self.subjects[name := r.task_id(subject)] = subject
+        return _Entry(name, r.background_kind(subject), about)
+
+
+def _in_words(models: r.Models) -> str:
+    return f"n={models[0].n}, {_faults(models)}"
+
+
+def _faults(models: r.Models) -> str:
+    return " or ".join(model.fault for model in models)

@@ -1,0 +1,188 @@
+"""All that a worker does is listed, and can be cancelled by the id that it is listed under."""
+
+import random
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.net import timing
+from rbfoundry.net.messages import BorrowHosts
+from tests.catalog.bench import evidence
+from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP, asked
+from tests.coordinator.world import TICK, World
+
+ADA, BOB, OPERATOR = api.Engineer("ada"), api.Engineer("bob"), api.Engineer("root", operator=True)
+
+
+def overview(world):
+    return world.scheduler.overview(world.now)
+
+
+def cancel(world, name, by=OPERATOR):
+    result = world.do(c.CancelTask(name, by, overview(world).subjects.get(name, "")))
+    world.run(TICK)
+    return result
+
+
+def task_for(world, activity):
+    (task,) = (t for t in overview(world).tasks if activity in t.workers and "sizes" not in t.about)
+    return task
+
+
+def with_a_find_left_out():
+    """The request has closed with 48 messages, while the proof of 30 goes on on shards."""
+    world = asked(seconds=3)
+    world.find(TWO_STEP)
+    world.run(2)
+    world.quick, world.on_shards = (LiveJob,), True
+    world.find(FAIR)
+    world.run(2 * timing.GAIN_GRACE)
+    assert world.costs("r") == [(48, 2)]
+    return world
+
+
+def test_an_answer_names_the_find_that_it_left_out_until_that_is_proved():
+    world = with_a_find_left_out()
+    assert (world.request("r").unproven, world.request("r").cheaper) == (api.Unproven(30, 2), None)
+    assert world.submit("at-once", seconds=0).unproven == api.Unproven(30, 2)
+    assert world.submit("too-slow", seconds=0, max_steps=1).unproven is None
+    world.quick = EVERYTHING
+    world.run(timing.CALM + TICK)
+    assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
+
+
+def test_a_proof_that_outlasts_its_request_is_counted_and_listed_with_its_hosts():
+    world = with_a_find_left_out()
+    (director,) = world.holders(ProveJob)
+    world.scheduler.lend(BorrowHosts(director, 9, world.job(director, ProveJob).id, "space"), world.now)
+    task, seen = task_for(world, "proving"), overview(world)
+    assert (task.kind, task.about, task.workers["holding shards"]) == ("atlas", "n=7, byzantine:1", 4)
+    assert seen.jobs == len({order.job.id for orders in world.orders.values() for order in orders.jobs}) > 0
+    assert api.require_name("the id", task.id) in [check["id"] for check in seen.on_shards]
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+def test_a_cancelled_proof_stays_stopped_until_a_request_needs_it(takeover):
+    world = with_a_find_left_out()
+    name = task_for(world, "proving").id
+    assert cancel(world, name, BOB) == api.Cancellation(name, "atlas", True)
+    if takeover:
+        world.fail_over()
+        world.find(FAIR)
+    for _ in range(40):
+        world.run(timing.FIRST_REST / 10)
+        assert not world.sizes()
+        assert all(world.job(worker, ProveJob).models[0].n != 7 for worker in world.holders(ProveJob))
+    assert cancel(world, name).cancelled
+    world.quick = EVERYTHING
+    world.submit("again")
+    world.run(timing.GAIN_GRACE)
+    assert world.costs("again") == [(30, 2)]
+    assert world.sizes()
+
+
+def test_one_cancel_ends_the_resizing_to_all_other_sizes():
+    world = asked(seconds=1)
+    world.find(FAIR)
+    world.run(1)
+    world.quick = (LiveJob, ResizeJob)
+    world.run(2 * timing.CALM)
+    (task,) = (task for task in overview(world).tasks if "proving" in task.workers)
+    cancel(world, task.id, BOB)
+    world.run(timing.OVERDUE)
+    assert not world.holders(ProveJob)
+    world.quick = EVERYTHING
+    world.submit("larger", n=9, seconds=0)
+    world.run(TICK)
+    assert world.costs("larger")
+
+
+def test_work_that_a_request_waits_for_is_listed_and_cancelled_as_that_request():
+    world = with_a_find_left_out()
+    name = task_for(world, "proving").id
+    world.submit("again", seconds=60)
+    world.run(TICK)
+    task = task_for(world, "proving")
+    assert (task.id, task.kind, task.engineer) == ("again", "request", "ada")
+    with pytest.raises(Rejected, match="Conflict: request again is waiting"):
+        cancel(world, name)
+    with pytest.raises(Rejected, match="Forbidden"):
+        cancel(world, "again", BOB)
+    assert cancel(world, "again", ADA) == api.Cancellation("again", "request", True)
+    assert cancel(world, "r", ADA) == api.Cancellation("r", "request", False)
+
+
+def test_a_cancelled_audit_is_not_taken_for_one_that_passed_and_keeps_what_it_found():
+    world = World(2)
+    world.offer(piece := evidence("bracha"))
+    world.do(c.StartAudit("a", "ada"))
+    world.run(TICK)
+    with pytest.raises(Rejected, match="Forbidden"):
+        cancel(world, task_for(world, "auditing").id, BOB)
+    assert cancel(world, task_for(world, "auditing").id, ADA) == api.Cancellation("a", "audit", True)
+    assert not world.holders(AuditJob)
+    world.do(c.SaveAudit(world.stamp, "a", 0, 1, (c.Finding(0, problem="it is wrong"),)))
+    assert world.ask(c.GetAudit("a")) == api.Audit("a", 1, 0, 1, (piece.verdict.key,), True, True, "ada")
+
+
+@pytest.mark.parametrize("kind", [LiveJob, ReproveJob, AuditJob])
+def test_only_an_operator_cancels_what_guards_the_answers(kind):
+    world = World(2)
+    world.offer(piece := evidence("bracha"))
+    if kind is LiveJob:
+        world.submit("r", seconds=0)
+    elif kind is ReproveJob:
+        world.do(c.Withdraw(piece.verdict.build, "root"))
+    world.run(2 * timing.CALM)
+    (task,) = (task for task in overview(world).tasks if task.kind != "atlas")
+    assert world.holders(kind)
+    with pytest.raises(Rejected, match="only an operator"):
+        cancel(world, task.id, ADA)
+    cancel(world, task.id)
+    world.fail_over()
+    world.run(2 * timing.OVERDUE)
+    assert not world.holders(kind)
+
+
+def test_an_id_that_several_kinds_share_means_the_one_that_is_open():
+    world = World(1)
+    world.submit("same", seconds=0)
+    world.check("same")
+    world.run(TICK)
+    assert cancel(world, "same", ADA) == api.Cancellation("same", "check", True)
+    assert not world.holders(CheckJob)
+    with pytest.raises(Rejected, match="NotFound"):
+        cancel(world, "task-000000000000")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_cancelling_all_that_is_listed_idles_every_worker(seed):
+    chance, world = random.Random(seed), World(6, EVERYTHING)
+    world.offer(evidence("bracha"))
+    steps = [
+        lambda name: world.submit(name, n=chance.choice([7, 8]), seconds=chance.choice([0, 1, None, 600])),
+        world.check,
+        lambda name: world.do(c.StartAudit(name, "ada")),
+        lambda name: world.find(chance.choice([FAIR, TWO_STEP])),
+        lambda name: setattr(world, "quick", tuple(chance.sample(EVERYTHING, chance.randrange(3)))),
+        lambda name: world.fail_over(),
+    ]
+    for number in range(12):
+        chance.choice(steps)(f"id-{number}")
+        world.run(chance.choice([TICK, 2, 5]))
+    world.quick = ()
+    for _ in range(100):
+        world.run(TICK)
+        world.run(0 if overview(world).tasks else 2 * timing.OVERDUE)
+        orders, seen = world.orders.values(), overview(world)
+        assert sum(task.workers.get("searching", 0) for task in seen.tasks) == world.sizes().total()
+        assert sum(sum(task.workers.values()) for task in seen.tasks) >= sum(bool(o.jobs) for o in orders)
+        assert seen.jobs >= len({order.job.id for o in orders for order in o.jobs})
+        assert seen.searches >= len(world.sizes())
+        if not seen.tasks:
+            break
+        assert cancel(world, chance.choice(seen.tasks).id).cancelled
+    assert not any(orders.search or orders.jobs for orders in world.orders.values())
