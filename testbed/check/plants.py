@@ -111,7 +111,7 @@ PLANTS = [
     Plant("placement-index-too-narrow", SPACE, "(placement_count - 1) | 1", "(placement_count - 1) / 2 | 1"),
     Plant("placement-ignores-next", PROTOCOL, "if self.uses_next:", "if False:"),
     Plant("placement-ignores-senders", PROTOCOL, ", (test.senders for test in rule.tests))", ")"),
-    Plant("placement-uniform-ignored", SPACE, "(space->uniform ? choices->faulty.crashers : 0)", "0"),
+    Plant("placement-uniform-ignored", SPACE, "index < space->uniform_count", "false"),
     Plant("symmetry-ignores-at", SPACE, "tell_apart(type->write_alike, space->n, rule->at);", ""),
     Plant("symmetry-ignores-to", SPACE, "tell_apart(type->hear_alike, space->n, rule->to);", ""),
     Plant(
@@ -243,7 +243,7 @@ PLANTS = [
     Plant("canonical-key-without-the-model", CANONICAL, "fault {model.fault}", "fault {model.f}"),
     Plant(
         "canonical-prunes-a-tie",
-        "language/labelling.py",
+        "core/labelling.py",
         "heapq.heappush(waiting, (child.certificate,",
         "any(one[0] == child.certificate for one in waiting) or heapq.heappush(waiting, (child.certificate,",
     ),

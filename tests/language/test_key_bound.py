@@ -6,11 +6,11 @@ import random
 
 import pytest
 
+from rbfoundry.core import labelling
 from rbfoundry.core.model import Model
-from rbfoundry.language import labelling
+from rbfoundry.core.symmetry import orbits, permutation, stabiliser
 from rbfoundry.language.canonical import KeyTooHard, canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.language.symmetry import orbits, permutation, stabiliser
 
 
 def cycles(*lengths: int) -> list[tuple[int, int]]:

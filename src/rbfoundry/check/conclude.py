@@ -8,13 +8,13 @@ from rbfoundry.check.orders import Order, everywhere
 from rbfoundry.check.space import Space
 from rbfoundry.check.witness import trace_to
 from rbfoundry.core.accounts import Accounts, Reduction, imbalance
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.deadline import NEVER, Deadline, TimeUpError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import TraceError
 from rbfoundry.core.verdict import Reason, Verdict
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import Cost, messages_of
 from rbfoundry.language.cost import cost as cost_of
 
@@ -39,7 +39,7 @@ def out_of_time(deadline: Deadline, where: str) -> Stopped:
 
 def conclude(
     protocol: Protocol,
-    model: Model,
+    model: Faults,
     reduce: Reduction,
     ending: Ending,
     *,
@@ -62,8 +62,8 @@ def conclude(
             ending = out_of_time(deadline, "while counting steps")
     verdict = partial(
         Verdict,
-        key=key or canonical(protocol).key(model),
-        model=model,
+        key=key or key_of(protocol, model),
+        faults=model,
         messages=messages,
         steps=steps,
         states=ending.states if isinstance(ending, Accounts) else states,

@@ -9,11 +9,11 @@ from rbfoundry.check.orders import MOST_STATES, Order, everywhere
 from rbfoundry.check.space import Space, TooLargeError
 from rbfoundry.check.store import Room, Store, StoreFullError
 from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.deadline import NEVER, Deadline, TimeUpError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import Cost, require_few_placements
 
 DEFAULT_SECONDS = 600.0
@@ -29,7 +29,7 @@ Progress = Callable[[int, int], None]
 
 def check(
     protocol: Protocol,
-    model: Model,
+    model: Faults,
     *,
     reduce: Reduction = Reduction.FULL,
     max_states: int | None = None,
@@ -48,7 +48,7 @@ def check(
     # Either may refuse, so they go before the search.
     if cost is None:
         require_few_placements(protocol, model)
-    key = key or canonical(protocol).key(model)
+    key = key or key_of(protocol, model)
     space, states = None, 0
     ending: Ending
     try:

@@ -5,6 +5,7 @@ from functools import lru_cache
 from itertools import product
 
 from rbfoundry.core.accounts import tally_placements
+from rbfoundry.core.adversary import Adversary, Placement
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
@@ -51,3 +52,28 @@ def placements(classes: tuple[int, ...], model: Model, *, only_full: bool) -> "a
     for origin in (ORIGIN, ORIGIN << MAX_NODES, 0):
         ordered.extend(placed for placed in partial if placed & at_origin == origin)
     return array("I", ordered.tobytes())
+
+
+@lru_cache(maxsize=64)
+def listed_placements(classes: tuple[int, ...], adversary: Adversary) -> tuple["array[int]", int]:
+    """Pairs as above, and how many of the first are uniform.
+
+    They are the adversary's own, but only one of those that a swap within `classes` turns into each other.
+    None is left out for being smaller than another: journal/networks/placements.md says why.
+    """
+    groups = [part for part in classes if part & part - 1]
+    alone = ~sum(groups)
+    kept: dict[tuple[int, ...], Placement] = {}
+    for placement in adversary.placements:
+        liars, crashers, uniform = placement
+        shares = [(faulty & part).bit_count() for part in groups for faulty in (liars, crashers)]
+        kept.setdefault((uniform, liars & alone, crashers & alone, *shares), placement)
+    ordered = sorted(kept.values(), key=_place_in_list)
+    pairs = array("I", [nodes for liars, crashers, _ in ordered for nodes in (liars, crashers)])
+    return pairs, sum(placement.uniform for placement in ordered)
+
+
+def _place_in_list(placement: Placement) -> tuple[int, ...]:
+    """The search starts from the end, and a counterexample with few faults is the easiest to follow."""
+    liars, crashers, uniform = placement
+    return -uniform, -(liars & ORIGIN), -(crashers & ORIGIN), -placement.faulty.bit_count()

@@ -8,11 +8,12 @@ from typing import Any
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.orders import MOST_STATES, Order, Orders, best_orders
-from rbfoundry.check.placements import TooLargeError, placements
+from rbfoundry.check.placements import TooLargeError, listed_placements, placements
 from rbfoundry.check.relevance import merged, relevant, upstream_first
-from rbfoundry.core.accounts import Reduction, weight
+from rbfoundry.core.accounts import THRESHOLD_WEIGHTS, Reduction, class_weights
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.deadline import NEVER, Deadline
-from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule
 
 __all__ = ["Space", "TooLargeError"]
@@ -21,7 +22,7 @@ MAX_LITERAL_WIDTH = 512
 MAX_INITIAL_BYTES = 128 << 20  # they are all made at once, before a store's cap applies
 
 _STAGES = {stage: number for number, stage in enumerate(Reduction)}
-_WEIGHTS = ffi.new("uint64_t[]", [weight(r, lies=lies) for r in range(MAX_NODES) for lies in (False, True)])
+_WEIGHTS = ffi.new("Weights *", THRESHOLD_WEIGHTS)
 
 
 class Space:
@@ -34,7 +35,7 @@ class Space:
     def __init__(
         self,
         protocol: Protocol,
-        model: Model,
+        model: Faults,
         reduce: Reduction = Reduction.FULL,
         orders: Orders = (),
         deadline: Deadline = NEVER,
@@ -47,17 +48,23 @@ class Space:
         types = len(protocol.types)
         rules = merged(relevant(protocol.rules, types)) if reduce is Reduction.FULL else list(protocol.rules)
         self.rules: list[Rule] = upstream_first(rules, types)
-        if reduce.includes(Reduction.PLACEMENTS):
-            faults = placements(protocol.classes(), model, only_full=model.f + 2 <= model.n)
+        is_reduced = reduce.includes(Reduction.PLACEMENTS)
+        classes = protocol.classes() if is_reduced else tuple(1 << rank for rank in range(model.n))
+        if isinstance(model, Adversary):
+            faults, uniform = listed_placements(classes, model)
+            self._weights = ffi.new("Weights *", class_weights(classes))
         else:
-            faults = placements(tuple(1 << rank for rank in range(model.n)), model, only_full=False)
-        self._placements = ffi.from_buffer("Placement[]", faults)  # the kernel keeps a pointer to it
+            faults = placements(classes, model, only_full=is_reduced and model.f + 2 <= model.n)
+            uniform, self._weights = None, _WEIGHTS
+        self._placements = ffi.from_buffer("Placement[]", faults)  # the kernel points to it and the weights
         code: list[int] = []
         for at, tests, action, kind, to, ring in self.rules:
             code += (at, action, kind, to, min(ring, MAX_NODES), len(tests))
             for tested, count, senders in tests:
                 code += (tested, min(count, MAX_NODES + 1), senders)
-        self.native = native = lay_out(model, types, reduce, code, len(self.rules), self._placements)
+        self.native = native = lay_out(
+            model, types, reduce, code, len(self.rules), self._placements, uniform, self._weights
+        )
         self.width: int = lib.space_width(native)
         if reduce is Reduction.NONE and self.width > MAX_LITERAL_WIDTH:
             raise TooLargeError(
@@ -84,18 +91,33 @@ class Space:
         return any(order & Order.SWEEP for order in self.orders)
 
 
-def lay_out(model: Model, types: int, reduce: Reduction, code: Any, rules: int, faults: Any) -> Any:
-    """The kernel's space, from the code and the placements that native/api.h describes."""
+def lay_out(
+    model: Faults,
+    types: int,
+    reduce: Reduction,
+    code: Any,
+    rules: int,
+    faults: Any,
+    uniform: int | None = None,
+    weights: Any = _WEIGHTS,
+) -> Any:
+    """The kernel's space, from the code and the placements that native/api.h describes.
+
+    `uniform` is how many of the first placements are. Only a threshold model can go without it.
+    """
+    if not isinstance(model, Adversary):
+        most, uniform = (model.liars, model.f), len(faults) * model.uniform
+    else:
+        most = max(map(int.bit_count, model.liar_sets)), max(map(int.bit_count, model.faulty_sets))
     native = lib.space_new(
-        *(model.n, types, model.liars, model.crashes, model.uniform, _STAGES[reduce]),
-        *(code, rules, faults, len(faults), _WEIGHTS),
+        model.n, types, *most, _STAGES[reduce], code, rules, faults, len(faults), uniform, weights
     )
     if not native:
         raise MemoryError("no memory for a state space")
     return ffi.gc(native, lib.free)
 
 
-def _require_in_bounds(protocol: Protocol, model: Model) -> None:
+def _require_in_bounds(protocol: Protocol, model: Faults) -> None:
     """The parser never makes such a protocol, but code may, and the kernel's arrays have fixed sizes."""
     types, outside = len(protocol.types), ~protocol.everyone
     if protocol.n != model.n or types > lib.MAX_TYPES or len(protocol.rules) > lib.MAX_RULES:

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.protocol import ORIGIN, Action, Rule, Test, ranks
 from rbfoundry.core.step import Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
@@ -50,14 +51,14 @@ class _Outline:
         self.liars: int = attack.faulty.liars
         self.crashers: int = attack.faulty.crashers
         self.correct = self.protocol.everyone & ~self.liars & ~self.crashers
-        counted = self.correct | (self.crashers if space.model.uniform else 0)
+        self.is_listed = isinstance(space.model, Adversary)
         self.firings: list[_Firing] = []
         self.sends: dict[tuple[int, int], list[_Firing]] = {}  # by (type, value), in order
         self.deliveries: tuple[list[_Firing], list[_Firing]] = ([], [])  # those that count, by value
         for logged in attack.firing[0 : attack.firings]:
             rule, value, nodes = space.rules[logged.rule], logged.value, logged.nodes
             if rule.action is Action.DELIVER:
-                index, nodes = self.deliveries[value], nodes & counted
+                index, nodes = self.deliveries[value], nodes & attack.counted
             else:
                 index = self.sends.setdefault((rule.type, value), [])
             for node in ranks(nodes):
@@ -137,10 +138,15 @@ class _Slice:
             self.receivers.setdefault(outline.first_send(node, rule.type, 1 - value).time, 0)
 
     def trace(self) -> Trace:
-        """The kept steps alone. A node is listed as faulty only if the run needs it to be."""
-        steps = self._steps(None)
+        """The kept steps alone. Under a threshold, a node is listed as faulty only if the run needs it to be.
+
+        On a network, part of a placement need not be a placement.
+        """
+        steps, outline = self._steps(None), self.outline
+        if outline.is_listed:
+            return Trace(tuple(ranks(outline.liars)), tuple(ranks(outline.crashers)), tuple(steps))
         heard = {step.sender for step in steps if isinstance(step, Receive)}
-        return Trace(tuple(liar for liar in ranks(self.outline.liars) if liar in heard), (), tuple(steps))
+        return Trace(tuple(liar for liar in ranks(outline.liars) if liar in heard), (), tuple(steps))
 
     def final_trace(self) -> tuple[Trace, bool]:
         """The kept steps, then all that correct nodes owe. Also says whether every one of them delivers 0."""

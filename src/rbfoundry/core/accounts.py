@@ -6,9 +6,12 @@ A search that lost part of its frontier ends just like one that finished. Its ac
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import cache, lru_cache
+from hashlib import sha256
+from math import prod
 from typing import Any, NamedTuple
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Adversary, Faults
+from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol, ranks
 
 HASH_SPACE = 1 << 32  # a range is an interval of the top 32 bits of a state's hash
@@ -63,7 +66,7 @@ class RangeAccount(NamedTuple):
 class Accounts:
     """`placements` tallies the initial states that were expanded, one for each placement of faulty nodes.
 
-    A placement's checksum is the product of `weight` over its faulty nodes.
+    A placement's checksum is the product of its `Weights`.
     """
 
     reduction: Reduction
@@ -106,12 +109,39 @@ def weight(rank: int, *, lies: bool) -> int:
     return pow(0x9E3779B97F4A7C15, (2 * rank + lies + 2) ** 7, CHECKSUMS)
 
 
-def imbalance(accounts: Accounts, protocol: Protocol, model: Model) -> str | None:
+class Weights(NamedTuple):
+    """Odd numbers: one for each rank as a crasher, one for each as a liar, and one for being uniform."""
+
+    crashing: tuple[int, ...]
+    lying: tuple[int, ...]
+    uniform: int
+
+
+THRESHOLD_WEIGHTS = Weights(
+    tuple(weight(rank, lies=False) for rank in range(MAX_NODES)),
+    tuple(weight(rank, lies=True) for rank in range(MAX_NODES)),
+    1,
+)
+
+
+@lru_cache(maxsize=64)
+def class_weights(classes: tuple[int, ...]) -> Weights:
+    """For listed placements. The nodes of a class weigh the same, so mirror images have one checksum."""
+
+    def drawn(name: str) -> int:
+        return int.from_bytes(sha256(name.encode()).digest()[:8], "little") | 1
+
+    owners = [next((part for part in classes if part >> rank & 1), 0) for rank in range(MAX_NODES)]
+    crashing, lying = (tuple(drawn(f"{kind} {part}") for part in owners) for kind in ("crashing", "lying"))
+    return Weights(crashing, lying, drawn("uniform"))
+
+
+def imbalance(accounts: Accounts, protocol: Protocol, model: Faults) -> str | None:
     """Why these accounts do not prove a complete search with no violation, or None if they do."""
     return imbalance_among(accounts, protocol.classes(), model)
 
 
-def imbalance_among(accounts: Accounts, classes: tuple[int, ...], model: Model) -> str | None:
+def imbalance_among(accounts: Accounts, classes: tuple[int, ...], model: Faults) -> str | None:
     """Of a protocol, only its classes of interchangeable nodes matter here."""
     covered = 0
     for index, account in enumerate(accounts.ranges):
@@ -122,10 +152,12 @@ def imbalance_among(accounts: Accounts, classes: tuple[int, ...], model: Model) 
         covered = account.high
     if covered != HASH_SPACE:
         return f"the ranges end at {covered:#x}: expected {HASH_SPACE:#x}"
-    if accounts.reduction.includes(Reduction.PLACEMENTS):
-        expected = tally_placements(classes, model, only_full=model.f <= model.n - 2)
+    if not (is_reduced := accounts.reduction.includes(Reduction.PLACEMENTS)):
+        classes = tuple(1 << rank for rank in range(model.n))
+    if isinstance(model, Adversary):
+        expected = tally_listed(classes, model)
     else:
-        expected = tally_placements(tuple(1 << rank for rank in range(model.n)), model, only_full=False)
+        expected = tally_placements(classes, model, only_full=is_reduced and model.f <= model.n - 2)
     if accounts.placements != expected:
         return f"the placements that were expanded are {accounts.placements}: expected {expected}"
     if accounts.states < expected.states:
@@ -174,6 +206,25 @@ def tally_placements(classes: tuple[int, ...], model: Model, *, only_full: bool)
         if not only_full or total == (model.liars, model.crashes):
             expected = expected.plus(tally)
     return expected
+
+
+@lru_cache(maxsize=256)
+def tally_listed(classes: tuple[int, ...], adversary: Adversary) -> Tally:
+    """Each different checksum of the adversary's placements, once.
+
+    It weighs every placement and chooses none, so it cannot share a wrong choice with the checker.
+    """
+    crashing, lying, flag = class_weights(classes)
+
+    @cache
+    def product(nodes: int, lies: bool) -> int:
+        return prod((lying if lies else crashing)[rank] for rank in ranks(nodes)) % CHECKSUMS
+
+    checksums = {
+        product(liars, True) * product(crashers, False) * (flag if uniform else 1) % CHECKSUMS
+        for liars, crashers, uniform in adversary.placements
+    }
+    return Tally(len(checksums), sum(checksums) % CHECKSUMS)
 
 
 def _numbers(row: Any, length: int) -> list[int]:

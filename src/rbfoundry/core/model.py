@@ -31,6 +31,11 @@ class Model:
     @classmethod
     def parse(cls, n: int, fault: str) -> "Model":
         """Read a model such as `byzantine:1,crash:1,uniform`."""
+        if "@" in fault or "outage" in fault.lower():
+            raise InputError(
+                f"the fault model is {fault[:80]!r}, but `@` and `outage` need a network file, given with "
+                f"--network: without one, expected {_FORMS}"
+            )
         parts = [part.strip() for part in fault.lower().split(",")]
         counted = [_PART.fullmatch(part) for part in parts if part != "uniform"]
         counts = {match[1]: int(match[2]) for match in counted if match}
@@ -51,3 +56,11 @@ class Model:
         if self.uniform:
             parts.append("uniform")
         return ",".join(parts)
+
+    def is_quorum(self, members: int) -> bool:
+        """Whether these ranks include every node outside some placement's faulty ones."""
+        return members.bit_count() >= self.n - self.f
+
+    def is_honest_set(self, members: int) -> bool:
+        """Whether in every placement one of these ranks does not lie."""
+        return members.bit_count() > self.liars

@@ -1,6 +1,6 @@
 """Replays a trace against the literal semantics. Knows nothing of how the trace was found."""
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.properties import violations
 from rbfoundry.core.protocol import Protocol, mask, ranks
 from rbfoundry.core.step import Node, Program
@@ -9,19 +9,31 @@ from rbfoundry.core.trace import Receive, Send, Step, Trace, TraceError
 VALUES = (0, 1)
 
 
+def is_uniform(model: Faults, liars: tuple[int, ...], crashers: tuple[int, ...]) -> bool:
+    """Whether deliveries by these crashers count. Raises TraceError unless the model has this placement."""
+    if not isinstance(model, Adversary):
+        if len(liars) > model.liars or len(crashers) > model.crashes:
+            raise TraceError(f"{len(liars)} liars and {len(crashers)} crashers are outside {model.fault}")
+        return model.uniform
+    if (placement := model.placement(mask(liars), mask(crashers))) is None:
+        raise TraceError(
+            f"the liars {list(liars)} and the crashers {list(crashers)} are not a placement of {model.fault}"
+        )
+    return placement.uniform
+
+
 class Run:
     """The state of a whole group. `nodes` holds every node that is not a liar."""
 
     def __init__(
-        self, protocol: Protocol, model: Model, liars: tuple[int, ...], crashers: tuple[int, ...]
+        self, protocol: Protocol, model: Faults, liars: tuple[int, ...], crashers: tuple[int, ...]
     ) -> None:
         faulty = liars + crashers
         if protocol.n != model.n:
             raise TraceError(f"the protocol is for n = {protocol.n}, but the model has n = {model.n}")
         if len(set(faulty)) < len(faulty) or not all(0 <= rank < model.n for rank in faulty):
             raise TraceError(f"the faulty nodes are {list(faulty)}: expected distinct ranks below {model.n}")
-        if len(liars) > model.liars or len(crashers) > model.crashes:
-            raise TraceError(f"{len(liars)} liars and {len(crashers)} crashers are outside {model.fault}")
+        self.uniform = is_uniform(model, liars, crashers)
         self.model = model
         self.crashers = frozenset(crashers)
         self.correct = protocol.everyone & ~mask(faulty)
@@ -70,7 +82,7 @@ class Run:
 
     def violations(self) -> tuple[str, ...]:
         delivered = {rank: node.delivered for rank, node in self.nodes.items()}
-        return violations(delivered, self.crashers, uniform=self.model.uniform, final=self.is_final())
+        return violations(delivered, self.crashers, uniform=self.uniform, final=self.is_final())
 
     def _kind(self, name: str, peers: tuple[int, ...]) -> int:
         if name not in self.kinds:
@@ -80,7 +92,7 @@ class Run:
         return self.kinds[name]
 
 
-def replay(protocol: Protocol, model: Model, trace: Trace) -> tuple[str, ...]:
+def replay(protocol: Protocol, model: Faults, trace: Trace) -> tuple[str, ...]:
     """The properties that the last state violates. Raises TraceError at a step that is not allowed."""
     run = Run(protocol, model, trace.liars, trace.crashers)
     for number, step in enumerate(trace.steps, 1):

@@ -6,6 +6,7 @@ from types import NoneType
 from typing import Any
 
 from rbfoundry.core.accounts import Accounts, Reduction, imbalance_among
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
@@ -47,11 +48,14 @@ _PLAIN_FIELDS: dict[str, tuple[type, ...]] = {
 
 @dataclass(frozen=True, slots=True)
 class Verdict:
-    """`build` names the checker, and `recheck_build` the re-checker if it agreed. `detail` is for people."""
+    """`build` names the checker, and `recheck_build` the re-checker if it agreed. `detail` is for people.
+
+    It holds nothing that depends on links, so it stays true under any tariff.
+    """
 
     reason: Reason
     key: str
-    model: Model
+    faults: Faults
     messages: int
     steps: int | None
     states: int
@@ -71,6 +75,13 @@ class Verdict:
             raise ValueError("a failed verdict, and no other, has a violation and a trace")
 
     @property
+    def model(self) -> Model:
+        """For code that knows only threshold models, and must not take a plan's verdict for one of those."""
+        if isinstance(self.faults, Adversary):
+            raise TypeError("this verdict is of a plan on a network, and has no threshold model")
+        return self.faults
+
+    @property
     def outcome(self) -> Outcome:
         return _OUTCOMES.get(self.reason, Outcome.INCONCLUSIVE)
 
@@ -88,7 +99,7 @@ class Verdict:
             return self.gap(protocol.classes())
         if self.trace is not None:
             try:
-                shown = replay(protocol, self.model, self.trace)
+                shown = replay(protocol, self.faults, self.trace)
             except TraceError as error:
                 return f"the trace does not replay: {error}"
             if self.violation not in shown:
@@ -100,17 +111,16 @@ class Verdict:
         accounts = self.accounts
         if accounts is None or (self.states, self.reduction) != (accounts.states, accounts.reduction):
             return "the accounts are of another search: its states or its reductions differ"
-        return imbalance_among(accounts, classes, self.model)
+        return imbalance_among(accounts, classes, self.faults)
 
     def to_json(self) -> dict[str, Any]:
-        model = self.model
         return {
             "verdict": self.outcome.value,
             "key": self.key,
             "messages": self.messages,
             "steps": self.steps,
             "states": self.states,
-            "model": {"n": model.n, "liars": model.liars, "crashes": model.crashes, "uniform": model.uniform},
+            **faults_to_json(self.faults),
             "violation": self.violation,
             "trace": self.trace.to_json() if self.trace else None,
             "reason": self.reason.value,
@@ -129,12 +139,10 @@ class Verdict:
             for name, kinds in _PLAIN_FIELDS.items():
                 if type(data[name]) not in kinds:
                     raise TypeError(f'"{name}" is {data[name]!r:.40}: expected a {kinds[0].__name__}')
-            if [type(data["model"][name]) for name in Model.__slots__] != [int, int, int, bool]:
-                raise TypeError('expected three integers and a boolean in "model"')
             verdict = cls(
                 reason=Reason(data["reason"]),
                 key=data["key"],
-                model=Model(**data["model"]),
+                faults=_faults_from_json(data),
                 messages=data["messages"],
                 steps=data["steps"],
                 states=data["states"],
@@ -153,3 +161,22 @@ class Verdict:
         except (TypeError, ValueError) as error:
             raise InputError(f"not a verdict: {error}") from None
         return verdict
+
+
+def faults_to_json(faults: Faults) -> dict[str, Any]:
+    """The field `model`, and on a network also `adversary`, which has each term's units as sets of ranks."""
+    if isinstance(faults, Adversary):
+        named = {"n": faults.n, "faults": [model.fault for model in faults.models]}
+        return {"model": named, "adversary": faults.to_json()}
+    return {"model": {name: getattr(faults, name) for name in Model.__slots__}}
+
+
+def _faults_from_json(data: Any) -> Faults:
+    if "adversary" not in data:
+        if [type(data["model"][name]) for name in Model.__slots__] != [int, int, int, bool]:
+            raise TypeError('expected three integers and a boolean in "model"')
+        return Model(**data["model"])
+    adversary = Adversary.from_json(data["model"]["n"], data["adversary"])
+    if data["model"] != faults_to_json(adversary)["model"]:
+        raise ValueError('"model" does not name the fault models of "adversary"')
+    return adversary

@@ -4,6 +4,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from rbfoundry.api import KeyReport
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.replay import replay
@@ -29,7 +30,7 @@ class Counterexample(NamedTuple):
     violation: str
 
 
-def replayed(protocol: Protocol, model: Model, trace: Trace, claimed: object) -> Counterexample:
+def replayed(protocol: Protocol, model: Faults, trace: Trace, claimed: object) -> Counterexample:
     """Raises TraceError unless the trace is a run of the protocol that ends in the claimed violation."""
     shown = replay(protocol, model, trace)
     if not shown or (claimed is not None and claimed not in shown):

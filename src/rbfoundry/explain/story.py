@@ -1,15 +1,19 @@
 """A counterexample as a short story. The trace must already have been replayed."""
 
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Action, Protocol, Test, mask, ranks
+from rbfoundry.core.replay import is_uniform
 from rbfoundry.core.step import LocalRule, Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace
 from rbfoundry.explain.words import counted, listed, node_list
 
 Message = tuple[str, int]  # type and value
+Who = Callable[[Iterable[int]], str]
+"""Writes some ranks, such as "nodes 1 and 2"."""
 
 
 @dataclass
@@ -30,21 +34,31 @@ class Scene(NamedTuple):
     sentence: str
 
 
-def story(protocol: Protocol, model: Model, trace: Trace, violation: str) -> list[str]:
+def by_name(names: Sequence[str]) -> Who:
+    """For a plan's ranks. Without names, nodes go by their numbers."""
+
+    def who(nodes: Iterable[int]) -> str:
+        named = [names[rank] for rank in sorted(set(nodes))]
+        return f"{'node' if len(named) == 1 else 'nodes'} {listed(named)}"
+
+    return who if names else node_list
+
+
+def story(protocol: Protocol, model: Faults, trace: Trace, violation: str, who: Who = node_list) -> list[str]:
     """The cast, what happens, and why that breaks the property."""
-    told = [scene.sentence for scene in scenes(protocol, trace)]
-    return [cast(trace), *told, ending(model, trace, violation)]
+    told = [scene.sentence for scene in scenes(protocol, trace, who)]
+    return [cast(trace, who), *told, ending(model, trace, violation, who)]
 
 
-def cast(trace: Trace) -> str:
+def cast(trace: Trace, who: Who = node_list) -> str:
     origin = (
         "lies" if 0 in trace.liars else "broadcasts value 0" + (", and will crash" * (0 in trace.crashers))
     )
-    sentences = [f"The origin, node 0, {origin}."]
+    sentences = [f"The origin, {who([0])}, {origin}."]
     if liars := [node for node in trace.liars if node]:
-        sentences.append(f"{node_list(liars).capitalize()} {'lies' if len(liars) == 1 else 'lie'}.")
+        sentences.append(f"{_opening(who(liars))} {'lies' if len(liars) == 1 else 'lie'}.")
     if crashers := [node for node in trace.crashers if node]:
-        sentences.append(f"{node_list(crashers).capitalize()} will crash.")
+        sentences.append(f"{_opening(who(crashers))} will crash.")
     if not trace.liars and not trace.crashers:
         sentences.append("No node is faulty.")
     if not all(isinstance(step, Deliver) for step in trace.steps):
@@ -52,7 +66,7 @@ def cast(trace: Trace) -> str:
     return " ".join(sentences)
 
 
-def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
+def scenes(protocol: Protocol, trace: Trace, who: Who = node_list) -> list[Scene]:
     groups: list[list[Turn]] = []
     turns, idle = _turns(protocol, trace)
     for turn in turns:
@@ -61,7 +75,7 @@ def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
             last.append(turn)
         else:
             groups.append([turn])
-    told = [Scene(group, _sentence(group, trace, protocol.n)) for group in groups]
+    told = [Scene(group, _sentence(group, trace, protocol.n, who)) for group in groups]
     rest = (
         f"Meanwhile {counted(idle, 'other message')} {'arrives' if idle == 1 else 'arrive'}, "
         "and nobody acts on that."
@@ -69,43 +83,41 @@ def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
     return [*told, Scene([], rest)] if idle else told
 
 
-def ending(model: Model, trace: Trace, violation: str) -> str:
+def ending(model: Faults, trace: Trace, violation: str, who: Who = node_list) -> str:
     correct = set(range(model.n)) - set(trace.liars) - set(trace.crashers)
-    counts = correct | set(trace.crashers) if model.uniform else correct
+    counts = correct | set(trace.crashers) if is_uniform(model, trace.liars, trace.crashers) else correct
     deliveries = [step for step in trace.steps if isinstance(step, Deliver) and step.node in counts]
     got = [[step.node for step in deliveries if step.value == value] for value in (0, 1)]
     if violation == "integrity":
-        return (
-            f"So {node_list(got[1])} delivered value 1, which the origin never broadcast. "
-            "That breaks integrity."
-        )
+        return f"So {who(got[1])} delivered value 1, which the origin never broadcast. That breaks integrity."
     if violation == "consistency":
         return (
-            f"So {node_list(got[0])} delivered value 0, "
-            f"but {node_list(got[1])} delivered value 1. That breaks consistency."
+            f"So {who(got[0])} delivered value 0, "
+            f"but {who(got[1])} delivered value 1. That breaks consistency."
         )
     quiet = "Now every message between correct nodes has arrived, and none of them has a step left."
     if trace.crashers:
-        quiet = f"{node_list(trace.crashers).capitalize()} crashed, losing what had not arrived. {quiet}"
+        quiet = f"{_opening(who(trace.crashers))} crashed, losing what had not arrived. {quiet}"
     if violation == "validity":
-        missing = node_list(correct - set(got[0]))
+        missing = who(correct - set(got[0]))
         return (
             f"{quiet} The origin is correct, yet {missing} will never deliver value 0. That breaks validity."
         )
     done = got[0] + got[1]
     uniform = " Under uniform, a delivery counts even if its node then crashes." * correct.isdisjoint(done)
     return (
-        f"{quiet} {node_list(done).capitalize()} delivered, yet {node_list(correct - set(done))} never will."
+        f"{quiet} {_opening(who(done))} delivered, yet {who(correct - set(done))} never will."
         f"{uniform} That breaks totality."
     )
 
 
-def step_in_words(step: Step) -> str:
+def step_in_words(step: Step, who: Who = node_list) -> str:
+    node = _opening(who([step.node]))
     if isinstance(step, Receive):
-        return f"Node {step.node} gets {label((step.type, step.value))} from node {step.sender}."
+        return f"{node} gets {label((step.type, step.value))} from {who([step.sender])}."
     if isinstance(step, Send):
-        return f"Node {step.node} sends {label((step.type, step.value))} to {node_list(step.to)}."
-    return f"Node {step.node} delivers value {step.value}."
+        return f"{node} sends {label((step.type, step.value))} to {who(step.to)}."
+    return f"{node} delivers value {step.value}."
 
 
 def label(message: Message) -> str:
@@ -168,29 +180,34 @@ def _shape(turn: Turn) -> object:
     return heard, turn.totals, {message: set(to) for message, to in turn.sent.items()}, turn.delivered
 
 
-def _sentence(turns: list[Turn], trace: Trace, n: int) -> str:
+def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
     turn = turns[0]
     s = "s" if len(turns) == 1 else ""
     heard = [
-        f"{label(message)} from {_senders(nodes, trace)}"
+        f"{label(message)} from {_senders(nodes, trace, who)}"
         + (f", which makes {turn.totals[message]}" if message in turn.totals else "")
         for message, nodes in turn.heard.items()
     ]
     sent = [
-        f"{label(message)} to {'everyone' if len(set(to)) == n else node_list(to)}"
+        f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}"
         for message, to in turn.sent.items()
     ]
     acts = [f"send{s} {listed(sent)}"] if sent else []
     if turn.delivered is not None:
         acts.append(f"deliver{s} value {turn.delivered}")
-    who = node_list(each.node for each in turns).capitalize() + ("" if s else " each")
-    return f"{who} get{s} {listed(heard)}, and {listed(acts)}." if heard else f"{who} {listed(acts)}."
+    actors = _opening(who(each.node for each in turns)) + ("" if s else " each")
+    return f"{actors} get{s} {listed(heard)}, and {listed(acts)}." if heard else f"{actors} {listed(acts)}."
 
 
-def _senders(nodes: list[int], trace: Trace) -> str:
+def _senders(nodes: list[int], trace: Trace, who: Who) -> str:
     liars = [node for node in nodes if node in trace.liars]
     others = [node for node in nodes if node not in trace.liars]
-    parts = [node_list(others)] if others else []
+    parts = [who(others)] if others else []
     if liars:
-        parts.append("the lying origin" if liars == [0] else f"lying {node_list(liars)}")
+        parts.append("the lying origin" if liars == [0] else f"lying {who(liars)}")
     return " plus ".join(parts)
+
+
+def _opening(words: str) -> str:
+    """With a capital. `capitalize` would also change the names in it."""
+    return words[0].upper() + words[1:]

@@ -1,16 +1,18 @@
 """The canonical form of a protocol, its key, and the translation of traces to and from it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import groupby, takewhile
+from itertools import groupby, takewhile, zip_longest
 from string import ascii_uppercase
+from typing import Any
 
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
+from rbfoundry.core.labelling import Colours, TooManyPasses, canonical_labels, numbered
 from rbfoundry.core.protocol import MAX_RULES, ORIGIN, Action, Protocol, Role, Rule, Test, mask, ranks, split
+from rbfoundry.core.shapes import PlacementShape, twins
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
-from rbfoundry.language.labelling import Colours, TooManyPasses, canonical_labels, numbered
 from rbfoundry.language.normal import normal_rules
 from rbfoundry.language.parse import MAX_SOURCE
 from rbfoundry.language.printer import render
@@ -23,20 +25,29 @@ _STEPS_A_RULE = 20  # what a look at a rule costs, apart from its roles and type
 
 @dataclass(frozen=True, slots=True)
 class Canonical:
-    """`protocol` and `text` are the canonical form. `old_ranks` and `old_types` index into the original."""
+    """`protocol` and `text` are the canonical form. `old_ranks` and `old_types` index into the original.
+
+    The form of a plan is chosen together with its placements, whose digest in the new ranks is `placements`.
+    """
 
     protocol: Protocol
     text: str
     old_ranks: tuple[int, ...]
     old_types: tuple[str, ...]
+    adversary: Adversary | None = None
+    placements: str = ""
 
     @property
     def readable(self) -> bool:
         """Whether `text` is within the parser's limits. A canonical form can be far longer than its file."""
         return len(self.protocol.rules) <= MAX_RULES and len(self.text) <= MAX_SOURCE
 
-    def key(self, model: Model) -> str:
-        head = f"rbfoundry semantics {SEMANTICS}\nn {model.n}\nfault {model.fault}\n"
+    def key(self, model: Faults) -> str:
+        """A form has a key under any threshold model, or else under the adversary that it was made for."""
+        if self.adversary != (model if isinstance(model, Adversary) else None):
+            raise ValueError(f"this canonical form was not made for {model.fault}")
+        faults = f"placements {self.placements}" if self.adversary else f"fault {model.fault}"
+        head = f"rbfoundry semantics {SEMANTICS}\nn {model.n}\n{faults}\n"
         return sha256((head + self.text).encode()).hexdigest()
 
     def trace_to_canonical(self, trace: Trace) -> Trace:
@@ -52,11 +63,22 @@ class KeyTooHard(InputError):
     """The text may be sound, and a release with a looser limit may have given it a key."""
 
 
-def canonical(protocol: Protocol) -> Canonical:
-    """Raises KeyTooHard if that takes more than MAX_WORK. Files with one key are all refused, or none is."""
-    graph = _Graph(protocol.n, normal_rules(protocol))
+def key_of(protocol: Protocol, model: Faults) -> str:
+    return canonical(protocol, model).key(model)
+
+
+def canonical(protocol: Protocol, model: Faults | None = None) -> Canonical:
+    """Raises KeyTooHard if that takes more than MAX_WORK. Files with one key are all refused, or none is.
+
+    Only a plan needs its `model`. All threshold models share one form.
+    """
+    adversary = model if isinstance(model, Adversary) else None
+    graph = _Graph(protocol.n, normal_rules(protocol), twins(adversary) if adversary else ())
+    plan = _PlanGraph(graph, PlacementShape(adversary, graph.parts)) if adversary else None
     try:
-        labels = canonical_labels(graph, MAX_WORK // graph.steps_a_pass - 1)  # The last writes the form.
+        labels = canonical_labels(
+            plan or graph, MAX_WORK // graph.steps_a_pass - 1
+        )  # The last writes the form.
     except TooManyPasses:
         raise KeyTooHard(
             f"finding this protocol's key takes more than the limit of {MAX_WORK:,} steps, because too "
@@ -73,18 +95,23 @@ def canonical(protocol: Protocol) -> Canonical:
     types = tuple(ascii_uppercase[: len(kinds)])
     form = Protocol("canonical", protocol.n, types, tuple(roles), graph.certificate(labels))
     old_ranks = tuple(rank for part in parts for rank in ranks(part))
-    return Canonical(form, render(form), old_ranks, tuple(protocol.types[kind] for kind in kinds))
+    old_types = tuple(protocol.types[kind] for kind in kinds)
+    placements = plan.placements.digest(old_ranks) if plan else ""
+    return Canonical(form, render(form), old_ranks, old_types, adversary, placements)
 
 
 class _Graph:
-    """Normal rules as a structure whose vertices are first the parts of the group, then the types in use."""
+    """Normal rules as a structure whose vertices are first the parts of the group, then the types in use.
 
-    def __init__(self, n: int, rules: list[Rule]) -> None:
+    No part is cut by a set that the rules name, or by one of `apart`.
+    """
+
+    def __init__(self, n: int, rules: list[Rule], apart: Sequence[int]) -> None:
         self.rules = rules
         self.ordered = any(rule.next for rule in rules)
         sets = {ORIGIN} | {rule.at for rule in rules} | {rule.to for rule in rules}
         sets.update(test.senders for rule in rules for test in rule.tests)
-        self.parts = split((1 << n) - 1, sets)
+        self.parts = split((1 << n) - 1, [*sets, *apart])
         if self.ordered:  # ranks stay where they are, so a part must be a run of neighbours
             owners = [next(part for part in self.parts if part >> rank & 1) for rank in range(n)]
             self.parts = tuple(mask(run) for _, run in groupby(range(n), owners.__getitem__))
@@ -186,6 +213,28 @@ class _Graph:
             rule = Rule(sets[at], trigger, action, kinds[kind] if sends else 0, sets[to], ring)
             written.append((trigger, rule, is_open))
         return tuple(rule for _, rule, _ in takewhile(lambda entry: not entry[2], sorted(written)))
+
+
+@dataclass(frozen=True, slots=True)
+class _PlanGraph:
+    """The rules and the placements, over the same parts."""
+
+    rules: _Graph
+    placements: PlacementShape
+
+    def first_colours(self) -> list[tuple[int, int]]:
+        return self.rules.first_colours()
+
+    def signatures(self, colours: Colours) -> list[Any]:
+        failing = self.placements.signatures(colours)
+        return list(zip_longest(self.rules.signatures(colours), failing, fillvalue=()))
+
+    def certificate(self, colours: Colours) -> tuple[Any, ...]:
+        written = self.rules.certificate(colours)
+        if len(set(colours)) < len(colours):
+            return written
+        parts = sorted(zip(colours, self.rules.parts, strict=False))
+        return *written, self.placements.digest([rank for _, part in parts for rank in ranks(part)])
 
 
 def _translate(trace: Trace, nodes: Mapping[int, int], types: Mapping[str, str]) -> Trace:

@@ -6,15 +6,15 @@ bit (a lane) of a Python integer.
 
 import itertools
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from math import comb
 from typing import NamedTuple
 
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import Action, Protocol, Rule, Test, ranks
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
 
 MAX_PLACEMENTS = 1_000_000
 MAX_FLOOD_TRIES = 100_000
@@ -27,11 +27,11 @@ class Cost(NamedTuple):
     steps: int | None
 
 
-def cost(protocol: Protocol, model: Model, deadline: Deadline = NEVER) -> Cost:
+def cost(protocol: Protocol, model: Faults, deadline: Deadline = NEVER) -> Cost:
     """Raises InputError if there are more than MAX_PLACEMENTS different placements to try, or TimeUpError."""
     slowest: int | None = 0
     sent: dict[tuple[int, int], int] = {}
-    for index, (every_lane, alive) in enumerate(_lanes(protocol.classes(), model.f)):
+    for index, (every_lane, alive) in enumerate(silent_lanes(protocol, model)):
         steps = None
         for number, delivered in enumerate(
             _rounds(protocol, every_lane, alive, {} if index else sent, deadline)
@@ -44,33 +44,53 @@ def cost(protocol: Protocol, model: Model, deadline: Deadline = NEVER) -> Cost:
 
 def messages_of(protocol: Protocol) -> int:
     """The part of the cost that needs no placements, and so is always quick."""
+    return _count(sends_of(protocol))
+
+
+def sends_of(protocol: Protocol) -> dict[tuple[int, int], int]:
+    """The receivers of each sender and type, in the run without faults."""
     sent: dict[tuple[int, int], int] = {}
     for _ in _rounds(protocol, 1, [1] * protocol.n, sent, NEVER):
         pass
-    return _count(sent)
+    return sent
 
 
-def require_few_placements(protocol: Protocol, model: Model) -> None:
+def require_few_placements(protocol: Protocol, model: Faults) -> None:
     """Refuse at once what `cost` would."""
-    _lanes(protocol.classes(), model.f)
+    silent_lanes(protocol, model)
 
 
 def _count(sent: dict[tuple[int, int], int]) -> int:
     return sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items())
 
 
-def floodable(protocol: Protocol, model: Model) -> bool:
+def floodable(protocol: Protocol, model: Faults) -> bool:
     """Whether messages from the liars alone can make a `relay` rule hold at some other node.
 
     Raises InputError if that takes more than MAX_FLOOD_TRIES.
     """
-    tries = itertools.count()
-    return any(
-        _can_satisfy(rule.tests, ~(1 << rank), model.liars, tries)
+    relays = [
+        (rule.tests, rank)
         for rule in protocol.rules
         if rule.action is Action.RELAY and rule.tests
         for rank in ranks(rule.at)
-    )
+    ]
+    if isinstance(model, Adversary):
+        return any(
+            _holding(tests, ~(1 << rank), lying, every_lane)
+            for every_lane, lying in _as_lanes(model.liar_sets, model.n)
+            for tests, rank in relays
+        )
+    tries = itertools.count()
+    return any(_can_satisfy(tests, ~(1 << rank), model.liars, tries) for tests, rank in relays)
+
+
+def _holding(tests: tuple[Test, ...], free: int, heard: list[int], every_lane: int) -> int:
+    """The lanes in which `tests` hold, if each node in `free` has sent every type in its lanes of `heard`."""
+    lanes = every_lane
+    for _, count, senders in tests:
+        lanes &= at_least(count, senders & free, heard, every_lane)
+    return lanes
 
 
 def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator[int]) -> bool:
@@ -101,12 +121,25 @@ def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator
     return False
 
 
-@lru_cache(maxsize=256)
-def _lanes(classes: tuple[int, ...], f: int) -> list[tuple[int, list[int]]]:
-    """For each run: the set of all its lanes, and for each rank the lanes in which it is not silent.
+Runs = list[tuple[int, list[int]]]
+"""For each run: the set of all its lanes, and a set of them for each rank."""
 
-    The first lane of the first run has no silent node.
-    """
+
+def silent_lanes(protocol: Protocol, model: Faults) -> Runs:
+    """The lanes in which each rank is not silent. The first lane of the first run has no silent node."""
+    return _listed_lanes(model) if isinstance(model, Adversary) else _lanes(protocol.classes(), model.f)
+
+
+@lru_cache(maxsize=32)
+def _listed_lanes(adversary: Adversary) -> Runs:
+    """Every placement with a correct origin, since nodes that the rules treat alike may fail differently."""
+    everyone = (1 << adversary.n) - 1
+    alive = {everyone & ~placement.faulty for placement in adversary.placements}
+    return _as_lanes(sorted((nodes for nodes in alive if nodes & ORIGIN), reverse=True), adversary.n)
+
+
+@lru_cache(maxsize=256)
+def _lanes(classes: tuple[int, ...], f: int) -> Runs:
     n = sum(part.bit_count() for part in classes)
     if len(classes) == n and sum(comb(n - 1, silent) for silent in range(f + 1)) > MAX_PLACEMENTS:
         raise _too_many(n, f)
@@ -119,12 +152,16 @@ def _lanes(classes: tuple[int, ...], f: int) -> list[tuple[int, list[int]]]:
                 placements.append(placement | silent)
         if len(placements) > MAX_PLACEMENTS:
             raise _too_many(n, f)
+    return [(every, [every & ~lanes for lanes in silent]) for every, silent in _as_lanes(placements, n)]
+
+
+def _as_lanes(sets: Sequence[int], n: int) -> Runs:
+    """One lane for each set, and for each rank the lanes of the sets that hold it."""
     runs = []
-    for start in range(0, len(placements), LANES):
-        some = placements[start : start + LANES]
-        rows = "".join([f"{placement:0{n}b}" for placement in reversed(some)])
-        every_lane = (1 << len(some)) - 1
-        runs.append((every_lane, [every_lane & ~int(rows[n - 1 - rank :: n], 2) for rank in range(n)]))
+    for start in range(0, len(sets), LANES):
+        some = sets[start : start + LANES]
+        rows = "".join([f"{nodes:0{n}b}" for nodes in reversed(some)])
+        runs.append(((1 << len(some)) - 1, [int(rows[n - 1 - rank :: n], 2) for rank in range(n)]))
     return runs
 
 
@@ -164,7 +201,7 @@ def _rounds(
             if rule.tests and not news & classes[index]:
                 continue
             for kind, count, senders in rule.tests:
-                lanes &= _at_least(count, senders, inboxes[index][kind], every_lane)
+                lanes &= at_least(count, senders, inboxes[index][kind], every_lane)
             if lanes != fired[slot]:
                 fired[slot] = lanes
                 firing.append((rule, index, lanes))
@@ -189,7 +226,7 @@ def _rounds(
             return
 
 
-def _at_least(count: int, senders: int, inbox: list[int], every_lane: int) -> int:
+def at_least(count: int, senders: int, inbox: list[int], every_lane: int) -> int:
     """The lanes in which at least `count` of `senders` have been heard."""
     heard = [lanes for rank, lanes in enumerate(inbox) if lanes and senders >> rank & 1]
     if len(heard) < count or heard.count(every_lane) >= count:

@@ -1,12 +1,12 @@
 """Points out likely slips in a protocol. Advice only: it never changes a verdict."""
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.protocol import Action, Protocol, Test, mask, ranks
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.printer import set_text, trigger_text
 
 
-def slips(protocol: Protocol, model: Model) -> list[str]:
+def slips(protocol: Protocol, model: Faults) -> list[str]:
     sends = [rule for rule in protocol.rules if rule.action is not Action.DELIVER]
     sent = {rule.type for rule in sends}
     tested = {test.type for rule in protocol.rules for test in rule.tests}
@@ -37,9 +37,15 @@ def slips(protocol: Protocol, model: Model) -> list[str]:
         found.append(
             "liars alone can trigger a 'relay' rule and flood the group, so nodes refuse this protocol"
         )
-    if model.uniform and not model.crashes:
+    if _is_idly_uniform(model):
         found.append("'uniform' adds nothing here, because the model has no crashers")
     return list(dict.fromkeys(found))
+
+
+def _is_idly_uniform(model: Faults) -> bool:
+    if isinstance(model, Adversary):
+        return any(each.uniform for each in model.models) and not any(p.uniform for p in model.placements)
+    return model.uniform and not model.crashes
 
 
 def _shows(protocol: Protocol, tests: tuple[Test, ...]) -> bool:

@@ -3,8 +3,8 @@
 import re
 from pathlib import Path
 
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import (
     MAX_RULES,
     MAX_TESTS,
@@ -41,14 +41,14 @@ def read_source(path: Path | str) -> str:
     return text
 
 
-def parse(text: str, model: Model) -> Protocol:
+def parse(text: str, model: Faults) -> Protocol:
     """The protocol that `text` means under `model`. Raises SourceError, with the line and column."""
     if len(text) > MAX_SOURCE:
         raise SourceError(f"the protocol is longer than the limit of {MAX_SOURCE:,} characters")
     return parse_of_any_length(text, model)
 
 
-def parse_of_any_length(text: str, model: Model) -> Protocol:
+def parse_of_any_length(text: str, model: Faults) -> Protocol:
     """For a text that was printed from a protocol, and may be longer than the file that it came from."""
     numbered = (Line(number, line) for number, line in enumerate(_NEWLINE.split(text), 1))
     lines = [line for line in numbered if line.token]
@@ -67,7 +67,7 @@ def parse_of_any_length(text: str, model: Model) -> Protocol:
 
 
 class _Reader:
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Faults) -> None:
         everyone = (1 << model.n) - 1
         self.model = model
         self.sets = {"origin": ORIGIN, "all": everyone, "others": everyone & ~ORIGIN}
@@ -204,8 +204,15 @@ class _Reader:
             if len(token) > 20 or int(token) > MAX_NUMBER:
                 line.fail(f"the number is past the limit of {MAX_NUMBER:,}")
             return int(line.take())
-        if token in ("n", "f"):
-            return self.model.n if line.take() == "n" else self.model.f
+        if line.accept("n"):
+            return self.model.n
+        if token == "f":
+            if isinstance(self.model, Adversary):
+                line.fail(
+                    "a plan for a network cannot use f, since its placements differ in size: write a number"
+                )
+            line.take()
+            return self.model.f
         if token != "(":
             line.unexpected("a number, n, f or '('")
         if depth == MAX_DEPTH:
@@ -217,6 +224,8 @@ class _Reader:
 
     def _misfit(self) -> str:
         n, fault = self.model.n, self.model.fault
+        if isinstance(self.model, Adversary):
+            return f"This plan is written for a network of another size, and this one has {n} nodes."
         return (
             f"This file is written for another group size. To get one for {n} nodes, run "
             f"`rbfoundry search --n {n} --fault {fault} --budget M`, which carries saved protocols to other "
@@ -224,4 +233,5 @@ class _Reader:
         )
 
     def _when(self) -> str:
-        return f"when n = {self.model.n} and f = {self.model.f}"
+        and_f = "" if isinstance(self.model, Adversary) else f" and f = {self.model.f}"
+        return f"when n = {self.model.n}{and_f}"

@@ -9,8 +9,8 @@ from rbfoundry.check import build_id
 from rbfoundry.check.orders import Order
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.parse import parse_of_any_length
 from rbfoundry.language.printer import action_text, render, trigger_text
@@ -18,7 +18,7 @@ from rbfoundry.language.tokens import is_name
 from rbfoundry.shard.messages import Job
 
 
-def draft_job(protocol: Protocol, model: Model, reduce: Reduction, owner: str = "") -> Job:
+def draft_job(protocol: Protocol, model: Faults, reduce: Reduction, owner: str = "") -> Job:
     """A job whose orders are still to be chosen.
 
     It has one rule a line: `render` would regroup them, and the count of states depends on their order. That

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import msgspec
 
 from rbfoundry.core.accounts import Reduction
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Faults
 from rbfoundry.shard.books import Books
 from rbfoundry.shard.plan import Epoch, Plan
 
@@ -33,7 +33,7 @@ class Job(msgspec.Struct, frozen=True):
     """A state space. `build` keeps workers with other successor code out of the check."""
 
     source: str
-    model: Model
+    model: Faults
     reduce: Reduction
     build: str
     orders: tuple[int, ...] = ()

@@ -9,7 +9,7 @@ from rbfoundry.check.space import Space, TooLargeError
 from rbfoundry.check.store import Room, Store
 from rbfoundry.core.deadline import Deadline, TimeUpError
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import require_few_placements
 from rbfoundry.shard.key import choose_split
 from rbfoundry.shard.messages import Job
@@ -32,7 +32,7 @@ def prepare(
 ) -> Start:
     """Choose the orders, look for an early violation, and divide the states. Raises InputError."""
     require_few_placements(protocol, draft.model)
-    canonical(protocol)  # It may refuse too, and should not do so after hours.
+    key_of(protocol, draft.model)  # It may refuse too, and should not do so after hours.
     try:
         space = Space(protocol, draft.model, draft.reduce, (), deadline, horizon_of(max_states))
     except (TimeUpError, TooLargeError) as error:

@@ -36,6 +36,7 @@ bool space_attack(const Space *space, const uint8_t *packed, Attack *attack) {
     attack->goal = expand(space, state, &choices, NULL);
     if (attack->goal == NOTHING) return false;
     attack->faulty = choices.faulty;
+    attack->counted = choices.counted;
     attack->firings = 0;
     attack->channels = 0;
     for (int type = 0; type < space->types; type++)

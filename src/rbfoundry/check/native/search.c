@@ -113,11 +113,11 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
         if (goal != NOTHING) return VIOLATION;
         add_to(&store->books.expanded, hash_of(state, NULL, space->width));
         if (!is_initial(space, state)) continue;
-        uint64_t product = 1;
+        uint64_t product = choices.counted != choices.correct ? space->weights->uniform : 1;
         EACH (node, choices.faulty.crashers)
-            product *= space->weights[2 * node];
+            product *= space->weights->crashing[node];
         EACH (node, choices.faulty.liars)
-            product *= space->weights[2 * node + 1];
+            product *= space->weights->lying[node];
         add_to(&store->books.placements, product);
     }
     return sink->status;

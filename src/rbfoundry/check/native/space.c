@@ -128,7 +128,7 @@ static void find_likenesses(const Space *space, Type *type, int index) {
     }
 }
 
-static void add_type(Space *space, int index, int liars, int crashes, uint32_t *used) {
+static void add_type(Space *space, int index, int liars, int faulty, uint32_t *used) {
     Nodes alike[MAX_NODES];
     Nodes readers = 0;
     Nodes relayers = 0;
@@ -152,7 +152,7 @@ static void add_type(Space *space, int index, int liars, int crashes, uint32_t *
         shared |= type->channel[node].shared;
     }
     find_likenesses(space, type, index);
-    uint32_t faults = space->stage == LITERAL || !readers ? 0 : (uint32_t)(liars + crashes);
+    uint32_t faults = space->stage == LITERAL || !readers ? 0 : (uint32_t)faulty;
     type->lock = new_field(used, space->stage == LITERAL ? space->everyone : relayers, 2);
     type->rivalry = new_field(used, space->stage == FULL && liars && type->has_lock, 2);
     type->given = new_field(used, readers, shared ? faults : 0);
@@ -173,17 +173,18 @@ static Space *allocate_space(int rules) {
     return space;
 }
 
-Space *space_new(int n, int types, int liars, int crashes, bool uniform, int stage, const uint32_t *code,
-                 int rules, const Placement *placements, uint32_t placement_count, const uint64_t *weights) {
+Space *space_new(int n, int types, int most_liars, int most_faulty, int stage, const uint32_t *code,
+                 int rules, const Placement *placements, uint32_t placement_count, uint32_t uniform_count,
+                 const Weights *weights) {
     INVARIANT(n <= MAX_NODES && types <= MAX_TYPES && rules <= MAX_RULES && placement_count > 0);
     Space *space = allocate_space(rules);
     if (!space) return NULL;
     space->n = n;
     space->types = types;
-    space->uniform = uniform;
     space->stage = stage;
     space->placements = placements;
     space->placement_count = placement_count;
+    space->uniform_count = uniform_count;
     space->weights = weights;
     space->everyone = (Nodes)((1ull << n) - 1);
     for (int node = 0; node < n; node++)
@@ -199,7 +200,7 @@ Space *space_new(int n, int types, int liars, int crashes, bool uniform, int sta
     for (int index = 0; index < rules && stage >= FULL; index++)
         add_implications(space, &space->rule[index]);
     for (int type = 0; type < types; type++)
-        add_type(space, type, liars, crashes, &used);
+        add_type(space, type, most_liars, most_faulty, &used);
     if (stage == LITERAL) {
         space->received = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
         space->sent = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
@@ -236,6 +237,6 @@ static bool open_state(const Space *space, const uint8_t *packed, uint8_t *state
     if (index >= space->placement_count) return false;
     choices->faulty = space->placements[index];
     choices->correct = space->everyone & ~choices->faulty.liars & ~choices->faulty.crashers;
-    choices->counted = choices->correct | (space->uniform ? choices->faulty.crashers : 0);
+    choices->counted = choices->correct | (index < space->uniform_count ? choices->faulty.crashers : 0);
     return true;
 }

@@ -86,14 +86,13 @@ typedef struct {
 struct Space {
     int n, types, stage, rules;
     int first_delivery; /* the rules that deliver come after all that send */
-    bool uniform;
     int order[BRANCHES];
     Nodes everyone;
     Nodes deliver_alike[MAX_NODES]; /* for each node, those that have the same deliver rules */
     size_t width;
     const Placement *placements;
-    uint32_t placement_count;
-    const uint64_t *weights; /* of rank r as a crasher at 2r, and as a liar at 2r + 1 */
+    uint32_t placement_count, uniform_count;
+    const Weights *weights;
     Field placement, consistency;
     Field received, sent, delivered; /* only in literal states */
     Type type[MAX_TYPES];

@@ -24,8 +24,8 @@ from rbfoundry.check import check
 from rbfoundry.check.conclude import Ending, Stopped, conclude
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.deadline import Deadline, TimeUpError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.net.credentials import Credentials, Role
@@ -65,7 +65,7 @@ class _Alone:
     """The check in one process. Its order of states is another, so it may fail where shards stop short."""
 
     protocol: Protocol
-    model: Model
+    model: Faults
     reduce: Reduction
     max_states: int | None
     max_bytes: int
@@ -176,7 +176,7 @@ class ShardHost:
         self,
         workers: Sequence[str] | Callable[[], Sequence[str]],
         protocol: Protocol,
-        model: Model,
+        model: Faults,
         *,
         reduce: Reduction = Reduction.FULL,
         max_states: int | None = None,

@@ -7,8 +7,8 @@ from collections.abc import Callable
 import psutil
 
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.shard.messages import Timing
@@ -24,7 +24,7 @@ LOCAL_TIMING = Timing(gather=30.0)
 
 def check_sharded(
     protocol: Protocol,
-    model: Model,
+    model: Faults,
     *,
     shards: int,
     reduce: Reduction = Reduction.FULL,

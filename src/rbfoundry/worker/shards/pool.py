@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
@@ -42,7 +42,7 @@ class Pool:
     pids: dict[str, int]
     """The process of the host at each address."""
 
-    def check(self, protocol: Protocol, model: Model, **options: Any) -> Verdict:
+    def check(self, protocol: Protocol, model: Faults, **options: Any) -> Verdict:
         """Direct a check from this process. The options are those of `ShardHost.check`."""
 
         async def direct() -> Verdict:

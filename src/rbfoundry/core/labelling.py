@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol
 
-from rbfoundry.language.symmetry import Permutation, orbits, permutation, stabiliser
+from rbfoundry.core.symmetry import Permutation, orbits, permutation, stabiliser
 
 Colours = list[int]
 SYMMETRY_SHARE = 4

@@ -1,0 +1,68 @@
+"""A group's nodes, sites, links and domains. Knows nothing of files, faults or protocols.
+
+Nodes are numbered by their place in `Network.nodes`, and a set of them is a bit mask.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.protocol import mask, ranks
+
+MAX_NETWORK_NODES = 16
+
+
+class Link(NamedTuple):
+    """The price of one message, and its delay in milliseconds."""
+
+    price: int
+    delay: int
+
+
+TO_ONESELF = Link(0, 0)
+
+
+@dataclass(frozen=True, slots=True)
+class Network:
+    """`links[i][j]` is None where there is no link. `domains` includes the built-in `site` and `node`."""
+
+    nodes: tuple[str, ...]
+    sites: Mapping[str, int]
+    links: tuple[tuple[Link | None, ...], ...]
+    domains: Mapping[str, tuple[int, ...]]
+
+    @property
+    def n(self) -> int:
+        return len(self.nodes)
+
+    def names(self, nodes: int) -> list[str]:
+        return [self.nodes[rank] for rank in ranks(nodes)]
+
+    def neighbours(self, rank: int) -> int:
+        """The other nodes to which this one has a link."""
+        return mask(other for other, link in enumerate(self.links[rank]) if link and other != rank)
+
+    def ranked(self, names: Sequence[str]) -> "Network":
+        """The same network, numbered in this order. Raises InputError unless it names each node once."""
+        if unknown := [name for name in names if name not in self.nodes]:
+            raise InputError(f"the ranks name {_shown(unknown)}, which the network does not have")
+        if repeated := [name for name in self.nodes if names.count(name) > 1]:
+            raise InputError(f"the ranks name {_shown(repeated)} more than once: expected each node once")
+        if missing := [name for name in self.nodes if name not in names]:
+            raise InputError(f"the ranks leave out {_shown(missing)}: expected every node of the network")
+        order = [self.nodes.index(name) for name in names]
+
+        def move(nodes: int) -> int:
+            return mask(new for new, old in enumerate(order) if nodes >> old & 1)
+
+        return Network(
+            tuple(names),
+            {site: move(members) for site, members in self.sites.items()},
+            tuple(tuple(self.links[one][other] for other in order) for one in order),
+            {domain: tuple(map(move, units)) for domain, units in self.domains.items()},
+        )
+
+
+def _shown(names: Iterable[str]) -> str:
+    return ", ".join(repr(name[:64]) for name in list(names)[:MAX_NETWORK_NODES])

@@ -1,0 +1,200 @@
+"""Reads a network file, as docs/networks.md describes it. An error gives the place and the cause."""
+
+import re
+import tomllib
+from collections.abc import Collection
+from functools import lru_cache
+from itertools import product
+from pathlib import Path
+from typing import Any
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import MAX_NETWORK_NODES, TO_ONESELF, Link, Network
+from rbfoundry.core.protocol import ranks
+
+MAX_BYTES = 65_536
+MAX_FIGURE = 10_000  # for a price and for a delay
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+# The TOML reader needs memory in the square of a key's parts, which is gigabytes within MAX_BYTES.
+_LONG_KEY = re.compile(r"""(?:\.[ \t]*+(?:[\w-]++|"(?:\\.|[^"\\\n])*+"|'[^'\n]*+')[ \t]*+){100}""")
+_TOO_LONG = f"longer than the limit of {MAX_BYTES:,} bytes"
+_KINDS: dict[type, str] = {dict: "a table", list: "a list"}
+_AN_ENTRY = '{ between = ["a", "b"], price = 10, delay = 5 }'
+
+
+def read_network(path: Path | str) -> str:
+    """The text of a network file, once `parse_network` has accepted it. An error names the file."""
+    try:
+        with open(path, "rb") as file:
+            data = file.read(MAX_BYTES + 1)
+        if len(data) > MAX_BYTES:
+            raise InputError(_TOO_LONG)
+        parse_network(text := data.decode("utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise InputError(f"{path}: not UTF-8 text; save it as UTF-8") from None
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+    return text
+
+
+@lru_cache(maxsize=512)
+def parse_network(text: str) -> Network:
+    """Its nodes are in the file's order. Raises InputError."""
+    file = _toml(text)
+    _require_keys(file, "the top of the file", ("lan", "links", "sites", "domains"))
+    sites = _table(file.get("sites"), "[sites]", 'a table of sites, such as a = ["a1", "a2"]')
+    for table in ("sites", "domains"):
+        _refuse_strays(file, table)
+    nodes, named = _nodes(sites)
+    lan = _table(file.get("lan"), "lan", "the links within a site, such as lan = { price = 1, delay = 1 }")
+    _require_keys(lan, "lan", ("price", "delay"))
+    entries: list[tuple[int, int, Link | None]] = [(named[s], named[s], _link(lan, "lan")) for s in sites]
+    for number, entry in enumerate(_list(file.get("links", []), "links", f"a list of {_AN_ENTRY}", 0), 1):
+        entries.append(_entry(entry, f"links, entry {number}", named))
+    links: list[list[Link | None]] = [[None] * len(nodes) for _ in nodes]
+    for one_end, other_end, link in entries:
+        for one, other in product(ranks(one_end), ranks(other_end)):
+            links[one][other] = links[other][one] = link
+    for rank in range(len(nodes)):
+        links[rank][rank] = TO_ONESELF
+    domains = {"site": tuple(named[site] for site in sites), "node": tuple(named[node] for node in nodes)}
+    for domain, units in _table(file.get("domains", {}), "[domains]", "a table of domains").items():
+        if domain in domains:
+            raise InputError(f"[domains] {domain}: this domain is built in, so give yours another name")
+        domains[domain] = _units(units, f"[domains] {_name(domain, '[domains]')}", named)
+    return Network(nodes, {site: named[site] for site in sites}, tuple(map(tuple, links)), domains)
+
+
+def _toml(text: str) -> dict[str, Any]:
+    if len(text.encode(errors="replace")) > MAX_BYTES:
+        raise InputError(_TOO_LONG)
+    if "\0" in text:
+        raise InputError("it holds NUL characters, as UTF-16 does; save it as UTF-8")
+    if long_key := _LONG_KEY.search(text):
+        line = 1 + text.count("\n", 0, long_key.start())
+        raise InputError(f"line {line}: a key has over 100 dotted parts")
+    try:
+        return tomllib.loads(text.removeprefix("\ufeff"))
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"not valid TOML: {str(error)[-200:]}") from None
+    except (RecursionError, ValueError):
+        raise InputError("not valid TOML: a value is nested too deeply, or has thousands of digits") from None
+
+
+def _refuse_strays(file: dict[str, Any], table: str) -> None:
+    """In TOML, a key that is written below a header belongs to that table."""
+    inside = file.get(table)
+    for key in ("lan", "links") if isinstance(inside, dict) else ():
+        value = file[table].get(key)
+        if isinstance(value[0] if isinstance(value, list) and value else value, dict):
+            raise InputError(f"[{table}] {key}: move `{key}` to the top of the file, above every [header]")
+
+
+def _nodes(sites: dict[str, Any]) -> tuple[tuple[str, ...], dict[str, int]]:
+    """The nodes in order, and the set that each node's or site's name stands for."""
+    named = {_name(site, "[sites]"): 0 for site in sites}
+    homes: dict[str, str] = {}
+    for site, members in sites.items():
+        place = f"[sites] {site}"
+        for member in _list(members, place, 'a list of one or more nodes, such as ["a1", "a2"]'):
+            if _name(member, place) in named:
+                other = f"a node of the site {homes[member]}" if member in homes else "the name of a site"
+                raise InputError(
+                    f"{place}: {member!r} is already {other}: no two nodes or sites share a name"
+                )
+            named[member] = 1 << len(homes)
+            named[site] |= named[member]
+            homes[member] = site
+    if not 2 <= len(homes) <= MAX_NETWORK_NODES:
+        raise InputError(f"[sites]: expected 2 to {MAX_NETWORK_NODES} nodes in all, but it has {len(homes)}")
+    return tuple(homes), named
+
+
+def _entry(value: Any, place: str, named: dict[str, int]) -> tuple[int, int, Link | None]:
+    entry = _table(value, place, _AN_ENTRY)
+    _require_keys(entry, place, ("between", "price", "delay", "absent"))
+    ends = _list(entry.get("between"), f"{place}, between", 'two nodes or sites, such as ["a", "b"]')
+    if len(ends) != 2:
+        raise InputError(f"{place}, between: expected two nodes or sites, but it has {len(ends)}")
+    one, other = (_known(end, f"{place}, between", named) for end in ends)
+    place += f" (between {ends[0]} and {ends[1]})"
+    if (one | other).bit_count() < 2:
+        raise InputError(f"{place}: both ends are the same one node: a link must join different nodes")
+    if "absent" not in entry:
+        return one, other, _link(entry, place)
+    if entry["absent"] is not True:
+        raise InputError(f"{place}: absent is {_shown(entry['absent'])}: expected true, or leave it out")
+    if "price" in entry or "delay" in entry:
+        raise InputError(f"{place}: an absent link has no price or delay, so remove those or `absent`")
+    return one, other, None
+
+
+def _link(entry: dict[str, Any], place: str) -> Link:
+    for key in Link._fields:
+        figure = entry.get(key)
+        if type(figure) is not int or not 1 <= figure <= MAX_FIGURE:
+            advice = ""
+            if isinstance(figure, float) and 0 < figure <= MAX_FIGURE:
+                advice = f", so round it up and write {-int(-figure // 1)}"
+            what = "an integer" if key == "price" else "milliseconds as an integer"
+            raise InputError(
+                f"{place}: {key} is {_shown(figure)}: expected {what} from 1 to {MAX_FIGURE:,}{advice}"
+            )
+    return Link(entry["price"], entry["delay"])
+
+
+def _units(value: Any, place: str, named: dict[str, int]) -> tuple[int, ...]:
+    units = []
+    for number, unit in enumerate(_list(value, place, 'a list of units, such as [["a1", "b1"], ["a2"]]'), 1):
+        members, here = 0, f"{place}, unit {number}"
+        for member in _list(unit, here, 'a list of one or more nodes or sites, such as ["a1", "b1"]'):
+            members |= _known(member, here, named)
+        units.append(members)
+    return tuple(dict.fromkeys(units))
+
+
+def _name(value: Any, place: str) -> str:
+    if not isinstance(value, str) or not _NAME.fullmatch(value):
+        raise InputError(
+            f"{place}: {_shown(value)} is not a name: expected 1 to 64 ASCII letters, digits, '_', '-' "
+            "or '.' in quotes, starting with a letter or digit"
+        )
+    return value
+
+
+def _known(value: Any, place: str, named: dict[str, int]) -> int:
+    if _name(value, place) not in named:
+        raise InputError(f"{place}: {value!r} is not in [sites]: expected one of {', '.join(named)}")
+    return named[value]
+
+
+def _table(value: Any, place: str, expected: str) -> dict[str, Any]:
+    if not isinstance(value, dict):
+        raise InputError(f"{place} is {_shown(value)}: expected {expected}")
+    return value
+
+
+def _list(value: Any, place: str, expected: str, least: int = 1) -> list[Any]:
+    if not isinstance(value, list) or len(value) < least:
+        advice = ". A key with a dot needs quotes round it" if isinstance(value, dict) else ""
+        raise InputError(f"{place} is {_shown(value)}: expected {expected}{advice}")
+    return value
+
+
+def _require_keys(table: dict[str, Any], place: str, keys: Collection[str]) -> None:
+    for key in table:
+        if key not in keys:
+            raise InputError(f"{place}: {_shown(key)} is not a key here: expected {', '.join(keys)}")
+
+
+def _shown(value: Any) -> str:
+    if value is None or value == []:
+        return "missing" if value is None else "empty"
+    if isinstance(value, str):
+        return ascii(value[:70])
+    if isinstance(value, int) and abs(value) > 10**20:
+        return "a number of over 20 digits"
+    return _KINDS.get(type(value)) or str(value).lower()

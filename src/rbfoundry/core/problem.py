@@ -1,0 +1,144 @@
+"""What a search is asked to solve: a group, its faults, its links and the origin. Knows nothing of limits."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from hashlib import sha256
+from typing import NamedTuple
+
+from rbfoundry.core.adversary import Adversary, Faults, parse_adversary, warnings_of
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.network import Network
+from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.shapes import canonical_order
+
+
+class Identity(NamedTuple):
+    """A digest that no name affects, and the nodes' names in the order in which it takes them."""
+
+    digest: str
+    ranks: tuple[str, ...]
+
+    def renamed(self, names: Sequence[str], alike: "Identity") -> tuple[str, ...]:
+        """The counterparts of some nodes, such as a plan's ranks, in another problem with this digest."""
+        if alike.digest != self.digest:
+            raise ValueError("only problems with the same digest have counterparts for their nodes")
+        return tuple(alike.ranks[self.ranks.index(name)] for name in names)
+
+
+@dataclass(frozen=True, slots=True)
+class Problem:
+    """Make one with `of_size` or `on_network`. The fields hold only text, so it can be stored and sent as is.
+
+    `network_text` is a network file and `ranks` are its nodes, the origin first. Both are empty for a
+    threshold problem, whose nodes are all alike. The rest is worked out over those ranks when it is needed.
+    """
+
+    n: int
+    faults: tuple[str, ...]
+    network_text: str = ""
+    ranks: tuple[str, ...] = ()
+
+    @classmethod
+    def of_size(cls, n: int, faults: Sequence[str]) -> "Problem":
+        """A threshold problem. Raises InputError."""
+        if not faults:
+            raise InputError("no fault model is given: expected one such as byzantine:1")
+        return cls(n, tuple(model.fault for model in sorted({Model.parse(n, fault) for fault in faults})))
+
+    @classmethod
+    def on_network(cls, text: str, faults: Sequence[str], ranks: Sequence[str] | None = None) -> "Problem":
+        """Without `ranks`, the nodes are in the file's order. Raises InputError."""
+        nodes = parse_network(text).nodes
+        ranks = nodes if ranks is None else tuple(ranks)
+        _, adversary = _read(text, tuple(faults), ranks)
+        return cls(len(nodes), tuple(model.fault for model in adversary.models), text, ranks)
+
+    @property
+    def is_threshold(self) -> bool:
+        return not self.network_text
+
+    @property
+    def models(self) -> tuple[Faults, ...]:
+        """A protocol needs one proof under each. On a network there is one, for all the fault models."""
+        if self.is_threshold:
+            return tuple(Model.parse(self.n, fault) for fault in self.faults)
+        return (self.adversary,)
+
+    @property
+    def adversary(self) -> Adversary:
+        """All that a proof depends on. A threshold problem has none."""
+        return self._read()[1]
+
+    @property
+    def network(self) -> Network:
+        """All that prices and delays depend on besides. A threshold problem has none."""
+        return self._read()[0]
+
+    @property
+    def warnings(self) -> list[str]:
+        if self.is_threshold:
+            return []
+        network, adversary = _read(self.network_text, self.faults, parse_network(self.network_text).nodes)
+        return warnings_of(adversary, network)
+
+    def is_quorum(self, members: int) -> bool:
+        """Whether these ranks include every node outside some placement's faulty ones."""
+        return any(model.is_quorum(members) for model in self.models)
+
+    def is_honest_set(self, members: int) -> bool:
+        """Whether in every placement one of these ranks does not lie."""
+        return all(model.is_honest_set(members) for model in self.models)
+
+    def ranked(self, ranks: Sequence[str]) -> "Problem":
+        """The same network and faults, as a plan with these ranks sees them. Raises InputError."""
+        self.network.ranked(ranks)
+        return replace(self, ranks=tuple(ranks))
+
+    def from_origin(self, origin: str) -> "Problem":
+        """The other nodes follow in the file's order. Raises InputError."""
+        nodes = parse_network(self.network_text).nodes
+        if origin not in nodes:
+            raise InputError(f"the origin is {origin[:64]!r}: expected one of {', '.join(nodes)}")
+        return replace(self, ranks=(origin, *(node for node in nodes if node != origin)))
+
+    def origins(self) -> list["Problem"]:
+        """One problem for each origin, in the file's order. Those of alike origins have the same digest."""
+        if self.is_threshold:
+            return [self]
+        return [self.from_origin(node) for node in parse_network(self.network_text).nodes]
+
+    @property
+    def digest(self) -> str:
+        return self.identity.digest
+
+    @property
+    def identity(self) -> Identity:
+        """Problems with one digest have the same plans, with the same costs, so they can share a search."""
+        return _identity(self, True)
+
+    @property
+    def proof_identity(self) -> Identity:
+        """Leaves the links out. Problems with one such digest have the same proofs, whatever the tariff."""
+        return _identity(self, False)
+
+    def _read(self) -> tuple[Network, Adversary]:
+        if self.is_threshold:
+            raise TypeError("a threshold problem has no network")
+        return _read(self.network_text, self.faults, self.ranks)
+
+
+@lru_cache(maxsize=1024)
+def _read(text: str, faults: tuple[str, ...], ranks: tuple[str, ...]) -> tuple[Network, Adversary]:
+    network = parse_network(text).ranked(ranks)
+    return network, parse_adversary(network, faults)
+
+
+@lru_cache(maxsize=8192)
+def _identity(problem: Problem, with_links: bool) -> Identity:
+    if problem.is_threshold:
+        named = f"rbfoundry problem\nn {problem.n}\nfaults {' '.join(problem.faults)}\n"
+        return Identity(sha256(named.encode()).hexdigest(), ())
+    order, digest = canonical_order(problem.adversary, problem.network.links if with_links else None)
+    return Identity(digest, tuple(problem.ranks[rank] for rank in order))

@@ -1,0 +1,140 @@
+"""Placements and links as a structure for canonical labelling. Knows nothing of names or of protocols.
+
+A vertex is a *part*: nodes of which any two can swap places with no change to anything.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from hashlib import sha256
+from typing import Any
+
+from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.labelling import Colours, canonical_labels, numbered
+from rbfoundry.core.network import MAX_NETWORK_NODES, Link
+from rbfoundry.core.protocol import ORIGIN, mask, ranks, split
+
+Links = Sequence[Sequence[Link | None]]
+
+ANY_PASSES = 1 << 40
+"""No network is refused for the work of labelling it: it has at most 16 vertices."""
+_COUNT_BITS = 5  # for a number of nodes
+_CRASHERS, _UNIFORM = MAX_NETWORK_NODES, 2 * MAX_NETWORK_NODES  # places in a placement's number
+
+
+@lru_cache(maxsize=32)
+def twins(adversary: Adversary) -> tuple[int, ...]:
+    """The sets of nodes within which any two can swap places and leave the same placements."""
+    numbers = {
+        liars | crashers << _CRASHERS | uniform << _UNIFORM
+        for liars, crashers, uniform in adversary.placements
+    }
+
+    def can_swap(low: int, high: int) -> bool:
+        gap, at_low = high - low, (1 | 1 << _CRASHERS) << low
+        return all(
+            number ^ differing ^ differing << gap in numbers
+            for number in numbers
+            if (differing := (number ^ number >> gap) & at_low)
+        )
+
+    return _classes(adversary.n, can_swap)
+
+
+class PlacementShape:
+    """`parts` divides the nodes, and each part lies within one set of `twins`."""
+
+    def __init__(self, adversary: Adversary, parts: Sequence[int]) -> None:
+        self._placements, self._parts = adversary.placements, parts
+        self._holding = [
+            [index for index, placement in enumerate(self._placements) if placement[kind] & part & -part]
+            for part in parts
+            for kind in (0, 1)  # where the part's first node lies, and where it crashes
+        ]
+
+    def signatures(self, colours: Colours) -> list[tuple[tuple[int, ...], ...]]:
+        """For each part, the placements in which its first node is faulty, by the colours that they hold."""
+        weights = [0] * MAX_NETWORK_NODES
+        for part, colour in zip(self._parts, colours, strict=False):
+            for rank in ranks(part):
+                weights[rank] = 1 << _COUNT_BITS * colour
+        shades = numbered(self._weighed(weights, _COUNT_BITS * MAX_NETWORK_NODES))
+        seen = [tuple(sorted(map(shades.__getitem__, indexes))) for indexes in self._holding]
+        return list(zip(seen[::2], seen[1::2], strict=True))
+
+    def digest(self, order: Sequence[int]) -> str:
+        """Of the placements, after the node `order[i]` has become rank `i`."""
+        weights = [0] * MAX_NETWORK_NODES
+        for new, old in enumerate(order):
+            weights[old] = 1 << new
+        return sha256(repr(sorted(self._weighed(weights, MAX_NETWORK_NODES))).encode()).hexdigest()
+
+    def _weighed(self, weights: Sequence[int], bits: int) -> list[int]:
+        """For each placement, one number that holds its liars' weight, its crashers' and its flag."""
+        low, high = [0], [0]
+        for table, some in ((low, weights[:8]), (high, weights[8:])):
+            for weight in some:
+                table += [total + weight for total in table]
+        return [
+            (uniform << bits | low[crashers & 255] + high[crashers >> 8]) << bits
+            | low[liars & 255] + high[liars >> 8]
+            for liars, crashers, uniform in self._placements
+        ]
+
+
+def canonical_order(adversary: Adversary, links: Links | None) -> tuple[tuple[int, ...], str]:
+    """The nodes in an order that their ranks do not affect, the origin first, and a digest in that order.
+
+    Two digests are equal just if a renaming keeps the origin, the placements and the links.
+    """
+    group = _Group(adversary, links or [[None] * adversary.n] * adversary.n)
+    labels = canonical_labels(group, ANY_PASSES)
+    return group.order(labels), sha256(repr(group.certificate(labels)).encode()).hexdigest()
+
+
+class _Group:
+    def __init__(self, adversary: Adversary, links: Links) -> None:
+        n = adversary.n
+        self._links = rows = [[tuple(link or (0, 0)) for link in row] for row in links]
+
+        def can_swap(low: int, high: int) -> bool:
+            return all(
+                rows[low][other] == rows[high][other] for other in range(n) if other not in (low, high)
+            )
+
+        self._parts = split((1 << n) - 1, [ORIGIN, *twins(adversary), *_classes(n, can_swap)])
+        self._placements = PlacementShape(adversary, self._parts)
+
+    def first_colours(self) -> list[int]:
+        return [0 if part == ORIGIN else part.bit_count() for part in self._parts]
+
+    def signatures(self, colours: Colours) -> list[Any]:
+        nodes = [
+            (rank, colour) for part, colour in zip(self._parts, colours, strict=True) for rank in ranks(part)
+        ]
+        rows = (self._links[part.bit_length() - 1] for part in self._parts)
+        linked = [tuple(sorted([(colour, row[rank]) for rank, colour in nodes])) for row in rows]
+        return list(zip(linked, self._placements.signatures(colours), strict=True))
+
+    def certificate(self, colours: Colours) -> tuple[Any, ...]:
+        if len(set(colours)) < len(colours):
+            return ()
+        order = self.order(colours)
+        return tuple(self._links[one][other] for one in order for other in order), self._placements.digest(
+            order
+        )
+
+    def order(self, labels: Colours) -> tuple[int, ...]:
+        return tuple(
+            rank for _, part in sorted(zip(labels, self._parts, strict=True)) for rank in ranks(part)
+        )
+
+
+def _classes(n: int, can_swap: Callable[[int, int], bool]) -> tuple[int, ...]:
+    """Swaps that keep a structure form a group, so one member stands for its class."""
+    classes: list[list[int]] = []
+    for rank in range(n):
+        if home := next((members for members in classes if can_swap(members[0], rank)), None):
+            home.append(rank)
+        else:
+            classes.append([rank])
+    return tuple(map(mask, classes))

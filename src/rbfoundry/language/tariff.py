@@ -1,0 +1,127 @@
+"""What a plan costs on a network's links. No verdict depends on it, so it is worked out for each request.
+
+`delay` is the worst case over placements, which run at once, in the lanes of `cost.py`.
+"""
+
+import heapq
+from typing import NamedTuple
+
+from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.deadline import NEVER, Deadline
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Link, Network
+from rbfoundry.core.protocol import Action, Protocol, ranks
+from rbfoundry.core.step import LocalRule, Program
+from rbfoundry.language.cost import at_least, sends_of, silent_lanes
+
+_MOST_NAMED = 5  # missing links in one message
+
+
+class Charges(NamedTuple):
+    """`delay` is None if some placement keeps a correct node from delivering."""
+
+    price: int
+    delay: int | None
+    most_sends: int
+
+
+class MissingLinkError(InputError):
+    """A rule sends between nodes that have no link."""
+
+
+def missing_links(protocol: Protocol, network: Network) -> list[tuple[int, int]]:
+    """The pairs of ranks with no link between which some rule sends, even one that never fires."""
+    reach = [0] * network.n
+    for rule in protocol.rules:
+        for sender in ranks(rule.at):
+            reach[sender] |= rule.targets(sender)
+    pairs = {
+        (min(sender, receiver), max(sender, receiver))
+        for sender, receivers in enumerate(reach)
+        for receiver in ranks(receivers)
+        if network.links[sender][receiver] is None
+    }
+    return sorted(pairs)
+
+
+def require_links(protocol: Protocol, network: Network) -> None:
+    if pairs := missing_links(protocol, network):
+        named = [f"{network.nodes[one]} and {network.nodes[other]}" for one, other in pairs[:_MOST_NAMED]]
+        more = f", and {len(pairs) - _MOST_NAMED} more" if len(pairs) > _MOST_NAMED else ""
+        raise MissingLinkError(
+            f"the plan needs {'a link' if len(pairs) == 1 else 'links'} that the network does not have: "
+            f"between {', between '.join(named)}{more}"
+        )
+
+
+def traffic(protocol: Protocol) -> dict[tuple[int, int], int]:
+    """How many messages each rank sends to each other one, in the run without faults."""
+    counts: dict[tuple[int, int], int] = {}
+    for (sender, _), receivers in sends_of(protocol).items():
+        for receiver in ranks(receivers & ~(1 << sender)):
+            counts[sender, receiver] = counts.get((sender, receiver), 0) + 1
+    return counts
+
+
+def charges(
+    protocol: Protocol, adversary: Adversary, network: Network, deadline: Deadline = NEVER
+) -> Charges:
+    """All three are over the plan's ranks. Raises MissingLinkError or TimeUpError."""
+    require_links(protocol, network)
+    links = [{other: link for other, link in enumerate(row) if link} for row in network.links]
+    price, sends = 0, [0] * network.n
+    for (sender, receiver), count in traffic(protocol).items():
+        price += count * links[sender][receiver].price
+        sends[sender] += count
+    programs = [Program(protocol, rank) for rank in range(protocol.n)]
+    slowest = 0
+    for every_lane, alive in silent_lanes(protocol, adversary):
+        if (delay := _TimedRun(programs, links, every_lane, alive).last_delivery(deadline)) is None:
+            return Charges(price, None, max(sends))
+        slowest = max(slowest, delay)
+    return Charges(price, slowest, max(sends))
+
+
+class _TimedRun:
+    """One broadcast in which each message takes its link's delay. A node acts in its lanes of `alive`."""
+
+    def __init__(
+        self, programs: list[Program], links: list[dict[int, Link]], every_lane: int, alive: list[int]
+    ) -> None:
+        n, types = len(programs), programs[0].types
+        self._programs, self._links, self._every_lane, self._alive = programs, links, every_lane, alive
+        self._waiting = list(alive)  # by rank: the lanes in which it has yet to deliver
+        self._sent = [[[0] * n for _ in range(types)] for _ in range(n)]  # [receiver][type][sender] -> lanes
+        self._heard = [[[0] * n for _ in range(types)] for _ in range(n)]
+        self._arrivals: list[tuple[int, int, int]] = []  # a heap of time, receiver and type
+        self._in_flight: dict[tuple[int, int, int], list[tuple[int, int]]] = {}  # their senders and lanes
+
+    def last_delivery(self, deadline: Deadline) -> int | None:
+        now = 0
+        self._act(now, 0, self._programs[0].on_broadcast)
+        while any(self._waiting):
+            if not self._arrivals:
+                return None
+            deadline.require_time()
+            now, rank, kind = arrival = heapq.heappop(self._arrivals)
+            for sender, lanes in self._in_flight.pop(arrival):
+                self._heard[rank][kind][sender] |= lanes
+            self._act(now, rank, self._programs[rank].on_receive[kind])
+        return now
+
+    def _act(self, now: int, rank: int, rules: tuple[LocalRule, ...]) -> None:
+        for tests, action, kind, targets in rules:
+            lanes = self._alive[rank]
+            for tested, count, senders in tests:
+                lanes = lanes and lanes & at_least(
+                    count, senders, self._heard[rank][tested], self._every_lane
+                )
+            if action is Action.DELIVER:
+                self._waiting[rank] &= ~lanes
+            for receiver in ranks(targets) if lanes else ():
+                if fresh := lanes & ~self._sent[receiver][kind][rank]:
+                    self._sent[receiver][kind][rank] |= fresh
+                    arrival = now + self._links[rank][receiver].delay, receiver, kind
+                    if arrival not in self._in_flight:
+                        heapq.heappush(self._arrivals, arrival)
+                    self._in_flight.setdefault(arrival, []).append((rank, fresh))
